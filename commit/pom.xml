@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.wharf</groupId>
+    <artifactId>wharf</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>wharf-commit</artifactId>
+  <description>The manifest log, its owner and its followers.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-catalog</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-table</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,78 @@
+package io.wharf.common;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** An error that reaches the client with a SQLSTATE and PostgreSQL's optional error fields. */
+public final class WharfException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final SqlState sqlState;
+    private @Nullable String detail;
+    private @Nullable String hint;
+    private @Nullable String context;
+    private int position;
+
+    public WharfException(SqlState sqlState, String message) {
+        this(sqlState, message, null);
+    }
+
+    public WharfException(SqlState sqlState, String message, @Nullable Throwable cause) {
+        super(message, cause);
+        this.sqlState = sqlState;
+    }
+
+    /** Returns the 0A000 error that names {@code feature}. */
+    public static WharfException createUnsupported(String feature) {
+        return new WharfException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
+    }
+
+    /** Returns the 53000 error, whose hint tells the client when to retry. */
+    public static WharfException createOverloaded(String message, Duration retryAfter) {
+        return new WharfException(SqlState.INSUFFICIENT_RESOURCES, message)
+                .withHint("retry_after_ms=" + retryAfter.toMillis());
+    }
+
+    public WharfException withDetail(String detail) {
+        this.detail = detail;
+        return this;
+    }
+
+    public WharfException withHint(String hint) {
+        this.hint = hint;
+        return this;
+    }
+
+    /** Sets where the error occurred, such as the line and column of COPY input. */
+    public WharfException withContext(String context) {
+        this.context = context;
+        return this;
+    }
+
+    /** Sets the 1-based character position in the statement text. */
+    public WharfException withPosition(int position) {
+        this.position = position;
+        return this;
+    }
+
+    public SqlState getSqlState() {
+        return sqlState;
+    }
+
+    public @Nullable String getDetail() {
+        return detail;
+    }
+
+    public @Nullable String getHint() {
+        return hint;
+    }
+
+    public @Nullable String getContext() {
+        return context;
+    }
+
+    /** Returns the 1-based character position in the statement text, or 0 if there is none. */
+    public int getPosition() {
+        return position;
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.common;
+
+import org.jspecify.annotations.NullMarked;

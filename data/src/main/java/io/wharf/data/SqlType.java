@@ -1,0 +1,88 @@
+package io.wharf.data;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A type with its modifiers.
+ *
+ * @param precision the digit count of a numeric, the length of a varchar or char, or the fractional digit count of a
+ *     time or timestamp; {@link #UNSPECIFIED} if there is none
+ * @param scale the scale of a numeric. If it is {@link #UNSPECIFIED}, each value has its own scale
+ * @param elementType the element type of an array, otherwise null
+ */
+public record SqlType(
+        TypeKind kind, int precision, int scale, @Nullable SqlType elementType) {
+    public static final int UNSPECIFIED = -1;
+    /** The largest precision whose unscaled values fit a long. */
+    public static final int MAX_SHORT_NUMERIC_PRECISION = 18;
+
+    public static final int MAX_NUMERIC_PRECISION = 38;
+
+    public static final SqlType BOOLEAN = of(TypeKind.BOOLEAN);
+    public static final SqlType SMALLINT = of(TypeKind.SMALLINT);
+    public static final SqlType INTEGER = of(TypeKind.INTEGER);
+    public static final SqlType BIGINT = of(TypeKind.BIGINT);
+    public static final SqlType REAL = of(TypeKind.REAL);
+    public static final SqlType DOUBLE = of(TypeKind.DOUBLE);
+    public static final SqlType NUMERIC = of(TypeKind.NUMERIC);
+    public static final SqlType TEXT = of(TypeKind.TEXT);
+    public static final SqlType NAME = of(TypeKind.NAME);
+    public static final SqlType OID = of(TypeKind.OID);
+    public static final SqlType DATE = of(TypeKind.DATE);
+    public static final SqlType TIME = of(TypeKind.TIME);
+    public static final SqlType TIMESTAMP = of(TypeKind.TIMESTAMP);
+    public static final SqlType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
+    public static final SqlType INTERVAL = of(TypeKind.INTERVAL);
+    public static final SqlType UUID = of(TypeKind.UUID);
+    public static final SqlType BYTEA = of(TypeKind.BYTEA);
+    public static final SqlType JSON = of(TypeKind.JSON);
+    public static final SqlType JSONB = of(TypeKind.JSONB);
+    public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
+
+    public static SqlType of(TypeKind kind) {
+        return of(kind, UNSPECIFIED);
+    }
+
+    public static SqlType of(TypeKind kind, int precision) {
+        return new SqlType(kind, precision, UNSPECIFIED, null);
+    }
+
+    public static SqlType createNumeric(int precision, int scale) {
+        return new SqlType(TypeKind.NUMERIC, precision, scale, null);
+    }
+
+    public static SqlType createArray(SqlType elementType) {
+        return new SqlType(TypeKind.ARRAY, UNSPECIFIED, UNSPECIFIED, elementType);
+    }
+
+    public int getOid() {
+        return elementType == null ? kind.getOid() : elementType.kind.getArrayOid();
+    }
+
+    public VectorKind getVectorKind() {
+        return switch (kind) {
+            case BOOLEAN, SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> VectorKind.LONG;
+            case REAL, DOUBLE -> VectorKind.DOUBLE;
+            case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, UUID, BYTEA, JSON, JSONB, UNKNOWN -> VectorKind.BYTES;
+            case NUMERIC ->
+                scale != UNSPECIFIED && precision <= MAX_SHORT_NUMERIC_PRECISION ? VectorKind.LONG : VectorKind.OBJECT;
+            case INTERVAL, ARRAY -> VectorKind.OBJECT;
+        };
+    }
+
+    /** Returns the type as PostgreSQL's {@code format_type} prints it. */
+    @Override
+    public String toString() {
+        if (elementType != null) {
+            return elementType + "[]";
+        }
+        String name = kind.getDisplayName();
+        if (precision == UNSPECIFIED) {
+            return name;
+        }
+        String modifier = scale == UNSPECIFIED ? "(" + precision + ")" : "(" + precision + "," + scale + ")";
+        int zoneIndex = name.indexOf(" with");
+        return zoneIndex < 0 ? name + modifier : name.substring(0, zoneIndex) + modifier + name.substring(zoneIndex);
+    }
+}

@@ -1,0 +1,177 @@
+package io.wharf.data.vector;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.VectorKind;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends values to a vector. {@link #build} shares the builder's arrays, and appending may continue afterwards: the
+ * built vector keeps its size and values. The typed append methods require the matching {@link VectorKind}.
+ */
+public final class VectorBuilder {
+    private static final long[] NO_LONGS = {};
+    private static final double[] NO_DOUBLES = {};
+    private static final int[] NO_OFFSETS = {0};
+    private static final byte[] NO_BYTES = {};
+    private static final Object[] NO_OBJECTS = {};
+
+    private final SqlType type;
+    private final VectorKind vectorKind;
+    private int size;
+    private int capacity;
+    private boolean @Nullable [] nulls;
+    private long[] longs = NO_LONGS;
+    private double[] doubles = NO_DOUBLES;
+    private int[] offsets = NO_OFFSETS;
+    private byte[] bytes = NO_BYTES;
+    private @Nullable Object[] objects = NO_OBJECTS;
+
+    public VectorBuilder(SqlType type, int expectedSize) {
+        this.type = type;
+        this.vectorKind = type.getVectorKind();
+        reserveValues(expectedSize);
+    }
+
+    public SqlType getType() {
+        return type;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public void appendNull() {
+        reserveValues(1);
+        if (nulls == null) {
+            nulls = new boolean[capacity];
+        }
+        nulls[size] = true;
+        if (vectorKind == VectorKind.BYTES) {
+            offsets[size + 1] = offsets[size];
+        }
+        size++;
+    }
+
+    public void appendLong(long value) {
+        reserveValues(1);
+        longs[size++] = value;
+    }
+
+    public void appendDouble(double value) {
+        reserveValues(1);
+        doubles[size++] = value;
+    }
+
+    public void appendBytes(byte[] source, int offset, int length) {
+        reserveValues(1);
+        reserveBytes(length);
+        System.arraycopy(source, offset, bytes, offsets[size], length);
+        offsets[size + 1] = offsets[size] + length;
+        size++;
+    }
+
+    /** Appends a boxed value, which must already be valid for the builder's type. */
+    public void appendValue(@Nullable Object value) {
+        if (value == null) {
+            appendNull();
+            return;
+        }
+        switch (vectorKind) {
+            case LONG -> appendLong(LongVector.unboxValue(type, value));
+            case DOUBLE -> appendDouble((Double) value);
+            case BYTES -> {
+                byte[] valueBytes = BytesVector.unboxValue(value);
+                appendBytes(valueBytes, 0, valueBytes.length);
+            }
+            case OBJECT -> {
+                reserveValues(1);
+                objects[size++] = value;
+            }
+        }
+    }
+
+    /** Appends one value of {@code source}, which has the builder's type. */
+    public void appendFrom(ColumnVector source, int index) {
+        if (source.isNull(index)) {
+            appendNull();
+        } else if (source instanceof LongVector vector) {
+            appendLong(vector.getLong(index));
+        } else if (source instanceof BytesVector vector) {
+            appendBytes(vector.getBytes(), vector.getOffsets()[index], vector.getLength(index));
+        } else if (source instanceof DoubleVector vector) {
+            appendDouble(vector.getDouble(index));
+        } else {
+            appendValue(source.getValue(index));
+        }
+    }
+
+    /** Appends {@code count} values of {@code source}, which has the builder's type, from {@code startIndex}. */
+    public void appendRange(ColumnVector source, int startIndex, int count) {
+        reserveValues(count);
+        boolean[] sourceNulls = source.getNulls();
+        if (sourceNulls != null) {
+            if (nulls == null) {
+                nulls = new boolean[capacity];
+            }
+            System.arraycopy(sourceNulls, startIndex, nulls, size, count);
+        }
+        switch (source) {
+            case LongVector vector -> System.arraycopy(vector.getValues(), startIndex, longs, size, count);
+            case DoubleVector vector -> System.arraycopy(vector.getValues(), startIndex, doubles, size, count);
+            case BytesVector vector -> copyByteRange(vector, startIndex, count);
+            case ObjectVector vector -> {
+                for (int index = 0; index < count; index++) {
+                    objects[size + index] = vector.getValue(startIndex + index);
+                }
+            }
+        }
+        size += count;
+    }
+
+    public ColumnVector build() {
+        return switch (vectorKind) {
+            case LONG -> new LongVector(type, size, nulls, longs);
+            case DOUBLE -> new DoubleVector(type, size, nulls, doubles);
+            case BYTES -> new BytesVector(type, size, nulls, offsets, bytes);
+            case OBJECT -> new ObjectVector(type, size, nulls, objects);
+        };
+    }
+
+    private void copyByteRange(BytesVector source, int startIndex, int count) {
+        int[] sourceOffsets = source.getOffsets();
+        int byteCount = sourceOffsets[startIndex + count] - sourceOffsets[startIndex];
+        reserveBytes(byteCount);
+        System.arraycopy(source.getBytes(), sourceOffsets[startIndex], bytes, offsets[size], byteCount);
+        int shift = offsets[size] - sourceOffsets[startIndex];
+        for (int index = 1; index <= count; index++) {
+            offsets[size + index] = sourceOffsets[startIndex + index] + shift;
+        }
+    }
+
+    private void reserveValues(int additionalCount) {
+        if (size + additionalCount > capacity) {
+            growValues(Math.max(size + additionalCount, capacity * 2));
+        }
+    }
+
+    private void growValues(int newCapacity) {
+        capacity = newCapacity;
+        if (nulls != null) {
+            nulls = Arrays.copyOf(nulls, capacity);
+        }
+        switch (vectorKind) {
+            case LONG -> longs = Arrays.copyOf(longs, capacity);
+            case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);
+            case BYTES -> offsets = Arrays.copyOf(offsets, capacity + 1);
+            case OBJECT -> objects = Arrays.copyOf(objects, capacity);
+        }
+    }
+
+    private void reserveBytes(int additionalCount) {
+        int requiredLength = Math.addExact(offsets[size], additionalCount);
+        if (requiredLength > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(Math.max(requiredLength, bytes.length * 2), capacity * 4));
+        }
+    }
+}

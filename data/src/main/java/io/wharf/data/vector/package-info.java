@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.data.vector;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.wharf</groupId>
+    <artifactId>wharf</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>wharf-duckdb</artifactId>
+  <description>The embedded DuckDB instance and the transfer of column vectors to and from it.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-data</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+    </dependency>
+  </dependencies>
+</project>

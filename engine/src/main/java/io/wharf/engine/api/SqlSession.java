@@ -1,0 +1,72 @@
+package io.wharf.engine.api;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowStream;
+import io.wharf.sql.command.ResultColumn;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's session. One thread calls it, except for {@link #cancelStatement}. After any error that it reports to
+ * the client, from whatever source, the caller calls {@link #failTransaction}.
+ */
+public interface SqlSession extends AutoCloseable {
+    enum TransactionStatus {
+        IDLE,
+        IN_TRANSACTION,
+        FAILED
+    }
+
+    /** One syntactically valid statement. */
+    interface ParsedStatement {}
+
+    /** A statement with resolved types. The session binds it again if the schema changes. */
+    interface PreparedStatement {
+        List<SqlType> getParameterTypes();
+
+        /** Returns null if the statement returns no rows. */
+        @Nullable
+        List<ResultColumn> getResultColumns();
+    }
+
+    /** The outcome of a statement. The caller closes {@link #getRows}, at the latest when the transaction ends. */
+    interface StatementResult {
+        /** Returns the rows, which are produced as they are read; none if the statement returns no rows. */
+        RowStream getRows();
+
+        /** Returns the tag, such as {@code INSERT 0 5}, given the number of rows that were sent. */
+        String getCommandTag(long sentRowCount);
+    }
+
+    /** Parses zero or more statements separated by semicolons. */
+    List<ParsedStatement> parseStatements(String sql);
+
+    /** {@code parameterTypes} may be short or hold UNKNOWN; the session infers those types. */
+    PreparedStatement prepareStatement(ParsedStatement statement, List<SqlType> parameterTypes);
+
+    /**
+     * Runs a statement. Outside a transaction block it joins the implicit transaction.
+     *
+     * @param endsImplicitTransaction whether no further statement will join the implicit transaction. If so, a write
+     *     commits before this method returns, and can be run again after a conflict
+     */
+    StatementResult executeStatement(
+            PreparedStatement statement, List<@Nullable Object> parameters, boolean endsImplicitTransaction);
+
+    /** Commits the implicit transaction, if there is one. Called at Sync and after a simple query. */
+    void finishImplicitTransaction();
+
+    /** Rolls back the implicit transaction, or marks the transaction block as failed. */
+    void failTransaction();
+
+    TransactionStatus getTransactionStatus();
+
+    ZoneId getTimeZone();
+
+    /** Cancels the running statement, if there is one, with error 57014. */
+    void cancelStatement();
+
+    @Override
+    void close();
+}

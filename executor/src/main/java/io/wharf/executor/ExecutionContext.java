@@ -1,0 +1,22 @@
+package io.wharf.executor;
+
+import io.wharf.common.Cancellation;
+import io.wharf.data.SessionContext;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.DatabaseSnapshot;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one execution of a plan reads.
+ *
+ * @param parameters the boxed values of {@code $1}, {@code $2} and so on
+ * @param inputs returns the rows of a {@link io.wharf.sql.plan.Plan.InputRelation} by its name
+ */
+public record ExecutionContext(
+        DatabaseSnapshot snapshot,
+        List<@Nullable Object> parameters,
+        Function<String, List<RowBatch>> inputs,
+        SessionContext session,
+        Cancellation cancellation) {}

@@ -1,0 +1,88 @@
+package io.wharf.sql.command;
+
+import io.wharf.data.SchemaChange;
+import io.wharf.sql.plan.Plan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that is bound to a schema. It is immutable, and sessions may share it. */
+public sealed interface Command
+        permits Command.Query,
+                Write,
+                Command.ChangeSchema,
+                Command.CreateTableAs,
+                Command.CopyFrom,
+                Command.CopyTo,
+                Command.Explain,
+                Command.Utility {
+    /** {@code columns} describes the outputs of {@code plan}, in order. */
+    record Query(Plan plan, List<ResultColumn> columns) implements Command {}
+
+    /** DDL. It holds new relation ids, so it is bound anew for each execution. {@code notices} go to the client. */
+    record ChangeSchema(String commandTag, List<SchemaChange> changes, List<String> notices) implements Command {}
+
+    /** Applies {@code create}, then runs {@code insert} if it is present. */
+    record CreateTableAs(ChangeSchema create, @Nullable Write insert) implements Command {}
+
+    /** COPY FROM STDIN. {@code insert} reads the decoded {@code columns} from the input relation {@link #INPUT_NAME}. */
+    record CopyFrom(List<ResultColumn> columns, CopyOptions options, Write insert) implements Command {
+        public static final String INPUT_NAME = "copy_input";
+    }
+
+    record CopyTo(Query query, CopyOptions options) implements Command {}
+
+    record Explain(Command command, boolean analyze) implements Command {}
+
+    /** A statement that needs no schema. The parser produces it directly. */
+    sealed interface Utility extends Command {}
+
+    enum IsolationLevel {
+        READ_UNCOMMITTED,
+        READ_COMMITTED,
+        REPEATABLE_READ,
+        SERIALIZABLE
+    }
+
+    /** A null field leaves that characteristic as it is. */
+    record TransactionMode(
+            @Nullable IsolationLevel isolationLevel,
+            @Nullable Boolean readOnly) {}
+
+    record Begin(String commandTag, TransactionMode mode) implements Utility {}
+
+    record Commit() implements Utility {}
+
+    record Rollback() implements Utility {}
+
+    /** If {@code sessionDefault}, this is SET SESSION CHARACTERISTICS. */
+    record SetTransaction(TransactionMode mode, boolean sessionDefault) implements Utility {}
+
+    record Savepoint(String name) implements Utility {}
+
+    record ReleaseSavepoint(String name) implements Utility {}
+
+    record RollbackToSavepoint(String name) implements Utility {}
+
+    /** SET, or with empty {@code values} a return to the default. {@code name} is in lower case. */
+    record SetSetting(String name, List<String> values, boolean transactionLocal) implements Utility {}
+
+    /** RESET ALL if {@code name} is null. */
+    record ResetSetting(@Nullable String name) implements Utility {}
+
+    /** SHOW ALL if {@code name} is null. */
+    record ShowSetting(@Nullable String name) implements Utility {}
+
+    record DiscardAll() implements Utility {}
+
+    /** DEALLOCATE ALL if {@code name} is null. */
+    record Deallocate(@Nullable String name) implements Utility {}
+
+    record CreateDatabase(String name) implements Utility {}
+
+    record DropDatabase(String name, boolean ifExists) implements Utility {}
+
+    record SetOwnerGroup(String databaseName, String groupName) implements Utility {}
+
+    /** VACUUM or ANALYZE, which background maintenance makes unnecessary. */
+    record Housekeeping(String commandTag) implements Utility {}
+}

@@ -1,0 +1,50 @@
+package io.wharf.sql.command;
+
+import io.wharf.data.TableDefinition;
+import io.wharf.sql.plan.Plan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * INSERT, UPDATE, DELETE or MERGE as a query that yields one row for each affected row. An update deletes the old row
+ * version and inserts a new one.
+ *
+ * @param changes its outputs are, in order: the address of the row to delete (bigint, NULL for none); whether to insert
+ *     a row (boolean); the new row, with exactly the table's column types; the {@code returning} columns
+ * @param returning empty if there is no RETURNING clause
+ * @param keyRestricted if present, the same query over only those source rows whose primary key in the target is in
+ *     the input relation {@link #RESTRICTED_KEYS_NAME}, which has the key columns. The binder provides it only if the
+ *     changes for each key depend on no target row but the one with that key, keep that key, and use no volatile function
+ */
+public record Write(
+        Kind kind,
+        TableDefinition table,
+        Plan changes,
+        RepeatPolicy repeatPolicy,
+        List<ResultColumn> returning,
+        @Nullable Plan keyRestricted)
+        implements Command {
+    public static final int DELETED_ADDRESS_INDEX = 0;
+    public static final int INSERTS_ROW_INDEX = 1;
+    public static final int FIRST_COLUMN_INDEX = 2;
+    public static final String RESTRICTED_KEYS_NAME = "restricted_keys";
+
+    public enum Kind {
+        INSERT,
+        UPDATE,
+        DELETE,
+        MERGE
+    }
+
+    /** What happens when {@code changes} names one row address, or one new primary key, twice. */
+    public enum RepeatPolicy {
+        /** Plain INSERT, and MERGE: a repeated address is error 21000, and a repeated key is error 23505. */
+        FAIL,
+        /** ON CONFLICT DO UPDATE: both are error 21000. */
+        FAIL_AS_CARDINALITY_VIOLATION,
+        /** UPDATE FROM and DELETE USING: a change with a repeated address is skipped. */
+        SKIP_REPEATED_ADDRESS,
+        /** ON CONFLICT DO NOTHING: a change with a repeated key is skipped. */
+        SKIP_REPEATED_KEY
+    }
+}

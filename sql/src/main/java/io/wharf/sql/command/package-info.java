@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.sql.command;
+
+import org.jspecify.annotations.NullMarked;

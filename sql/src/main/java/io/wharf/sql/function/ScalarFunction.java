@@ -1,0 +1,36 @@
+package io.wharf.sql.function;
+
+import io.wharf.data.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One overload of a function or operator, resolved for concrete argument types. Two instances are equal if their name
+ * and types are. At least one of {@code sqlTemplate} and {@code implementation} is present.
+ *
+ * @param name the PostgreSQL function name or operator symbol, such as {@code lower} or {@code +}
+ * @param strict whether a NULL argument yields NULL without a call of {@code implementation}
+ * @param sqlTemplate DuckDB SQL with {@code {0}}, {@code {1}} for the arguments; if null, DuckDB calls {@code implementation}
+ * @param implementation the Java form; if null, only DuckDB can evaluate the function
+ */
+public record ScalarFunction(
+        String name,
+        List<SqlType> argumentTypes,
+        SqlType resultType,
+        Volatility volatility,
+        boolean strict,
+        @Nullable String sqlTemplate,
+        @Nullable ScalarImplementation implementation) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ScalarFunction function
+                && name.equals(function.name)
+                && argumentTypes.equals(function.argumentTypes)
+                && resultType.equals(function.resultType);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * name.hashCode() + argumentTypes.hashCode();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.sql.function;
+
+import org.jspecify.annotations.NullMarked;

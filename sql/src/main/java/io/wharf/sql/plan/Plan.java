@@ -1,0 +1,138 @@
+package io.wharf.sql.plan;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.sql.function.AggregateFunction;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A typed relational operator tree: the only form in which a query reaches an executor. The row order that a {@link
+ * Sort} establishes holds through the {@link Project}, {@link Limit} and {@link With} nodes above it.
+ */
+public sealed interface Plan {
+    List<Symbol> outputs();
+
+    default List<SqlType> getOutputTypes() {
+        return outputs().stream().map(Symbol::type).toList();
+    }
+
+    private static List<Symbol> concatenate(List<Symbol> first, Stream<Symbol> second) {
+        return Stream.concat(first.stream(), second).toList();
+    }
+
+    /** A node whose outputs are those of its input. */
+    sealed interface PassThrough extends Plan {
+        Plan input();
+
+        @Override
+        default List<Symbol> outputs() {
+            return input().outputs();
+        }
+    }
+
+    /**
+     * The live rows of a table.
+     *
+     * @param columns one symbol for each column of {@code table}
+     * @param rowAddress if present, a bigint that locates the row in the statement's snapshot
+     */
+    record TableScan(
+            TableDefinition table,
+            List<Symbol> columns,
+            @Nullable Symbol rowAddress) implements Plan {
+        @Override
+        public List<Symbol> outputs() {
+            return concatenate(columns, Stream.ofNullable(rowAddress));
+        }
+    }
+
+    /** Rows that the caller supplies by {@code name} at execution time, such as a system view. */
+    record InputRelation(String name, List<Symbol> outputs) implements Plan {}
+
+    /** A SELECT without FROM reads one row with no outputs. */
+    record Values(List<Symbol> outputs, List<List<Expression>> rows) implements Plan {}
+
+    /** A set-returning function. With {@code withOrdinality}, the last output is the 1-based row number. */
+    record TableFunction(String name, List<Expression> arguments, boolean withOrdinality, List<Symbol> outputs)
+            implements Plan {}
+
+    record Filter(Plan input, Expression condition) implements PassThrough {}
+
+    record Assignment(Symbol symbol, Expression expression) {}
+
+    /** An assignment may pass an input symbol on under the same symbol. */
+    record Project(Plan input, List<Assignment> assignments) implements Plan {
+        @Override
+        public List<Symbol> outputs() {
+            return assignments.stream().map(Assignment::symbol).toList();
+        }
+    }
+
+    enum JoinKind {
+        INNER,
+        LEFT,
+        RIGHT,
+        FULL
+    }
+
+    /** A cross join is INNER on TRUE. If {@code lateral}, {@code right} may refer to the outputs of {@code left}. */
+    record Join(JoinKind kind, Plan left, Plan right, Expression condition, boolean lateral) implements Plan {
+        @Override
+        public List<Symbol> outputs() {
+            return concatenate(left.outputs(), right.outputs().stream());
+        }
+    }
+
+    /** {@code GROUPING(...)} is a call of the function named {@code grouping}. */
+    record AggregateCall(
+            Symbol symbol,
+            AggregateFunction function,
+            List<Symbol> arguments,
+            boolean distinct,
+            @Nullable Symbol filter,
+            List<SortKey> orderBy) {}
+
+    /** {@code groupingSets} holds subsets of {@code keys}; a plain GROUP BY has the single set {@code keys}. */
+    record Aggregate(Plan input, List<Symbol> keys, List<List<Symbol>> groupingSets, List<AggregateCall> calls)
+            implements Plan {
+        @Override
+        public List<Symbol> outputs() {
+            return concatenate(keys, calls.stream().map(AggregateCall::symbol));
+        }
+    }
+
+    record Window(Plan input, List<WindowCall> calls) implements Plan {
+        @Override
+        public List<Symbol> outputs() {
+            return concatenate(input.outputs(), calls.stream().map(WindowCall::symbol));
+        }
+    }
+
+    record Sort(Plan input, List<SortKey> keys) implements PassThrough {}
+
+    /** {@code count} and {@code offset} are bigints; NULL means no limit and no offset. */
+    record Limit(Plan input, Expression count, Expression offset) implements PassThrough {}
+
+    /** Keeps the first row, by {@code orderBy}, for each value of {@code keys}. Plain DISTINCT is an {@link Aggregate}. */
+    record DistinctOn(Plan input, List<Symbol> keys, List<SortKey> orderBy) implements PassThrough {}
+
+    enum SetOperator {
+        UNION,
+        INTERSECT,
+        EXCEPT
+    }
+
+    /** Both inputs have exactly the types of {@code outputs}. */
+    record SetOperation(SetOperator operator, boolean all, Plan left, Plan right, List<Symbol> outputs)
+            implements Plan {}
+
+    /** If {@code recursive}, {@code query} is a UNION whose right input refers to {@code id}. */
+    record CommonTable(int id, Plan query, boolean recursive) {}
+
+    /** Evaluates each table once. The binder inlines a common table that is not recursive and is used once. */
+    record With(List<CommonTable> tables, Plan input) implements PassThrough {}
+
+    record CommonTableScan(int id, List<Symbol> outputs) implements Plan {}
+}

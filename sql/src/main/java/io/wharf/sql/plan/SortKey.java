@@ -1,0 +1,3 @@
+package io.wharf.sql.plan;
+
+public record SortKey(Symbol symbol, boolean descending, boolean nullsFirst) {}

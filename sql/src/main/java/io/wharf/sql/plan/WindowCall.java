@@ -1,0 +1,41 @@
+package io.wharf.sql.plan;
+
+import io.wharf.sql.function.AggregateFunction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A function call with an OVER clause. The binder fills in the default frame. */
+public record WindowCall(
+        Symbol symbol,
+        AggregateFunction function,
+        List<Symbol> arguments,
+        @Nullable Symbol filter,
+        List<Symbol> partitionBy,
+        List<SortKey> orderBy,
+        Frame frame) {
+    public enum FrameUnit {
+        ROWS,
+        RANGE,
+        GROUPS
+    }
+
+    public enum BoundKind {
+        UNBOUNDED_PRECEDING,
+        PRECEDING,
+        CURRENT_ROW,
+        FOLLOWING,
+        UNBOUNDED_FOLLOWING
+    }
+
+    public enum Exclusion {
+        NO_OTHERS,
+        CURRENT_ROW,
+        GROUP,
+        TIES
+    }
+
+    /** {@code offset} is present for PRECEDING and FOLLOWING. */
+    public record Bound(BoundKind kind, @Nullable Expression offset) {}
+
+    public record Frame(FrameUnit unit, Bound start, Bound end, Exclusion exclusion) {}
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.sql.plan;
+
+import org.jspecify.annotations.NullMarked;

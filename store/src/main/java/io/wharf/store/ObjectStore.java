@@ -1,0 +1,67 @@
+package io.wharf.store;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Shared storage with the operations of S3. Operations on one key are linearizable. Every method blocks, is
+ * thread-safe, and throws {@link StoreUnavailableException} when it has no answer within the store's timeout; a write
+ * that throws may still take effect later.
+ */
+public interface ObjectStore {
+    /** An object's content, and the tag that identifies this write of it. */
+    record StoredObject(ByteString content, String etag) {}
+
+    record ObjectSummary(String key, long sizeBytes) {}
+
+    /** Keys in ascending order. If {@code truncated}, more keys follow the last one. */
+    record ObjectPage(List<ObjectSummary> objects, boolean truncated) {}
+
+    /** Creates or replaces the object and returns its ETag. */
+    String putObject(String key, ByteString content);
+
+    /** Creates or replaces the object with the content of {@code sourceFile}, which may be larger than memory. */
+    void putFile(String key, Path sourceFile);
+
+    /**
+     * Creates the object and returns its ETag, or returns empty if the key exists. After an exception, a repeated call
+     * may find the caller's own write; the caller then reads the key and compares the content.
+     */
+    Optional<String> putObjectIfAbsent(String key, ByteString content);
+
+    /** Replaces the object and returns its new ETag, or returns empty if it is absent or has another ETag. */
+    Optional<String> putObjectIfMatch(String key, String expectedEtag, ByteString content);
+
+    /** Returns the object, or empty if the key is absent. */
+    Optional<StoredObject> getObject(String key);
+
+    /** Returns up to {@code length} bytes from {@code offset}, or empty if the key is absent. */
+    Optional<ByteString> getRange(String key, long offset, int length);
+
+    /** Writes the object to {@code targetFile} and returns true, or returns false if the key is absent. */
+    boolean getFile(String key, Path targetFile);
+
+    /**
+     * Lists up to {@code maxKeyCount} keys that begin with {@code prefix} and sort after {@code startAfterKey}. The
+     * page reflects every put and delete acknowledged before the call, but is not a snapshot.
+     */
+    ObjectPage listObjects(String prefix, String startAfterKey, int maxKeyCount);
+
+    /** Deletes the object if it exists. A deleted key can be created again. */
+    void deleteObject(String key);
+
+    /** Lists every key that begins with {@code prefix}. A failed page fails the whole listing. */
+    default List<ObjectSummary> listAllObjects(String prefix) {
+        List<ObjectSummary> objects = new ArrayList<>();
+        ObjectPage page;
+        do {
+            page = listObjects(
+                    prefix, objects.isEmpty() ? "" : objects.getLast().key(), 1000);
+            objects.addAll(page.objects());
+        } while (page.truncated());
+        return objects;
+    }
+}

@@ -1,0 +1,16 @@
+package io.wharf.table;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.ColumnVector;
+
+/** Rows in memory: a chunk of a table's tail, or uncommitted rows of a transaction. */
+public non-sealed interface MemoryRows extends SegmentData {
+    /**
+     * Returns an object that identifies an append-only buffer. Of two instances with the same identity, one holds a
+     * prefix of the other's rows. Caches hold it weakly.
+     */
+    Object getBufferIdentity();
+
+    /** Returns the values at all positions. A column that was added later yields its missing value. */
+    ColumnVector getColumn(ColumnDefinition column);
+}
