@@ -1,5 +1,6 @@
 package io.wharf.engine.api;
 
+import io.wharf.catalog.ScramVerifier;
 import java.util.Map;
 import java.util.Optional;
 

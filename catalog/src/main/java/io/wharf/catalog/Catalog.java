@@ -1,0 +1,84 @@
+package io.wharf.catalog;
+
+import com.google.common.io.BaseEncoding;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.wharf.store.ObjectStore;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * The cluster's shared catalog, kept as conditional objects in the store. It holds no state of its own, so any process
+ * can use it. Every method reads or writes storage, and may throw {@link io.wharf.store.StoreUnavailableException}.
+ */
+public final class Catalog {
+    private static final String TOPOLOGY_KEY = "catalog/topology";
+    private static final String HEARTBEAT_PREFIX = "catalog/heartbeats/";
+    private static final String PINS_PREFIX = "catalog/pins/";
+    private static final String ROLE_PREFIX = "catalog/roles/";
+
+    /** The length of a prefix of the encoded topology that always includes its revision. */
+    private static final int REVISION_PREFIX_BYTES = 64;
+
+    private final ObjectStore store;
+    private final JsonObjects objects;
+
+    public Catalog(ObjectStore store) {
+        this.store = store;
+        this.objects = new JsonObjects(store);
+    }
+
+    public Topology readTopology() {
+        return objects.readValue(TOPOLOGY_KEY, Topology.class).orElse(Topology.EMPTY);
+    }
+
+    /** Returns the current topology. If it is still {@code known}, only a few bytes are read. */
+    public Topology refreshTopology(Topology known) {
+        String prefix = store.getRange(TOPOLOGY_KEY, 0, REVISION_PREFIX_BYTES)
+                .map(ByteString::toStringUtf8)
+                .orElse("");
+        return prefix.contains("{\"revision\":" + known.revision() + ",") ? known : readTopology();
+    }
+
+    /** Applies {@code update} atomically and returns the result. It may run again, also on its own result. */
+    @CanIgnoreReturnValue
+    public Topology updateTopology(UnaryOperator<Topology> update) {
+        return objects.updateValue(TOPOLOGY_KEY, Topology.class, Topology.EMPTY, current -> {
+            Topology updated = update.apply(current);
+            return updated.equals(current)
+                    ? current
+                    : new Topology(current.revision() + 1, updated.nodes(), updated.databases());
+        });
+    }
+
+    public void writeHeartbeat(String nodeId, Heartbeat heartbeat) {
+        objects.writeValue(createKey(HEARTBEAT_PREFIX, nodeId), heartbeat);
+    }
+
+    public Optional<Heartbeat> findHeartbeat(String nodeId) {
+        return objects.readValue(createKey(HEARTBEAT_PREFIX, nodeId), Heartbeat.class);
+    }
+
+    public void writePins(String nodeId, NodePins pins) {
+        objects.writeValue(createKey(PINS_PREFIX, nodeId), pins);
+    }
+
+    public Optional<NodePins> findPins(String nodeId) {
+        return objects.readValue(createKey(PINS_PREFIX, nodeId), NodePins.class);
+    }
+
+    /** Creates or replaces a role. */
+    public void putRole(Role role) {
+        objects.writeValue(createKey(ROLE_PREFIX, role.name()), role);
+    }
+
+    public Optional<Role> findRole(String name) {
+        return objects.readValue(createKey(ROLE_PREFIX, name), Role.class);
+    }
+
+    /** Encodes {@code name} in hexadecimal, so that user input cannot address another key. */
+    private static String createKey(String prefix, String name) {
+        return prefix + BaseEncoding.base16().lowerCase().encode(name.getBytes(StandardCharsets.UTF_8));
+    }
+}

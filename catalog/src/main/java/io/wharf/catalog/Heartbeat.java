@@ -1,0 +1,19 @@
+package io.wharf.catalog;
+
+import java.util.Map;
+
+/**
+ * The object that a node rewrites to renew all its leases at once.
+ *
+ * @param sequence rises with each write, so that the content always changes
+ * @param writtenAtEpochMillis the node's wall clock, for status displays only
+ * @param commitRequestBytes the size of all commit requests that the process has received as an owner
+ * @param ownedVersions the last durable version of each database that the node accepts writes for, by database id
+ */
+public record Heartbeat(
+        long incarnation,
+        long sequence,
+        long writtenAtEpochMillis,
+        long processId,
+        long commitRequestBytes,
+        Map<String, Long> ownedVersions) {}

@@ -1,0 +1,114 @@
+package io.wharf.catalog;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.deser.std.StdDelegatingDeserializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
+import com.fasterxml.jackson.databind.util.StdConverter;
+import com.google.protobuf.ByteString;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.store.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+
+/** Stores records as versioned JSON objects: {@code {"formatVersion": 1, "value": {...}}}. */
+public final class JsonObjects {
+    private static final int FORMAT_VERSION = 1;
+    private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
+    private static final ObjectMapper MAPPER = new ObjectMapper()
+            .setVisibility(PropertyAccessor.ALL, JsonAutoDetect.Visibility.NONE)
+            .setVisibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY)
+            .setVisibility(PropertyAccessor.CREATOR, JsonAutoDetect.Visibility.ANY)
+            .registerModule(new SimpleModule()
+                    .addSerializer(ByteString.class, new StdDelegatingSerializer(new ByteStringToArray()))
+                    .addDeserializer(ByteString.class, new StdDelegatingDeserializer<>(new ArrayToByteString())));
+
+    private final ObjectStore store;
+
+    public JsonObjects(ObjectStore store) {
+        this.store = store;
+    }
+
+    public <T> Optional<T> readValue(String key, Class<T> type) {
+        return store.getObject(key).map(object -> decodeValue(key, object.content(), type));
+    }
+
+    public void writeValue(String key, Object value) {
+        store.putObject(key, encodeValue(value));
+    }
+
+    /**
+     * Replaces the value by compare-and-swap, and returns the result. An absent object reads as {@code initialValue}.
+     * {@code update} may run again, also on its own result, so it must be idempotent. An unchanged value is not
+     * written.
+     */
+    public <T> T updateValue(String key, Class<T> type, T initialValue, UnaryOperator<T> update) {
+        for (long backoffNanos = 1_000_000; ; backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS)) {
+            Optional<ObjectStore.StoredObject> stored = store.getObject(key);
+            T current = stored.map(object -> decodeValue(key, object.content(), type))
+                    .orElse(initialValue);
+            T updated = update.apply(current);
+            if (updated.equals(current)) {
+                return current;
+            }
+            ByteString content = encodeValue(updated);
+            Optional<String> etag = stored.isPresent()
+                    ? store.putObjectIfMatch(key, stored.get().etag(), content)
+                    : store.putObjectIfAbsent(key, content);
+            if (etag.isPresent()) {
+                return updated;
+            }
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(backoffNanos));
+        }
+    }
+
+    private static ByteString encodeValue(Object value) {
+        try {
+            return ByteString.copyFrom(MAPPER.writeValueAsBytes(MAPPER.createObjectNode()
+                    .put("formatVersion", FORMAT_VERSION)
+                    .putPOJO("value", value)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static <T> T decodeValue(String key, ByteString content, Class<T> type) {
+        try {
+            JsonNode root = MAPPER.readTree(content.newInput());
+            int formatVersion = root.path("formatVersion").asInt();
+            if (formatVersion != FORMAT_VERSION) {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "object %s has format version %d, but this release reads version %d"
+                                .formatted(key, formatVersion, FORMAT_VERSION));
+            }
+            return MAPPER.treeToValue(root.get("value"), type);
+        } catch (IOException e) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED, "object %s is not a valid %s".formatted(key, type.getSimpleName()), e);
+        }
+    }
+
+    private static final class ByteStringToArray extends StdConverter<ByteString, byte[]> {
+        @Override
+        public byte[] convert(ByteString value) {
+            return value.toByteArray();
+        }
+    }
+
+    private static final class ArrayToByteString extends StdConverter<byte[], ByteString> {
+        @Override
+        public ByteString convert(byte[] value) {
+            return ByteString.copyFrom(value);
+        }
+    }
+}

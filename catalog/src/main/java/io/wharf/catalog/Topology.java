@@ -1,0 +1,168 @@
+package io.wharf.catalog;
+
+import com.google.common.hash.Hashing;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The nodes, databases and leases of a cluster. Immutable. They form one conditional object, so that evicting a node
+ * and moving all its leases is one atomic write, and a node learns of any change with one request.
+ *
+ * @param revision rises with each stored change
+ * @param nodes the nodes by id
+ * @param databases the databases by id
+ */
+public record Topology(
+        long revision, SortedMap<String, NodeRecord> nodes, SortedMap<String, DatabaseRecord> databases) {
+    public static final Topology EMPTY = new Topology(0, new TreeMap<>(), new TreeMap<>());
+
+    private static final int WATCHER_COUNT = 3;
+    private static final int MAX_SAME_GROUP_WATCHER_COUNT = 2;
+
+    public Topology {
+        nodes = Collections.unmodifiableSortedMap(nodes);
+        databases = Collections.unmodifiableSortedMap(databases);
+    }
+
+    /** Returns the databases that are not dropped. */
+    public List<DatabaseRecord> getLiveDatabases() {
+        return databases.values().stream()
+                .filter(database -> !database.dropped())
+                .toList();
+    }
+
+    public Optional<DatabaseRecord> findDatabase(String name) {
+        return databases.values().stream()
+                .filter(database -> !database.dropped() && database.name().equals(name))
+                .findAny();
+    }
+
+    public List<NodeRecord> getUpNodes() {
+        return nodes.values().stream().filter(NodeRecord::isUp).toList();
+    }
+
+    /** Returns whether this incarnation of {@code node} is registered and up. */
+    public boolean isUp(NodeRecord node) {
+        NodeRecord current = nodes.get(node.getNodeId());
+        return current != null && current.isUp() && current.incarnation() == node.incarnation();
+    }
+
+    /** Returns the holder of {@code lease}, or empty if that incarnation is not up. */
+    public Optional<NodeRecord> findHolder(Lease lease) {
+        return Optional.ofNullable(nodes.get(lease.nodeId())).filter(node -> node.isUp() && lease.isHeldBy(node));
+    }
+
+    /** Chooses the node of {@code groupName} that is responsible for {@code subject}, by rendezvous hashing. */
+    public Optional<NodeRecord> chooseNode(String groupName, String subject) {
+        return getUpNodes().stream()
+                .filter(node -> node.getGroupName().equals(groupName))
+                .max(Comparator.comparingLong(node -> hashText(subject + '/' + node.getNodeId())));
+    }
+
+    /**
+     * Returns, by rank, the nodes that watch {@code node} and inherit its leases: its successors on a hash ring, those
+     * of its own group first. Its immediate successor is always included, so every node watches at least one other.
+     */
+    public List<NodeRecord> getWatchers(NodeRecord node) {
+        long position = hashText(node.getNodeId());
+        List<NodeRecord> successors = getUpNodes().stream()
+                .filter(other -> !other.getNodeId().equals(node.getNodeId()))
+                .sorted(Comparator.comparing(other -> hashText(other.getNodeId()) - position, Long::compareUnsigned))
+                .toList();
+        Predicate<NodeRecord> inSameGroup = other -> other.getGroupName().equals(node.getGroupName());
+        return Stream.concat(
+                        successors.stream().filter(inSameGroup).limit(MAX_SAME_GROUP_WATCHER_COUNT),
+                        successors.stream().filter(inSameGroup.negate()))
+                .limit(WATCHER_COUNT)
+                .toList();
+    }
+
+    /** Registers the next incarnation of a node, which takes every lease whose holder is not up. */
+    public Topology registerNode(NodeAddress address) {
+        NodeRecord previous = nodes.get(address.nodeId());
+        NodeRecord node = previous == null
+                ? new NodeRecord(address, 1, NodeRecord.State.UP, false)
+                : new NodeRecord(
+                        address,
+                        previous.incarnation() + 1,
+                        NodeRecord.State.UP,
+                        previous.state() != NodeRecord.State.STOPPED);
+        return putNode(node).transferVacantLeases(node);
+    }
+
+    /** Evicts {@code node} and gives its leases to {@code watcher}, unless either incarnation is no longer up. */
+    public Topology evictNode(NodeRecord node, NodeRecord watcher) {
+        return isUp(node) && isUp(watcher)
+                ? putNode(node.withState(NodeRecord.State.EVICTED)).transferVacantLeases(watcher)
+                : this;
+    }
+
+    /** Records a graceful shutdown, and gives the node's leases to its first watcher if it has one. */
+    public Topology stopNode(NodeRecord node) {
+        if (!isUp(node)) {
+            return this;
+        }
+        Topology stopped = putNode(node.withState(NodeRecord.State.STOPPED));
+        List<NodeRecord> watchers = getWatchers(node);
+        return watchers.isEmpty() ? stopped : stopped.transferVacantLeases(watchers.getFirst());
+    }
+
+    /** Adds a database that {@code owner} holds in epoch 1. Repeating it with the same {@code id} changes nothing. */
+    public Topology createDatabase(String id, String name, NodeRecord owner) {
+        if (databases.containsKey(id)) {
+            return this;
+        }
+        if (findDatabase(name).isPresent()) {
+            throw new WharfException(SqlState.DUPLICATE_DATABASE, "database \"%s\" already exists".formatted(name));
+        }
+        if (!isUp(owner)) {
+            throw new WharfException(
+                    SqlState.CANNOT_CONNECT_NOW, "node %s is rejoining the cluster".formatted(owner.getNodeId()));
+        }
+        SortedMap<String, DatabaseRecord> newDatabases = new TreeMap<>(databases);
+        newDatabases.put(id, new DatabaseRecord(id, name, owner.getGroupName(), Lease.createFor(owner, 1), false));
+        return new Topology(revision, nodes, newDatabases);
+    }
+
+    /** Applies {@code update} to each database that matches {@code filter}. */
+    public Topology updateDatabases(Predicate<DatabaseRecord> filter, UnaryOperator<DatabaseRecord> update) {
+        SortedMap<String, DatabaseRecord> newDatabases = new TreeMap<>(databases);
+        newDatabases.replaceAll((id, database) -> filter.test(database) ? update.apply(database) : database);
+        return new Topology(revision, nodes, newDatabases);
+    }
+
+    /** Forgets a dropped database whose objects have been reclaimed. */
+    public Topology removeDatabase(String id) {
+        SortedMap<String, DatabaseRecord> newDatabases = new TreeMap<>(databases);
+        newDatabases.remove(id);
+        return new Topology(revision, nodes, newDatabases);
+    }
+
+    private Topology putNode(NodeRecord node) {
+        SortedMap<String, NodeRecord> newNodes = new TreeMap<>(nodes);
+        newNodes.put(node.getNodeId(), node);
+        return new Topology(revision, newNodes, databases);
+    }
+
+    private Topology transferVacantLeases(NodeRecord holder) {
+        return updateDatabases(
+                database -> !database.dropped() && findHolder(database.lease()).isEmpty(),
+                database -> database.transferLease(holder));
+    }
+
+    private static long hashText(String text) {
+        return Hashing.farmHashFingerprint64()
+                .hashString(text, StandardCharsets.UTF_8)
+                .asLong();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.catalog;
+
+import org.jspecify.annotations.NullMarked;
