@@ -1,0 +1,22 @@
+package io.wharf.sql.binder;
+
+import io.wharf.data.SqlType;
+import io.wharf.sql.command.Command;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The result of binding a statement.
+ *
+ * @param parameterTypes the declared or inferred type of each parameter, without modifiers
+ * @param cacheable whether the result may be reused, by any session, for the same text, {@link BindEnvironment} and
+ *     declared parameter types
+ * @param readTableIds the tables that the command's plans scan, through views too
+ * @param inputRelationNames the system relations that the command's plans read
+ */
+public record BoundStatement(
+        Command command,
+        List<SqlType> parameterTypes,
+        boolean cacheable,
+        Set<Long> readTableIds,
+        Set<String> inputRelationNames) {}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.sql.binder;
+
+import org.jspecify.annotations.NullMarked;
