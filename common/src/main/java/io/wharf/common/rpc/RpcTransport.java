@@ -1,0 +1,136 @@
+package io.wharf.common.rpc;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Event loop threads and credentials shared by servers and clients. Closing it closes all their connections. */
+public final class RpcTransport implements AutoCloseable {
+    public static final int MAX_PAYLOAD_BYTES = 256 << 20;
+
+    /** A connection refuses further requests or pushes while this many bytes wait to be sent. */
+    static final int MAX_QUEUED_BYTES = 64 << 20;
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+    private final EventLoopGroup eventLoops;
+    private final String clusterSecret;
+    private final HashFunction hmac;
+    private final @Nullable RpcTls tls;
+    private final LongAdder receivedBytes = new LongAdder();
+    private final LongAdder sentBytes = new LongAdder();
+
+    /** Creates a transport without TLS. */
+    public RpcTransport(String threadName, int threadCount, String clusterSecret) {
+        this(threadName, threadCount, clusterSecret, null);
+    }
+
+    public RpcTransport(String threadName, int threadCount, String clusterSecret, @Nullable RpcTls tls) {
+        this.clusterSecret = clusterSecret;
+        this.hmac = Hashing.hmacSha256(clusterSecret.getBytes(StandardCharsets.UTF_8));
+        this.tls = tls;
+        this.eventLoops = new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(threadName, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Creates a transport with the same credentials and its own threads, for traffic of another priority. */
+    public RpcTransport createSibling(String threadName, int threadCount) {
+        return new RpcTransport(threadName, threadCount, clusterSecret, tls);
+    }
+
+    /** Creates a server that accepts connections after {@link RpcServer#bindAddress}. */
+    public RpcServer createServer() {
+        return new RpcServer(this);
+    }
+
+    /** Creates a client that connects on its first call. */
+    public RpcClient createClient(InetSocketAddress address) {
+        return createClient(address, (methodId, payload) -> {});
+    }
+
+    public RpcClient createClient(InetSocketAddress address, RpcClient.Listener listener) {
+        return new RpcClient(this, eventLoops.next(), address, listener);
+    }
+
+    /** Returns the bytes received on all connections, including frame headers and excluding TLS overhead. */
+    public long getReceivedBytes() {
+        return receivedBytes.sum();
+    }
+
+    public long getSentBytes() {
+        return sentBytes.sum();
+    }
+
+    void countSentBytes(int byteCount) {
+        sentBytes.add(byteCount);
+    }
+
+    Bootstrap createClientBootstrap(EventLoop eventLoop, ChannelHandler frameHandler) {
+        return new Bootstrap()
+                .group(eventLoop)
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(createInitializer(false, channel -> frameHandler));
+    }
+
+    ServerBootstrap createServerBootstrap(Function<Channel, ChannelHandler> frameHandlerFactory) {
+        return new ServerBootstrap()
+                .group(eventLoops)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(createInitializer(true, frameHandlerFactory));
+    }
+
+    private ChannelHandler createInitializer(boolean isServer, Function<Channel, ChannelHandler> frameHandlerFactory) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 65536, 512 << 10));
+                channel.pipeline().addLast(new FlushConsolidationHandler());
+                if (tls != null) {
+                    channel.pipeline()
+                            .addLast(
+                                    (isServer ? tls.serverContext() : tls.clientContext()).newHandler(channel.alloc()));
+                }
+                channel.pipeline()
+                        .addLast(
+                                new FrameDecoder(receivedBytes),
+                                new Handshake(hmac, isServer),
+                                frameHandlerFactory.apply(channel));
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.common.rpc;
+
+import org.jspecify.annotations.NullMarked;
