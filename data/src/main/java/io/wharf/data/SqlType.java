@@ -1,6 +1,6 @@
 package io.wharf.data;
 
-import java.util.UUID;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +58,32 @@ public record SqlType(
 
     public int getOid() {
         return elementType == null ? kind.getOid() : elementType.kind.getArrayOid();
+    }
+
+    /** Returns the type without modifiers that has {@code oid}. */
+    public static Optional<SqlType> findByOid(int oid) {
+        for (TypeKind kind : TypeKind.values()) {
+            if (kind != TypeKind.ARRAY && oid != 0 && (kind.getOid() == oid || kind.getArrayOid() == oid)) {
+                return Optional.of(kind.getOid() == oid ? of(kind) : createArray(of(kind)));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the modifiers as {@code pg_attribute.atttypmod} encodes them. */
+    public int encodeModifiers() {
+        if (elementType != null) {
+            return elementType.encodeModifiers();
+        }
+        if (precision == UNSPECIFIED) {
+            return -1;
+        }
+        return switch (kind) {
+            case NUMERIC -> (precision << 16 | scale) + Integer.BYTES;
+            case VARCHAR, CHAR -> precision + Integer.BYTES;
+            case INTERVAL -> 0x7FFF << 16 | precision;
+            default -> precision;
+        };
     }
 
     public VectorKind getVectorKind() {

@@ -83,4 +83,18 @@ public enum TypeKind {
     public int getArrayOid() {
         return arrayOid;
     }
+
+    /** Returns {@code pg_type.typlen}: the byte count of a fixed-length type, otherwise a negative number. */
+    public int getStorageLength() {
+        return switch (this) {
+            case BOOLEAN, INTERNAL_CHAR -> 1;
+            case SMALLINT -> 2;
+            case INTEGER, REAL, OID, DATE -> 4;
+            case BIGINT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ -> 8;
+            case INTERVAL, UUID -> 16;
+            case NAME -> 64;
+            case UNKNOWN -> -2;
+            default -> -1;
+        };
+    }
 }

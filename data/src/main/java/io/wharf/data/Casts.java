@@ -1,0 +1,178 @@
+package io.wharf.data;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.format.JsonText;
+import io.wharf.data.format.TextFormat;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** PostgreSQL's casts between the supported types. */
+public final class Casts {
+    /** Each list is in order of widening: a cast forwards is implicit, and one backwards needs an assignment. */
+    private static final List<List<TypeKind>> WIDENING_ORDERS = List.of(
+            List.of(
+                    TypeKind.SMALLINT,
+                    TypeKind.INTEGER,
+                    TypeKind.BIGINT,
+                    TypeKind.NUMERIC,
+                    TypeKind.REAL,
+                    TypeKind.DOUBLE),
+            List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ),
+            List.of(TypeKind.TIME, TypeKind.INTERVAL),
+            List.of(TypeKind.INTEGER, TypeKind.OID),
+            List.of(TypeKind.BIGINT, TypeKind.OID),
+            List.of(TypeKind.INTERNAL_CHAR, TypeKind.TEXT));
+
+    private static final Set<TypeKind> STRING_KINDS =
+            EnumSet.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR, TypeKind.NAME);
+
+    private Casts() {}
+
+    /** Returns the least context that allows the cast, or empty if there is no such cast. Modifiers do not matter. */
+    public static Optional<CastContext> findCastContext(SqlType from, SqlType to) {
+        if (from.elementType() != null && to.elementType() != null) {
+            return findCastContext(from.elementType(), to.elementType());
+        }
+        return Optional.ofNullable(findKindContext(from.kind(), to.kind()));
+    }
+
+    /** Casts {@code value}, which may be null, and enforces the modifiers of {@code to}. */
+    public static @Nullable Object castValue(
+            @Nullable Object value, SqlType from, SqlType to, CastContext context, ZoneId timeZone) {
+        if (value == null) {
+            return null;
+        }
+        if (to.elementType() == null) {
+            return TypeModifiers.enforceModifiers(convertValue(value, from, to.kind(), timeZone), to, context);
+        }
+        if (from.elementType() == null) {
+            SqlType textArray = SqlType.createArray(SqlType.TEXT);
+            return castValue(
+                    TextFormat.parseValue((String) value, textArray, timeZone), textArray, to, context, timeZone);
+        }
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (Object element : (List<?>) value) {
+            elements.add(castValue(element, from.elementType(), to.elementType(), context, timeZone));
+        }
+        return elements;
+    }
+
+    private static @Nullable CastContext findKindContext(TypeKind from, TypeKind to) {
+        if (from == to || from == TypeKind.UNKNOWN) {
+            return CastContext.IMPLICIT;
+        }
+        for (List<TypeKind> order : WIDENING_ORDERS) {
+            if (order.contains(from) && order.contains(to)) {
+                return order.indexOf(from) < order.indexOf(to) ? CastContext.IMPLICIT : CastContext.ASSIGNMENT;
+            }
+        }
+        if (STRING_KINDS.contains(to)) {
+            boolean implicit = STRING_KINDS.contains(from) && (from != TypeKind.NAME || to == TypeKind.TEXT);
+            return implicit ? CastContext.IMPLICIT : CastContext.ASSIGNMENT;
+        }
+        return switch (from) {
+            case TEXT, NAME -> CastContext.EXPLICIT;
+            case VARCHAR, CHAR -> to == TypeKind.INTERNAL_CHAR ? CastContext.ASSIGNMENT : CastContext.EXPLICIT;
+            case SMALLINT -> to == TypeKind.OID ? CastContext.IMPLICIT : null;
+            case INTEGER -> to == TypeKind.BOOLEAN ? CastContext.EXPLICIT : null;
+            case BOOLEAN -> to == TypeKind.INTEGER ? CastContext.EXPLICIT : null;
+            case TIMESTAMP, TIMESTAMPTZ -> to == TypeKind.TIME ? CastContext.ASSIGNMENT : null;
+            case JSON -> to == TypeKind.JSONB ? CastContext.ASSIGNMENT : null;
+            case JSONB ->
+                switch (to) {
+                    case JSON -> CastContext.ASSIGNMENT;
+                    case BOOLEAN, SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> CastContext.EXPLICIT;
+                    default -> null;
+                };
+            default -> null;
+        };
+    }
+
+    private static Object convertValue(Object value, SqlType from, TypeKind to, ZoneId timeZone) {
+        if (from.kind() == to) {
+            return value;
+        }
+        if (STRING_KINDS.contains(to)) {
+            return value instanceof String || value instanceof Boolean
+                    ? value.toString()
+                    : TextFormat.formatValue(value, from, timeZone);
+        }
+        return switch (from.kind()) {
+            case BOOLEAN -> (Boolean) value ? 1L : 0L;
+            case SMALLINT, INTEGER, BIGINT, OID -> convertInteger((Long) value, from.kind(), to);
+            case REAL, DOUBLE -> convertFloat((Double) value, from.kind(), to);
+            case NUMERIC -> convertNumeric((BigDecimal) value, to);
+            case DATE -> convertLocalTimestamp(DateTimes.convertDateToTimestamp((Long) value), to, timeZone);
+            case TIMESTAMP -> convertLocalTimestamp((Long) value, to, timeZone);
+            case TIMESTAMPTZ ->
+                convertLocalTimestamp(DateTimes.convertUtcToLocal((Long) value, timeZone), to, timeZone);
+            case TIME -> new Interval(0, 0, (Long) value);
+            case INTERVAL -> Math.floorMod(((Interval) value).microseconds(), DateTimes.MICROS_PER_DAY);
+            case JSONB -> convertJsonb((String) value, to);
+            default -> TextFormat.parseValue((String) value, SqlType.of(to), timeZone);
+        };
+    }
+
+    private static Object convertInteger(long value, TypeKind from, TypeKind to) {
+        return switch (to) {
+            case BOOLEAN -> value != 0;
+            case REAL -> (double) (float) value;
+            case DOUBLE -> (double) value;
+            case NUMERIC -> BigDecimal.valueOf(value);
+            case OID -> from == TypeKind.BIGINT ? Numerics.checkRange(value, to) : Integer.toUnsignedLong((int) value);
+            default -> Numerics.checkRange(from == TypeKind.OID && to == TypeKind.INTEGER ? (int) value : value, to);
+        };
+    }
+
+    private static Object convertFloat(double value, TypeKind from, TypeKind to) {
+        return switch (to) {
+            case REAL -> Numerics.roundToReal(value);
+            case DOUBLE -> value;
+            case NUMERIC -> Numerics.convertFloat(value, from);
+            default -> Numerics.roundToInteger(value, to);
+        };
+    }
+
+    private static Object convertNumeric(BigDecimal value, TypeKind to) {
+        return switch (to) {
+            case NUMERIC -> value;
+            case REAL, DOUBLE -> TextFormat.parseValue(value.toString(), SqlType.of(to), ZoneOffset.UTC);
+            default -> Numerics.roundToInteger(value, to);
+        };
+    }
+
+    private static long convertLocalTimestamp(long timestamp, TypeKind to, ZoneId timeZone) {
+        return switch (to) {
+            case DATE -> DateTimes.convertTimestampToDate(timestamp);
+            case TIMESTAMPTZ -> DateTimes.convertLocalToUtc(timestamp, timeZone);
+            case TIME -> {
+                if (DateTimes.isInfiniteTimestamp(timestamp)) {
+                    throw WharfException.createUnsupported("casting an infinite timestamp to time");
+                }
+                yield Math.floorMod(timestamp, DateTimes.MICROS_PER_DAY);
+            }
+            default -> timestamp;
+        };
+    }
+
+    private static Object convertJsonb(String text, TypeKind to) {
+        if (to == TypeKind.JSON) {
+            return text;
+        }
+        String jsonType = JsonText.getTypeName(text);
+        if (!jsonType.equals(to == TypeKind.BOOLEAN ? "boolean" : "number")) {
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "cannot cast jsonb " + jsonType + " to type " + to.getDisplayName());
+        }
+        return to == TypeKind.BOOLEAN ? text.equals("true") : convertNumeric(new BigDecimal(text), to);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.data.format;
+
+import org.jspecify.annotations.NullMarked;
