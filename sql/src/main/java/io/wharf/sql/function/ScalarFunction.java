@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the PostgreSQL function name or operator symbol, such as {@code lower} or {@code +}
  * @param strict whether a NULL argument yields NULL without a call of {@code implementation}
- * @param sqlTemplate DuckDB SQL with {@code {0}}, {@code {1}} for the arguments; if null, DuckDB calls {@code implementation}
+ * @param sqlTemplate DuckDB SQL with {@code {0}}, {@code {1}} for the arguments, {@code {*}} for all of them and {@code
+ *     {java}} for a call of {@code implementation}; its value is cast to {@code resultType}. The template of a STABLE
+ *     function assumes the session time zone UTC. If null, DuckDB calls {@code implementation}
  * @param implementation the Java form; if null, only DuckDB can evaluate the function
  */
 public record ScalarFunction(

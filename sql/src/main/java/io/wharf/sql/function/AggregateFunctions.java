@@ -1,0 +1,144 @@
+package io.wharf.sql.function;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.Numerics;
+import io.wharf.data.SqlType;
+import io.wharf.data.Values;
+import io.wharf.sql.function.AggregateForm.Part;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The general-purpose and ordered-set aggregates. */
+final class AggregateFunctions {
+    static final Part COUNT = new Part("count({key0})", SqlType.BIGINT);
+
+    private static final String ORDERED_TYPES =
+            "int2, int4, int8, oid, float4, float8, numeric, text, bpchar, bytea, date, time, timestamp, timestamptz, interval";
+
+    private AggregateFunctions() {}
+
+    static void defineAll(Registry registry) {
+        defineNative(registry.define("count() -> int8"), "count(*)", SqlType.BIGINT);
+        defineNative(registry.define("count(any) -> int8"), COUNT.sqlTemplate(), SqlType.BIGINT);
+        defineNative(registry.define("grouping(any...) -> int4"), "grouping({*})", SqlType.INTEGER);
+        for (String name : List.of("min", "max")) {
+            defineSameType(
+                    registry.define(name + "(T) -> T for T in " + ORDERED_TYPES, name + "(anyarray) -> anyarray"),
+                    name + "({0})");
+        }
+        defineSameType(registry.define("any_value(anyelement) -> anyelement"), "any_value({0})");
+        defineSameType(registry.define("bool_and, every(bool) -> bool"), "bool_and({0})");
+        defineSameType(registry.define("bool_or(bool) -> bool"), "bool_or({0})");
+        for (String name : List.of("bit_and", "bit_or", "bit_xor")) {
+            defineSameType(registry.define(name + "(T) -> T for T in int2, int4, int8"), name + "({0})");
+        }
+        defineNative(
+                registry.define("string_agg(text, text) -> text"), "string_agg({0}, coalesce({1}, ''))", SqlType.TEXT);
+        registry.define("array_agg(anyelement) -> anyarray")
+                .withParts(site -> List.of(collectValues(site, 0)))
+                .withSql("{0}");
+        defineSums(registry);
+        defineOrderedSets(registry);
+    }
+
+    /** Defines an aggregate that is one native call. */
+    static void defineNative(Definition definition, String template, SqlType type) {
+        definition.withParts(site -> List.of(new Part(template, type))).withSql("{0}");
+    }
+
+    /** Defines an aggregate that is one native call with the type of its first argument. */
+    static void defineSameType(Definition definition, String template) {
+        definition
+                .withResultType(site -> site.getType(0))
+                .withParts(site -> List.of(new Part(template, site.getType(0))))
+                .withSql("{0}");
+    }
+
+    /** Returns the part that collects all values of an argument, NULLs included. */
+    static Part collectValues(CallSite site, int index) {
+        return new Part("list({" + index + "})", SqlType.createArray(site.getType(index)));
+    }
+
+    private static void defineSums(Registry registry) {
+        defineNative(registry.define("sum(T) -> int8 for T in int2, int4"), "sum({0})", SqlType.BIGINT);
+        defineSameType(registry.define("sum(T) -> T for T in float4, float8"), "sum({0})");
+        defineNative(registry.define("avg(T) -> float8 for T in float4, float8"), "avg({0})", SqlType.DOUBLE);
+        registry.define("sum(T) -> numeric for T in int8, numeric")
+                .withResultType(site -> NumericTypes.deriveSumType(NumericTypes.findExactType(site.getType(0))))
+                .withParts(site -> createSumParts(site.getType(0)))
+                .withSqlRule(site -> site.argumentTypes().size() == 1
+                        ? "{0}"
+                        : "CASE WHEN {0} IS NOT NULL THEN struct_pack(value := {0}, scale := {1}) END");
+        registry.define("avg(T) -> numeric for T in int2, int4, int8, numeric")
+                .withParts(site -> Stream.concat(Stream.of(COUNT), createSumParts(site.getType(0)).stream())
+                        .toList())
+                .withJava(call -> Numerics.divide(
+                        call.getDecimal(1)
+                                .setScale(call.getInt(2, call.getDecimal(1).scale()), RoundingMode.HALF_UP),
+                        BigDecimal.valueOf(call.getLong(0))));
+    }
+
+    /** Returns the sum and, for an unconstrained numeric, the largest display scale. */
+    private static List<Part> createSumParts(SqlType type) {
+        if (!NumericTypes.isUnconstrained(type)) {
+            return List.of(new Part("sum({0})", NumericTypes.deriveSumType(NumericTypes.findExactType(type))));
+        }
+        SqlType sumType = SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, NumericTypes.MAX_STATIC_SCALE);
+        return List.of(
+                new Part("sum({key0})", sumType), new Part("max(struct_extract({0}, 'scale'))", SqlType.INTEGER));
+    }
+
+    private static void defineOrderedSets(Registry registry) {
+        defineNative(
+                registry.define("percentile_cont(float8, float8) -> float8"),
+                "percentile_cont({0}) WITHIN GROUP ()",
+                SqlType.DOUBLE);
+        defineNative(
+                registry.define("percentile_cont(float8[], float8) -> float8[]"),
+                "percentile_cont({0}) WITHIN GROUP ()",
+                SqlType.createArray(SqlType.DOUBLE));
+        registry.define("percentile_disc(float8, anyelement) -> anyelement")
+                .withParts(site -> List.of(new Part("any_value({0})", SqlType.DOUBLE), collectValues(site, 1)))
+                .withJava(call -> selectPercentile(call.getList(1), call.getDouble(0)));
+        registry.define("percentile_disc(float8[], anyelement) -> anyarray")
+                .withParts(site -> List.of(new Part("any_value({0})", site.getType(0)), collectValues(site, 1)))
+                .withJava(call -> call.getList(0).stream()
+                        .map(fraction -> fraction == null ? null : selectPercentile(call.getList(1), (Double) fraction))
+                        .toList());
+        registry.define("mode(anyelement) -> anyelement")
+                .withParts(site -> List.of(collectValues(site, 0)))
+                .withJava(call -> selectMode(call.getList(0)));
+    }
+
+    private static @Nullable Object selectPercentile(List<?> sortedValues, double fraction) {
+        if (!(fraction >= 0 && fraction <= 1)) {
+            throw new WharfException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "percentile value " + fraction + " is not between 0 and 1");
+        }
+        List<?> values = sortedValues.stream().filter(Objects::nonNull).toList();
+        return values.isEmpty() ? null : values.get(Math.max(0, (int) Math.ceil(fraction * values.size()) - 1));
+    }
+
+    /** Returns the first of the most frequent non-NULL values. */
+    private static @Nullable Object selectMode(List<?> sortedValues) {
+        List<?> values = sortedValues.stream().filter(Objects::nonNull).toList();
+        Object mode = null;
+        int longestRun = 0;
+        int runStart = 0;
+        for (int index = 0; index < values.size(); index++) {
+            if (Values.compareValues(values.get(runStart), values.get(index)) != 0) {
+                runStart = index;
+            }
+            if (index - runStart >= longestRun) {
+                longestRun = index - runStart + 1;
+                mode = values.get(runStart);
+            }
+        }
+        return mode;
+    }
+}

@@ -1,0 +1,120 @@
+package io.wharf.sql.function;
+
+import io.wharf.data.SqlType;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the overloads that one {@link Registry#define} call declares are computed. {@link ScalarFunction} describes the
+ * template syntax. The Java form may ignore the range of its result type, which is checked here.
+ */
+final class Definition {
+    @FunctionalInterface
+    interface JavaForm {
+        @Nullable
+        Object compute(Arguments arguments);
+    }
+
+    @FunctionalInterface
+    interface TemplateRule {
+        /** Returns null if DuckDB has no exact native form for {@code site}. */
+        @Nullable
+        String findTemplate(CallSite site);
+    }
+
+    private Volatility volatility = Volatility.IMMUTABLE;
+    private boolean strict = true;
+    private @Nullable Function<CallSite, SqlType> resultTypeRule;
+    private TemplateRule templateRule = site -> null;
+    private @Nullable JavaForm javaForm;
+    private Function<CallSite, List<AggregateForm.Part>> partsRule = site -> List.of();
+
+    /** Returns a template that leaves the rows for which {@code condition} holds to the Java form. */
+    static String guardTemplate(String template, String condition) {
+        return "CASE WHEN " + condition + " THEN {java} ELSE " + template + " END";
+    }
+
+    Definition withVolatility(Volatility volatility) {
+        this.volatility = volatility;
+        return this;
+    }
+
+    /** Declares that the result depends on the session. A template then applies only in the time zone UTC. */
+    Definition withSession() {
+        return withVolatility(Volatility.STABLE);
+    }
+
+    /** Declares that the function is also called on NULL arguments. */
+    Definition withNullArguments() {
+        strict = false;
+        return this;
+    }
+
+    /** Replaces the declared result type by one with modifiers. */
+    Definition withResultType(Function<CallSite, SqlType> rule) {
+        resultTypeRule = rule;
+        return this;
+    }
+
+    Definition withSql(String template) {
+        return withSqlRule(site -> template);
+    }
+
+    /** Uses {@code template}, except for the rows for which the SQL {@code javaCondition} holds. */
+    Definition withSql(String template, String javaCondition) {
+        return withSql(guardTemplate(template, javaCondition));
+    }
+
+    /** Templates never apply if an argument or the result is an unconstrained numeric and there is a Java form. */
+    Definition withSqlRule(TemplateRule rule) {
+        templateRule = rule;
+        return this;
+    }
+
+    Definition withJava(JavaForm form) {
+        javaForm = form;
+        return this;
+    }
+
+    /** Declares the native aggregates whose results are the arguments of this aggregate's template and Java form. */
+    Definition withParts(Function<CallSite, List<AggregateForm.Part>> rule) {
+        partsRule = rule;
+        return this;
+    }
+
+    SqlType deriveResultType(CallSite site, SqlType declaredType) {
+        return resultTypeRule == null ? declaredType : resultTypeRule.apply(site);
+    }
+
+    List<AggregateForm.Part> createParts(CallSite site) {
+        return partsRule.apply(site);
+    }
+
+    ScalarFunction createFunction(String name, CallSite site, SqlType resultType) {
+        List<SqlType> types = site.argumentTypes();
+        JavaForm form = javaForm;
+        if (form == null) {
+            return new ScalarFunction(
+                    name, types, resultType, volatility, strict, templateRule.findTemplate(site), null);
+        }
+        boolean isUnconstrained =
+                NumericTypes.isUnconstrained(resultType) || types.stream().anyMatch(NumericTypes::isUnconstrained);
+        ScalarImplementation implementation = (values, session) -> {
+            try {
+                Object result = form.compute(new Arguments(values, types, session));
+                return result == null ? null : Results.fitResult(result, resultType);
+            } catch (ArithmeticException | java.time.DateTimeException exception) {
+                throw Results.createOverflow(resultType);
+            }
+        };
+        return new ScalarFunction(
+                name,
+                types,
+                resultType,
+                volatility,
+                strict,
+                isUnconstrained ? null : templateRule.findTemplate(site),
+                implementation);
+    }
+}

@@ -1,0 +1,153 @@
+package io.wharf.sql.function;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.sql.plan.Expression;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The built-in functions and operators. The resolve methods follow PostgreSQL's overload resolution, accept arguments of
+ * type UNKNOWN, and throw 42883 or 42725. The caller casts each argument to the resolved argument type.
+ */
+public final class FunctionCatalog {
+    private static final Registry SCALARS = new Registry();
+    private static final Registry AGGREGATES = new Registry();
+    private static final Registry WINDOW_FUNCTIONS = new Registry();
+    private static final Registry SET_COLUMNS = new Registry();
+    private static final Set<String> ORDERED_SET_AGGREGATES = Set.of("percentile_cont", "percentile_disc", "mode");
+
+    static {
+        ArithmeticOperators.defineAll(SCALARS);
+        AggregateFunctions.defineAll(AGGREGATES);
+        WindowFunctions.defineAll(WINDOW_FUNCTIONS);
+        SetFunctions.defineAll(SET_COLUMNS);
+    }
+
+    private FunctionCatalog() {}
+
+    public static boolean isAggregate(String name) {
+        return !AGGREGATES.getOverloads(name).isEmpty();
+    }
+
+    /** Returns whether {@code name} is an aggregate that requires WITHIN GROUP. */
+    public static boolean isOrderedSetAggregate(String name) {
+        return ORDERED_SET_AGGREGATES.contains(name);
+    }
+
+    /** Returns whether {@code name} is a function that requires OVER. */
+    public static boolean isWindowFunction(String name) {
+        return !WINDOW_FUNCTIONS.getOverloads(name).isEmpty();
+    }
+
+    public static boolean isTableFunction(String name) {
+        return !SET_COLUMNS
+                .getOverloads(SetFunctions.listColumnFunctions(name).getFirst())
+                .isEmpty();
+    }
+
+    public static ScalarFunction resolveScalar(String name, List<SqlType> argumentTypes) {
+        return bindOverload(SCALARS.getOverloads(name), name, argumentTypes, false)
+                .createFunction(Map.of());
+    }
+
+    /** Resolves a binary operator, or a prefix operator if there is one argument. */
+    public static ScalarFunction resolveOperator(String symbol, List<SqlType> argumentTypes) {
+        return bindOverload(SCALARS.getOverloads(symbol), symbol, argumentTypes, true)
+                .createFunction(Map.of());
+    }
+
+    /**
+     * Returns the call of {@code function} on {@code arguments}, which have its argument types. Constant arguments may
+     * give the call a tighter result type and a faster template, as in {@code round(x, 2)}.
+     */
+    public static Expression.Call createCall(ScalarFunction function, List<Expression> arguments) {
+        Map<Integer, Object> constants = new HashMap<>();
+        for (int index = 0; index < arguments.size(); index++) {
+            if (arguments.get(index) instanceof Expression.Constant constant && constant.value() != null) {
+                constants.put(index, constant.value());
+            }
+        }
+        List<Overload> overloads = SCALARS.getOverloads(function.name());
+        if (constants.isEmpty() || overloads.isEmpty()) {
+            return new Expression.Call(function, arguments);
+        }
+        Overload.Binding binding = bindOverload(overloads, function.name(), function.argumentTypes(), false);
+        return new Expression.Call(binding.createFunction(constants), arguments);
+    }
+
+    /** Resolves an aggregate or a window function. */
+    public static AggregateFunction resolveAggregate(String name, List<SqlType> argumentTypes) {
+        Overload.Binding binding = bindAggregate(name, argumentTypes);
+        return new AggregateFunction(name, binding.argumentTypes(), binding.deriveResultType(Map.of()));
+    }
+
+    public static AggregateForm getAggregateForm(AggregateFunction function) {
+        Definition definition = bindAggregate(function.name(), function.argumentTypes())
+                .overload()
+                .definition();
+        List<AggregateForm.Part> parts = definition.createParts(new CallSite(function.argumentTypes(), Map.of()));
+        CallSite finisherSite =
+                new CallSite(parts.stream().map(AggregateForm.Part::type).toList(), Map.of());
+        String finisherName = "finish " + function.name() + function.argumentTypes();
+        return new AggregateForm(parts, definition.createFunction(finisherName, finisherSite, function.resultType()));
+    }
+
+    public static SetFunction resolveTableFunction(String name, List<SqlType> argumentTypes) {
+        List<SetFunction.Column> columns = new ArrayList<>();
+        for (String columnFunction : SetFunctions.listColumnFunctions(name)) {
+            ScalarFunction values = bindOverload(SET_COLUMNS.getOverloads(columnFunction), name, argumentTypes, false)
+                    .createFunction(Map.of());
+            String columnName = columnFunction.substring(columnFunction.indexOf('.') + 1);
+            columns.add(new SetFunction.Column(
+                    columnName, Objects.requireNonNull(values.resultType().elementType()), values));
+        }
+        return new SetFunction(name, columns.getFirst().values().argumentTypes(), List.copyOf(columns));
+    }
+
+    /** Returns every scalar function and operator whose parameter types are all concrete, sorted by signature. */
+    public static List<ScalarFunction> listScalarFunctions() {
+        return SCALARS.listOverloads().stream()
+                .filter(overload ->
+                        overload.parameters().stream().allMatch(parameter -> parameter.concreteType() != null))
+                .map(overload -> overload.bindTypes(
+                                Collections.nCopies(overload.parameters().size(), SqlType.UNKNOWN))
+                        .createFunction(Map.of()))
+                .sorted(Comparator.comparing(function -> function.name() + function.argumentTypes()))
+                .toList();
+    }
+
+    private static Overload.Binding bindAggregate(String name, List<SqlType> argumentTypes) {
+        Registry registry = isWindowFunction(name) ? WINDOW_FUNCTIONS : AGGREGATES;
+        return bindOverload(registry.getOverloads(name), name, argumentTypes, false);
+    }
+
+    private static Overload.Binding bindOverload(
+            List<Overload> overloads, String name, List<SqlType> types, boolean isOperator) {
+        List<Overload> candidates = OverloadResolution.selectOverloads(overloads, types, isOperator);
+        if (candidates.size() == 1) {
+            return candidates.getFirst().bindTypes(types);
+        }
+        List<String> typeNames =
+                types.stream().map(FunctionCatalog::formatTypeName).toList();
+        String problem = candidates.isEmpty() ? "does not exist" : "is not unique";
+        String message = isOperator
+                ? "operator " + problem + ": " + (types.size() > 1 ? typeNames.getFirst() + " " : "") + name + " "
+                        + typeNames.getLast()
+                : "function " + name + "(" + String.join(", ", typeNames) + ") " + problem;
+        throw new WharfException(
+                        candidates.isEmpty() ? SqlState.UNDEFINED_FUNCTION : SqlState.AMBIGUOUS_FUNCTION, message)
+                .withHint("You might need to add explicit type casts.");
+    }
+
+    private static String formatTypeName(SqlType type) {
+        return type.elementType() == null ? type.kind().getDisplayName() : formatTypeName(type.elementType()) + "[]";
+    }
+}

@@ -1,0 +1,40 @@
+package io.wharf.sql.function;
+
+import io.wharf.data.SqlType;
+import java.util.UUID;
+
+/** PostgreSQL's {@code typcategory}, which guides the choice among implicit casts. */
+enum TypeCategory {
+    ARRAY,
+    BOOLEAN,
+    DATETIME,
+    NUMERIC,
+    PSEUDO,
+    STRING,
+    TIMESPAN,
+    USER_DEFINED,
+    INTERNAL,
+    UNKNOWN;
+
+    static TypeCategory of(SqlType type) {
+        return switch (type.kind()) {
+            case ARRAY -> ARRAY;
+            case BOOLEAN -> BOOLEAN;
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DATETIME;
+            case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, OID -> NUMERIC;
+            case TEXT, VARCHAR, CHAR, NAME -> STRING;
+            case INTERVAL -> TIMESPAN;
+            case UUID, BYTEA, JSON, JSONB -> USER_DEFINED;
+            case INTERNAL_CHAR -> INTERNAL;
+            case UNKNOWN -> UNKNOWN;
+        };
+    }
+
+    /** Returns PostgreSQL's {@code typispreferred}. */
+    static boolean isPreferred(SqlType type) {
+        return switch (type.kind()) {
+            case BOOLEAN, DOUBLE, OID, TEXT, TIMESTAMPTZ, INTERVAL -> true;
+            default -> false;
+        };
+    }
+}

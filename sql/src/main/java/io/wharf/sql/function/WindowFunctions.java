@@ -1,0 +1,29 @@
+package io.wharf.sql.function;
+
+import io.wharf.data.SqlType;
+import java.util.List;
+
+/** The functions that require an OVER clause. */
+final class WindowFunctions {
+    private WindowFunctions() {}
+
+    static void defineAll(Registry registry) {
+        for (String name : List.of("row_number", "rank", "dense_rank")) {
+            AggregateFunctions.defineNative(registry.define(name + "() -> int8"), name + "()", SqlType.BIGINT);
+        }
+        for (String name : List.of("percent_rank", "cume_dist")) {
+            AggregateFunctions.defineNative(registry.define(name + "() -> float8"), name + "()", SqlType.DOUBLE);
+        }
+        AggregateFunctions.defineNative(registry.define("ntile(int4) -> int4"), "ntile({0})", SqlType.INTEGER);
+        for (String name : List.of("lag", "lead")) {
+            AggregateFunctions.defineSameType(
+                    registry.define(name + "(anyelement, int4?, anyelement?) -> anyelement"), name + "({*})");
+        }
+        for (String name : List.of("first_value", "last_value")) {
+            AggregateFunctions.defineSameType(registry.define(name + "(anyelement) -> anyelement"), name + "({0})");
+        }
+        AggregateFunctions.defineSameType(
+                registry.define("nth_value(anyelement, int4) -> anyelement"),
+                "nth_value({0}, CASE WHEN {1} < 1 THEN error('22016:argument of nth_value must be greater than zero') ELSE {1} END)");
+    }
+}
