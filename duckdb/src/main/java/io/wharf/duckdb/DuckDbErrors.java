@@ -1,0 +1,105 @@
+package io.wharf.duckdb;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts DuckDB's error messages to exceptions, and carries exceptions of Java callbacks through DuckDB. */
+final class DuckDbErrors {
+    private record Rule(
+            Pattern pattern, SqlState sqlState, @Nullable String message) {
+        Rule(String regex, SqlState sqlState, @Nullable String message) {
+            this(Pattern.compile(regex), sqlState, message);
+        }
+    }
+
+    /** The first rule whose pattern occurs in the message applies. A rule without a message keeps DuckDB's. */
+    private static final List<Rule> RULES = List.of(
+            new Rule("(?i)^INTERRUPT Error", SqlState.QUERY_CANCELED, "canceling statement due to user request"),
+            new Rule("^Out of Memory Error", SqlState.OUT_OF_MEMORY, null),
+            new Rule("^IO Error.*No space left", SqlState.DISK_FULL, null),
+            new Rule("^IO Error", SqlState.IO_ERROR, null),
+            new Rule("^Permission Error", SqlState.INSUFFICIENT_PRIVILEGE, null),
+            new Rule("^Not implemented Error", SqlState.FEATURE_NOT_SUPPORTED, null),
+            new Rule("(?i)^[\\w ]+: (division|modulo) by zero", SqlState.DIVISION_BY_ZERO, "division by zero"),
+            new Rule(
+                    "^[\\w ]+: More than one row returned by a subquery",
+                    SqlState.CARDINALITY_VIOLATION,
+                    "more than one row returned by a subquery used as an expression"),
+            new Rule("^[\\w ]+: cannot take logarithm", SqlState.INVALID_ARGUMENT_FOR_LOGARITHM, null),
+            new Rule("^[\\w ]+: cannot take square root", SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, null),
+            new Rule("^Conversion Error: Could not convert string", SqlState.INVALID_TEXT_REPRESENTATION, null),
+            new Rule(
+                    "(?i)^(Out of Range|Conversion) Error.*\\b(date|timestamp|interval)",
+                    SqlState.DATETIME_FIELD_OVERFLOW,
+                    null),
+            new Rule("^(Out of Range|Conversion|Decimal) Error", SqlState.NUMERIC_VALUE_OUT_OF_RANGE, null),
+            new Rule("(?i)^[\\w ]+: Max expression depth", SqlState.STATEMENT_TOO_COMPLEX, "statement is too complex"),
+            new Rule("^Invalid Input Error", SqlState.INVALID_PARAMETER_VALUE, null));
+
+    private static final String CALLBACK_PREFIX = "wharf-callback-failure-";
+    private static final Pattern CALLBACK_FAILURE = Pattern.compile(CALLBACK_PREFIX + "([0-9a-f-]{36})");
+    private static final Pattern RAISED_ERROR =
+            Pattern.compile("Invalid Input Error: ([0-9A-Z]{5}):(.*)", Pattern.DOTALL);
+    private static final Pattern ERROR_CLASS = Pattern.compile("^[\\w ]+ Error: ");
+
+    /** Bounded, because DuckDB discards some failures, such as those of constant folding or of a second worker. */
+    private static final Cache<String, Throwable> CALLBACK_FAILURES = CacheBuilder.newBuilder()
+            .maximumSize(10_000)
+            .expireAfterWrite(Duration.ofMinutes(5))
+            .build();
+
+    private DuckDbErrors() {}
+
+    /** Runs the body of a callback, and reports its failure to DuckDB with {@code setError}. */
+    static long guardCallback(long callbackInfo, NativeFunction setError, Runnable body) {
+        try {
+            body.run();
+        } catch (Throwable failure) {
+            String token = UUID.randomUUID().toString();
+            CALLBACK_FAILURES.put(token, failure);
+            setError.callWithString(callbackInfo, CALLBACK_PREFIX + token);
+        }
+        return 0;
+    }
+
+    static WharfException convertError(long messagePointer) {
+        return convertError(NativeLibrary.readString(messagePointer));
+    }
+
+    static WharfException convertError(String message) {
+        Matcher callback = CALLBACK_FAILURE.matcher(message);
+        Throwable failure = callback.find() ? CALLBACK_FAILURES.asMap().remove(callback.group(1)) : null;
+        if (failure != null) {
+            return failure instanceof WharfException exception
+                    ? exception
+                    : new WharfException(SqlState.INTERNAL_ERROR, failure.toString(), failure);
+        }
+        Matcher raised = RAISED_ERROR.matcher(message);
+        if (raised.matches()) {
+            for (SqlState sqlState : SqlState.values()) {
+                if (sqlState.getCode().equals(raised.group(1))) {
+                    return new WharfException(sqlState, raised.group(2));
+                }
+            }
+        }
+        for (Rule rule : RULES) {
+            if (rule.pattern().matcher(message).find()) {
+                // Later lines quote the generated SQL or advise on DuckDB's settings.
+                String firstLine = ERROR_CLASS
+                        .matcher(message.lines().findFirst().orElse(""))
+                        .replaceFirst("");
+                return new WharfException(rule.sqlState(), Objects.requireNonNullElse(rule.message(), firstLine));
+            }
+        }
+        return new WharfException(SqlState.INTERNAL_ERROR, message);
+    }
+}

@@ -1,0 +1,179 @@
+package io.wharf.duckdb;
+
+import static io.wharf.duckdb.NativeFunction.BIND_ADD_RESULT_COLUMN;
+import static io.wharf.duckdb.NativeFunction.BIND_GET_PARAMETER;
+import static io.wharf.duckdb.NativeFunction.BIND_SET_BIND_DATA;
+import static io.wharf.duckdb.NativeFunction.BIND_SET_CARDINALITY;
+import static io.wharf.duckdb.NativeFunction.BIND_SET_ERROR;
+import static io.wharf.duckdb.NativeFunction.CHUNK_CAPACITY;
+import static io.wharf.duckdb.NativeFunction.CREATE_TABLE_FUNCTION;
+import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_GET_VECTOR;
+import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_SET_SIZE;
+import static io.wharf.duckdb.NativeFunction.DESTROY_TABLE_FUNCTION;
+import static io.wharf.duckdb.NativeFunction.DESTROY_VALUE;
+import static io.wharf.duckdb.NativeFunction.FUNCTION_GET_INIT_DATA;
+import static io.wharf.duckdb.NativeFunction.FUNCTION_SET_ERROR;
+import static io.wharf.duckdb.NativeFunction.GET_INT64;
+import static io.wharf.duckdb.NativeFunction.INIT_GET_BIND_DATA;
+import static io.wharf.duckdb.NativeFunction.INIT_GET_COLUMN_COUNT;
+import static io.wharf.duckdb.NativeFunction.INIT_GET_COLUMN_INDEX;
+import static io.wharf.duckdb.NativeFunction.INIT_SET_ERROR;
+import static io.wharf.duckdb.NativeFunction.INIT_SET_INIT_DATA;
+import static io.wharf.duckdb.NativeFunction.INIT_SET_MAX_THREADS;
+import static io.wharf.duckdb.NativeFunction.REGISTER_TABLE_FUNCTION;
+import static io.wharf.duckdb.NativeFunction.TABLE_FUNCTION_ADD_PARAMETER;
+import static io.wharf.duckdb.NativeFunction.TABLE_FUNCTION_SET_BIND;
+import static io.wharf.duckdb.NativeFunction.TABLE_FUNCTION_SET_FUNCTION;
+import static io.wharf.duckdb.NativeFunction.TABLE_FUNCTION_SET_INIT;
+import static io.wharf.duckdb.NativeFunction.TABLE_FUNCTION_SET_NAME;
+import static io.wharf.duckdb.NativeFunction.TABLE_FUNCTION_SUPPORTS_PROJECTION_PUSHDOWN;
+import static io.wharf.duckdb.NativeFunction.isError;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Rows on the Java heap that queries scan through a table function. Close it after the last such query has ended. */
+public final class DuckDbRelation implements AutoCloseable {
+    /** The row count of a stream. */
+    static final long UNKNOWN_ROW_COUNT = -1;
+
+    private record Slice(RowBatch batch, int start, int count) {}
+
+    /** One scan, which DuckDB's workers share. */
+    private static final class Scan {
+        private final List<SqlType> types;
+        private final long[] columnIndexes;
+        private final RowStream rows;
+        private @Nullable RowBatch batch = new RowBatch(List.of(), 0);
+        private int position;
+
+        Scan(List<SqlType> types, long[] columnIndexes, RowStream rows) {
+            this.types = types;
+            this.columnIndexes = columnIndexes;
+            this.rows = rows;
+        }
+
+        void fillChunk(long chunk) {
+            Slice slice = takeSlice();
+            for (int outputIndex = 0; slice != null && outputIndex < columnIndexes.length; outputIndex++) {
+                long columnIndex = columnIndexes[outputIndex];
+                // A query that needs only the row count may request a column that does not exist.
+                if (columnIndex >= 0 && columnIndex < types.size()) {
+                    VectorWriter.writeVector(
+                            DATA_CHUNK_GET_VECTOR.call(chunk, outputIndex),
+                            types.get((int) columnIndex),
+                            slice.batch().getColumn((int) columnIndex),
+                            slice.start(),
+                            slice.count());
+                }
+            }
+            DATA_CHUNK_SET_SIZE.call(chunk, slice == null ? 0 : slice.count());
+        }
+
+        private synchronized @Nullable Slice takeSlice() {
+            while (batch != null && position == batch.rowCount()) {
+                batch = rows.readBatch();
+                position = 0;
+            }
+            if (batch == null) {
+                return null;
+            }
+            Slice slice = new Slice(batch, position, Math.min(CHUNK_CAPACITY, batch.rowCount() - position));
+            position += slice.count();
+            return slice;
+        }
+    }
+
+    private static final String FUNCTION_NAME = "wharf_relation";
+    private static final long ROWS_PER_WORKER = 100_000;
+    private static final HandleTable<DuckDbRelation> RELATIONS = new HandleTable<>();
+    private static final HandleTable<Scan> SCANS = new HandleTable<>();
+    private static final long DESTROY_SCAN_CALLBACK = NativeLibrary.exportCallback((scan, _, _) -> {
+        SCANS.removeEntry(scan);
+        return 0;
+    });
+    private static final long BIND_CALLBACK = NativeLibrary.exportCallback(
+            (info, _, _) -> DuckDbErrors.guardCallback(info, BIND_SET_ERROR, () -> bindScan(info)));
+    private static final long INIT_CALLBACK = NativeLibrary.exportCallback(
+            (info, _, _) -> DuckDbErrors.guardCallback(info, INIT_SET_ERROR, () -> startScan(info)));
+    private static final long SCAN_CALLBACK =
+            NativeLibrary.exportCallback((info, chunk, _) -> DuckDbErrors.guardCallback(
+                    info,
+                    FUNCTION_SET_ERROR,
+                    () -> SCANS.getEntry(FUNCTION_GET_INIT_DATA.call(info)).fillChunk(chunk)));
+
+    private final List<SqlType> types;
+    private final long rowCount;
+    private final Supplier<RowStream> openRows;
+    private final long handle;
+
+    /** @param openRows called once for each scan; the relation does not close the streams */
+    DuckDbRelation(List<SqlType> types, long rowCount, Supplier<RowStream> openRows) {
+        this.types = List.copyOf(types);
+        this.rowCount = rowCount;
+        this.openRows = openRows;
+        this.handle = RELATIONS.addEntry(this);
+    }
+
+    /** Returns a FROM item whose columns are named {@code c0}, {@code c1} and so on. */
+    public String getSql() {
+        return FUNCTION_NAME + "(" + handle + ")";
+    }
+
+    @Override
+    public void close() {
+        RELATIONS.removeEntry(handle);
+    }
+
+    static void registerTableFunction(long connection) {
+        long function = CREATE_TABLE_FUNCTION.call(0);
+        TABLE_FUNCTION_SET_NAME.callWithString(function, FUNCTION_NAME);
+        DuckDbTypes.applyToLogicalType(SqlType.BIGINT, type -> TABLE_FUNCTION_ADD_PARAMETER.call(function, type));
+        TABLE_FUNCTION_SUPPORTS_PROJECTION_PUSHDOWN.call(function, 1);
+        TABLE_FUNCTION_SET_BIND.call(function, BIND_CALLBACK);
+        TABLE_FUNCTION_SET_INIT.call(function, INIT_CALLBACK);
+        TABLE_FUNCTION_SET_FUNCTION.call(function, SCAN_CALLBACK);
+        long state = REGISTER_TABLE_FUNCTION.call(connection, function);
+        DESTROY_TABLE_FUNCTION.destroyHandle(function);
+        if (isError(state)) {
+            throw new WharfException(SqlState.INTERNAL_ERROR, "DuckDB refused to register " + FUNCTION_NAME);
+        }
+    }
+
+    private static void bindScan(long info) {
+        long parameter = BIND_GET_PARAMETER.call(info, 0);
+        long handle = GET_INT64.call(parameter);
+        DESTROY_VALUE.destroyHandle(parameter);
+        DuckDbRelation relation = RELATIONS.getEntry(handle);
+        // DuckDB requires at least one column.
+        List<SqlType> types = relation.types.isEmpty() ? List.of(SqlType.BIGINT) : relation.types;
+        try (Arena arena = Arena.ofConfined()) {
+            for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
+                long name = arena.allocateFrom("c" + columnIndex).address();
+                DuckDbTypes.applyToLogicalType(
+                        types.get(columnIndex), type -> BIND_ADD_RESULT_COLUMN.call(info, name, type));
+            }
+        }
+        if (relation.rowCount != UNKNOWN_ROW_COUNT) {
+            BIND_SET_CARDINALITY.call(info, relation.rowCount, 1);
+        }
+        BIND_SET_BIND_DATA.call(info, handle);
+    }
+
+    private static void startScan(long info) {
+        DuckDbRelation relation = RELATIONS.getEntry(INIT_GET_BIND_DATA.call(info));
+        long[] columnIndexes = new long[(int) INIT_GET_COLUMN_COUNT.call(info)];
+        Arrays.setAll(columnIndexes, outputIndex -> INIT_GET_COLUMN_INDEX.call(info, outputIndex));
+        Scan scan = new Scan(relation.types, columnIndexes, relation.openRows.get());
+        INIT_SET_INIT_DATA.call(info, SCANS.addEntry(scan), DESTROY_SCAN_CALLBACK);
+        INIT_SET_MAX_THREADS.call(info, 1 + relation.rowCount / ROWS_PER_WORKER);
+    }
+}

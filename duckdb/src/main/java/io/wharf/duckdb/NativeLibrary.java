@@ -1,0 +1,94 @@
+package io.wharf.duckdb;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+
+/** Loads the DuckDB library that the JDBC driver's jar contains, and links calls into it and out of it. */
+final class NativeLibrary {
+    /** A Java function that DuckDB calls with up to three pointers. It must not throw. */
+    @FunctionalInterface
+    interface Callback {
+        long call(long first, long second, long third);
+    }
+
+    /** The whole address space: an offset into this segment is a pointer. */
+    static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+    private static final SymbolLookup SYMBOLS = loadLibrary();
+
+    private NativeLibrary() {}
+
+    static MethodHandle linkFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+        return Linker.nativeLinker().downcallHandle(SYMBOLS.findOrThrow(name), descriptor, options);
+    }
+
+    /** Returns the signature of a function whose arguments and result each occupy one integer register. */
+    static FunctionDescriptor describeIntegerFunction(int argumentCount) {
+        MemoryLayout[] arguments = new MemoryLayout[argumentCount];
+        Arrays.fill(arguments, ValueLayout.JAVA_LONG);
+        return FunctionDescriptor.of(ValueLayout.JAVA_LONG, arguments);
+    }
+
+    /** Returns a C function pointer that stays valid until the process exits. */
+    static long exportCallback(Callback callback) {
+        try {
+            MethodType type = MethodType.methodType(long.class, long.class, long.class, long.class);
+            MethodHandle target = MethodHandles.lookup()
+                    .findVirtual(Callback.class, "call", type)
+                    .bindTo(callback);
+            return Linker.nativeLinker()
+                    .upcallStub(target, describeIntegerFunction(3), Arena.global())
+                    .address();
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    /** Returns the NUL-terminated string at {@code pointer}, or the empty string for a null pointer. */
+    static String readString(long pointer) {
+        return pointer == 0 ? "" : MEMORY.getString(pointer);
+    }
+
+    /** Converts what a method handle declares to throw; a native call has no checked exceptions. */
+    static RuntimeException convertFailure(Throwable failure) {
+        Throwables.throwIfUnchecked(failure);
+        return new IllegalStateException(failure);
+    }
+
+    private static SymbolLookup loadLibrary() {
+        String system = System.getProperty("os.name").startsWith("Mac") ? "macos" : "linux";
+        String architecture = System.getProperty("os.arch").equals("aarch64") ? "arm64" : "amd64";
+        String resourceName = "/libduckdb_java.so_" + system + "_" + architecture;
+        try (InputStream resource = NativeLibrary.class.getResourceAsStream(resourceName)) {
+            if (resource == null) {
+                throw new IllegalStateException("the DuckDB library " + resourceName + " is not on the class path");
+            }
+            Path file = Files.createTempFile("wharf-duckdb", ".so");
+            try {
+                Files.copy(resource, file, StandardCopyOption.REPLACE_EXISTING);
+                return SymbolLookup.libraryLookup(file, Arena.global());
+            } finally {
+                // The mapping outlives the file, so a killed process leaves nothing behind.
+                Files.delete(file);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

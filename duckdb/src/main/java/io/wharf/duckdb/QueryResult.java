@@ -1,0 +1,130 @@
+package io.wharf.duckdb;
+
+import static io.wharf.duckdb.NativeFunction.COLUMN_COUNT;
+import static io.wharf.duckdb.NativeFunction.COLUMN_LOGICAL_TYPE;
+import static io.wharf.duckdb.NativeFunction.DESTROY_DATA_CHUNK;
+import static io.wharf.duckdb.NativeFunction.DESTROY_RESULT;
+import static io.wharf.duckdb.NativeFunction.RESULT_ERROR;
+import static io.wharf.duckdb.NativeFunction.isError;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A {@code duckdb_result}, read as a stream. Several chunks are fetched at a time to amortize the thread handoff. */
+final class QueryResult implements RowStream {
+    private static final int CHUNKS_PER_FETCH = 16;
+    private static final long BYTES_PER_FETCH = 4L << 20;
+    private static final MemoryLayout LAYOUT =
+            MemoryLayout.structLayout(MemoryLayout.sequenceLayout(6, ValueLayout.JAVA_LONG));
+    private static final MethodHandle FETCH_CHUNK =
+            NativeLibrary.linkFunction("duckdb_fetch_chunk", FunctionDescriptor.of(ValueLayout.JAVA_LONG, LAYOUT));
+
+    private final MemorySegment result = Arena.ofAuto().allocate(LAYOUT);
+    private final ArrayDeque<RowBatch> fetched = new ArrayDeque<>();
+    private final List<SqlType> types;
+    private final NativeThreads threads;
+    private boolean destroyed;
+
+    QueryResult(List<SqlType> types, NativeThreads threads) {
+        this.types = types;
+        this.threads = threads;
+    }
+
+    /** Calls {@code execute} with the address of the result, and throws the error if the state that it returns is one. */
+    void fillResult(LongUnaryOperator execute) {
+        if (isError(execute.applyAsLong(result.address()))) {
+            WharfException exception = DuckDbErrors.convertError(RESULT_ERROR.call(result.address()));
+            destroyResult();
+            throw exception;
+        }
+    }
+
+    /** Checks the column types, which guards the memory accesses of {@link VectorReader}, and fetches the first rows. */
+    void startReading() {
+        long columnCount = COLUMN_COUNT.call(result.address());
+        for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
+            SqlType type = types.get(columnIndex);
+            if (columnIndex >= columnCount
+                    || !DuckDbTypes.matchLogicalType(COLUMN_LOGICAL_TYPE.call(result.address(), columnIndex), type)) {
+                destroyResult();
+                throw new WharfException(
+                        SqlState.INTERNAL_ERROR,
+                        "result column " + columnIndex + " does not have the DuckDB type "
+                                + DuckDbTypes.formatType(type));
+            }
+        }
+        fetchBatches();
+    }
+
+    @Override
+    public @Nullable RowBatch readBatch() {
+        if (fetched.isEmpty() && !destroyed) {
+            threads.runBlocking(this::fetchBatches);
+        }
+        return fetched.poll();
+    }
+
+    @Override
+    public void close() {
+        fetched.clear();
+        destroyResult();
+    }
+
+    boolean isExhausted() {
+        return destroyed;
+    }
+
+    private void fetchBatches() {
+        try {
+            long sizeBytes = 0;
+            while (fetched.size() < CHUNKS_PER_FETCH && sizeBytes < BYTES_PER_FETCH && fetchBatch()) {
+                sizeBytes += fetched.getLast().getSizeBytes();
+            }
+        } catch (Throwable failure) {
+            close();
+            throw NativeLibrary.convertFailure(failure);
+        }
+    }
+
+    private boolean fetchBatch() throws Throwable {
+        long chunk = (long) FETCH_CHUNK.invokeExact(result);
+        if (chunk == 0) {
+            long message = RESULT_ERROR.call(result.address());
+            if (message != 0) {
+                throw DuckDbErrors.convertError(message);
+            }
+            destroyResult();
+            return false;
+        }
+        try {
+            return fetched.add(VectorReader.readChunk(chunk, types));
+        } finally {
+            DESTROY_DATA_CHUNK.destroyHandle(chunk);
+        }
+    }
+
+    private void destroyResult() {
+        if (!destroyed) {
+            destroyed = true;
+            try {
+                DESTROY_RESULT.call(result.address());
+            } finally {
+                Reference.reachabilityFence(result);
+            }
+        }
+    }
+}

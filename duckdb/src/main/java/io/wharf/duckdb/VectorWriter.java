@@ -1,0 +1,276 @@
+package io.wharf.duckdb;
+
+import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_CHILD;
+import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_RESERVE;
+import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_SET_SIZE;
+import static io.wharf.duckdb.NativeFunction.STRUCT_VECTOR_GET_CHILD;
+import static io.wharf.duckdb.NativeFunction.VECTOR_ENSURE_VALIDITY_WRITABLE;
+import static io.wharf.duckdb.NativeFunction.VECTOR_GET_DATA;
+import static io.wharf.duckdb.NativeFunction.VECTOR_GET_VALIDITY;
+import static io.wharf.duckdb.NativeFunction.isError;
+import static io.wharf.duckdb.NativeLibrary.MEMORY;
+import static io.wharf.duckdb.VectorLayout.BIG_ENDIAN_LONG_IN_BYTES;
+import static io.wharf.duckdb.VectorLayout.LONG_IN_BYTES;
+import static io.wharf.duckdb.VectorLayout.MAX_INLINE_STRING_LENGTH;
+import static io.wharf.duckdb.VectorLayout.WIDE_VALUE_BYTES;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.Interval;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DoubleVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.ObjectVector;
+import io.wharf.data.vector.VectorBuilder;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Copies ranges of Java vectors into flat DuckDB vectors. */
+final class VectorWriter {
+    private static final int MAX_DISPLAY_SCALE = 255;
+
+    /** Copies a string from the Java heap into a vector's own string heap, without UTF-8 validation. */
+    private static final MethodHandle ASSIGN_STRING = NativeLibrary.linkFunction(
+            "duckdb_unsafe_vector_assign_string_element_len",
+            FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+            Linker.Option.critical(true));
+
+    private VectorWriter() {}
+
+    /** Sets the first {@code count} values of {@code vector}, which has that capacity and the DuckDB type of {@code type}. */
+    static void writeVector(long vector, SqlType type, ColumnVector source, int start, int count) {
+        if (!type.equals(source.getType())
+                && !DuckDbTypes.formatType(type).equals(DuckDbTypes.formatType(source.getType()))) {
+            throw new IllegalArgumentException("expected a vector of " + type + ", but got one of " + source.getType());
+        }
+        Objects.checkFromIndexSize(start, count, source.size());
+        if (count == 0) {
+            return;
+        }
+        switch (source) {
+            case LongVector longs -> writeLongs(VECTOR_GET_DATA.call(vector), longs, start, count);
+            case DoubleVector doubles -> writeDoubles(VECTOR_GET_DATA.call(vector), doubles, start, count);
+            case BytesVector uuids
+            when uuids.getType().kind() == TypeKind.UUID ->
+                writeUuids(VECTOR_GET_DATA.call(vector), uuids, start, count);
+            case BytesVector strings -> writeStrings(vector, strings, start, count);
+            case ObjectVector objects -> writeObjects(vector, objects, start, count);
+        }
+        writeNulls(vector, source.getNulls(), start, count);
+    }
+
+    private static void writeNulls(long vector, boolean @Nullable [] nulls, int start, int count) {
+        if (nulls == null) {
+            return;
+        }
+        VECTOR_ENSURE_VALIDITY_WRITABLE.call(vector);
+        long validity = VECTOR_GET_VALIDITY.call(vector);
+        for (int wordStart = 0; wordStart < count; wordStart += Long.SIZE) {
+            long nullBits = 0;
+            int bitCount = Math.min(Long.SIZE, count - wordStart);
+            for (int bit = 0; bit < bitCount; bit++) {
+                nullBits |= (nulls[start + wordStart + bit] ? 1L : 0L) << bit;
+            }
+            MEMORY.set(JAVA_LONG_UNALIGNED, validity + wordStart / Byte.SIZE, ~nullBits);
+        }
+    }
+
+    private static void writeLongs(long data, LongVector source, int start, int count) {
+        long[] values = source.getValues();
+        switch (PhysicalType.getIntegerSizeBytes(source.getType())) {
+            case Byte.BYTES -> {
+                for (int index = 0; index < count; index++) {
+                    MEMORY.set(JAVA_BYTE, data + index, (byte) values[start + index]);
+                }
+            }
+            case Short.BYTES -> {
+                for (int index = 0; index < count; index++) {
+                    MEMORY.set(JAVA_SHORT_UNALIGNED, data + 2L * index, (short) values[start + index]);
+                }
+            }
+            case Integer.BYTES -> {
+                for (int index = 0; index < count; index++) {
+                    MEMORY.set(JAVA_INT_UNALIGNED, data + 4L * index, (int) values[start + index]);
+                }
+            }
+            default -> MemorySegment.copy(values, start, MEMORY, JAVA_LONG_UNALIGNED, data, count);
+        }
+    }
+
+    private static void writeDoubles(long data, DoubleVector source, int start, int count) {
+        double[] values = source.getValues();
+        if (source.getType().kind() == TypeKind.REAL) {
+            for (int index = 0; index < count; index++) {
+                MEMORY.set(JAVA_FLOAT_UNALIGNED, data + 4L * index, (float) values[start + index]);
+            }
+        } else {
+            MemorySegment.copy(values, start, MEMORY, JAVA_DOUBLE_UNALIGNED, data, count);
+        }
+    }
+
+    private static void writeUuids(long data, BytesVector source, int start, int count) {
+        byte[] bytes = source.getBytes();
+        for (int index = 0; index < count; index++) {
+            if (!source.isNull(start + index)) {
+                int offset = source.getOffsets()[start + index];
+                long high = (long) BIG_ENDIAN_LONG_IN_BYTES.get(bytes, offset) ^ Long.MIN_VALUE;
+                writeWideValue(data, index, (long) BIG_ENDIAN_LONG_IN_BYTES.get(bytes, offset + 8), high);
+            }
+        }
+    }
+
+    private static void writeStrings(long vector, BytesVector source, int start, int count) {
+        int[] offsets = source.getOffsets();
+        byte[] bytes = source.getBytes();
+        long data = VECTOR_GET_DATA.call(vector);
+        long heapBase = hasLongString(offsets, start, count)
+                ? copyToStringHeap(vector, data, bytes, offsets[start], offsets[start + count])
+                : 0;
+        for (int index = 0; index < count; index++) {
+            int offset = offsets[start + index];
+            int length = offsets[start + index + 1] - offset;
+            long prefix = readPaddedWord(bytes, offset, Math.min(length, 4));
+            long lastWord = length > MAX_INLINE_STRING_LENGTH
+                    ? heapBase + offset
+                    : readPaddedWord(bytes, offset + 4, length - 4);
+            writeWideValue(data, index, length | prefix << 32, lastWord);
+        }
+    }
+
+    private static boolean hasLongString(int[] offsets, int start, int count) {
+        for (int index = start; index < start + count; index++) {
+            if (offsets[index + 1] - offsets[index] > MAX_INLINE_STRING_LENGTH) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Copies all the strings in one call, as the temporary value of row 0, so that the rows can point into that copy.
+     * Returns the pointer that corresponds to {@code bytes[0]}.
+     */
+    private static long copyToStringHeap(long vector, long data, byte[] bytes, int startOffset, int endOffset) {
+        try {
+            ASSIGN_STRING.invokeExact(
+                    vector, 0L, MemorySegment.ofArray(bytes).asSlice(startOffset), (long) endOffset - startOffset);
+        } catch (Throwable failure) {
+            throw NativeLibrary.convertFailure(failure);
+        }
+        return MEMORY.get(JAVA_LONG_UNALIGNED, data + 8) - startOffset;
+    }
+
+    /** Returns {@code length} bytes, at most 8, padded with zeros. */
+    private static long readPaddedWord(byte[] bytes, int offset, int length) {
+        if (length <= 0) {
+            return 0;
+        }
+        if (offset + Long.BYTES <= bytes.length) {
+            return (long) LONG_IN_BYTES.get(bytes, offset) & (-1L >>> (Long.SIZE - Byte.SIZE * length));
+        }
+        return (long)
+                LONG_IN_BYTES.get(Arrays.copyOf(Arrays.copyOfRange(bytes, offset, offset + length), Long.BYTES), 0);
+    }
+
+    private static void writeObjects(long vector, ObjectVector source, int start, int count) {
+        switch (PhysicalType.of(source.getType())) {
+            case LIST -> writeLists(vector, source, start, count);
+            case STRUCT -> writeUnconstrainedNumerics(vector, source, start, count);
+            case INTERVAL -> writeIntervals(VECTOR_GET_DATA.call(vector), source, start, count);
+            default -> writeDecimals(VECTOR_GET_DATA.call(vector), source.getType(), source, start, count);
+        }
+    }
+
+    private static void writeLists(long vector, ObjectVector source, int start, int count) {
+        VectorBuilder elements = new VectorBuilder(DuckDbTypes.getElementType(source.getType()), count);
+        long data = VECTOR_GET_DATA.call(vector);
+        for (int index = 0; index < count; index++) {
+            int firstElementIndex = elements.size();
+            if (source.getValue(start + index) instanceof List<?> list) {
+                list.forEach(elements::appendValue);
+            }
+            writeWideValue(data, index, firstElementIndex, elements.size() - firstElementIndex);
+        }
+        if (isError(LIST_VECTOR_RESERVE.call(vector, elements.size()))
+                || isError(LIST_VECTOR_SET_SIZE.call(vector, elements.size()))) {
+            throw new WharfException(SqlState.OUT_OF_MEMORY, "cannot allocate " + elements.size() + " array elements");
+        }
+        writeVector(LIST_VECTOR_GET_CHILD.call(vector), elements.getType(), elements.build(), 0, elements.size());
+    }
+
+    private static void writeUnconstrainedNumerics(long vector, ObjectVector source, int start, int count) {
+        long valueVector = STRUCT_VECTOR_GET_CHILD.call(vector, 0);
+        long scaleVector = STRUCT_VECTOR_GET_CHILD.call(vector, 1);
+        writeDecimals(VECTOR_GET_DATA.call(valueVector), DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE, source, start, count);
+        long scales = VECTOR_GET_DATA.call(scaleVector);
+        for (int index = 0; index < count; index++) {
+            int scale = source.getValue(start + index) instanceof BigDecimal value ? Math.max(0, value.scale()) : 0;
+            if (scale > MAX_DISPLAY_SCALE) {
+                throw new WharfException(
+                        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                        "numeric scale " + scale + " exceeds " + MAX_DISPLAY_SCALE);
+            }
+            MEMORY.set(JAVA_BYTE, scales + index, (byte) scale);
+        }
+        writeNulls(valueVector, source.getNulls(), start, count);
+        writeNulls(scaleVector, source.getNulls(), start, count);
+    }
+
+    private static void writeIntervals(long data, ObjectVector source, int start, int count) {
+        for (int index = 0; index < count; index++) {
+            if (source.getValue(start + index) instanceof Interval(int months, int days, long microseconds)) {
+                writeWideValue(data, index, Integer.toUnsignedLong(months) | (long) days << 32, microseconds);
+            }
+        }
+    }
+
+    private static void writeDecimals(long data, SqlType decimalType, ObjectVector source, int start, int count) {
+        for (int index = 0; index < count; index++) {
+            if (source.getValue(start + index) instanceof BigDecimal value) {
+                BigInteger unscaled = rescaleExactly(value, decimalType).unscaledValue();
+                writeWideValue(
+                        data,
+                        index,
+                        unscaled.longValue(),
+                        unscaled.shiftRight(Long.SIZE).longValue());
+            }
+        }
+    }
+
+    private static BigDecimal rescaleExactly(BigDecimal value, SqlType decimalType) {
+        int integerDigitCount = decimalType.precision() - decimalType.scale();
+        boolean hasExcessFraction = value.scale() > decimalType.scale()
+                && value.stripTrailingZeros().scale() > decimalType.scale();
+        if (hasExcessFraction || (value.signum() != 0 && value.precision() - value.scale() > integerDigitCount)) {
+            throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric value " + value + " is out of range")
+                    .withDetail("The limit is %d digits before and %d digits after the decimal point."
+                            .formatted(integerDigitCount, decimalType.scale()));
+        }
+        return value.setScale(decimalType.scale(), RoundingMode.UNNECESSARY);
+    }
+
+    private static void writeWideValue(long data, int index, long firstWord, long lastWord) {
+        MEMORY.set(JAVA_LONG_UNALIGNED, data + WIDE_VALUE_BYTES * index, firstWord);
+        MEMORY.set(JAVA_LONG_UNALIGNED, data + WIDE_VALUE_BYTES * index + 8, lastWord);
+    }
+}

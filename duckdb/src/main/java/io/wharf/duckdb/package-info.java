@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.duckdb;
+
+import org.jspecify.annotations.NullMarked;
