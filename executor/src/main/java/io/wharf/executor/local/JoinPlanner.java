@@ -1,0 +1,240 @@
+package io.wharf.executor.local;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TableDefinition;
+import io.wharf.executor.local.operator.JoinStep;
+import io.wharf.executor.local.operator.Pipeline;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.executor.local.runtime.Operator;
+import io.wharf.executor.local.scan.TableAccess;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles a tree of joins into a driving input followed by one {@link JoinStep} for each other input. */
+final class JoinPlanner {
+    private final Planner planner;
+    private final List<Plan> inputs = new ArrayList<>();
+    private final List<Expression> conditions = new ArrayList<>();
+
+    JoinPlanner(Planner planner) {
+        this.planner = planner;
+    }
+
+    Operator compileJoin(Plan.Join join, List<Expression> outerConditions) {
+        if (join.lateral() || join.kind() == Plan.JoinKind.FULL || Planner.isVolatile(join.condition())) {
+            throw new FallbackException("a lateral, full or volatile join");
+        }
+        conditions.addAll(outerConditions);
+        return switch (join.kind()) {
+            case LEFT -> compileLeftJoin(join.left(), join.right(), join.condition());
+            case RIGHT -> compileLeftJoin(join.right(), join.left(), join.condition());
+            default -> compileInnerJoins(join);
+        };
+    }
+
+    private Operator compileLeftJoin(Plan left, Plan right, Expression condition) {
+        Operator leftOperator = planner.compilePlan(left, takeConditions(conditions, right.outputs()));
+        List<Expression> joinConditions = new ArrayList<>(Expressions.splitConjuncts(condition));
+        Plan filteredRight = addFilter(right, takeConditions(joinConditions, left.outputs()));
+        return planner.appendFilters(
+                appendJoin(leftOperator, left.outputs(), filteredRight, true, joinConditions), conditions);
+    }
+
+    private Operator compileInnerJoins(Plan.Join join) {
+        collectInputs(join);
+        deriveEqualities();
+        List<Symbol> unjoinedSymbols = new ArrayList<>(join.outputs());
+        inputs.replaceAll(
+                input -> addFilter(input, takeConditions(conditions, subtractSymbols(unjoinedSymbols, input))));
+        Map<Plan, Operator> operators = new HashMap<>();
+        inputs.forEach(input -> operators.put(input, planner.compilePlan(input, List.of())));
+        Plan driver = Collections.max(
+                inputs,
+                Comparator.comparingInt(input -> scoreDriver(input, Objects.requireNonNull(operators.get(input)))));
+        Operator operator = Objects.requireNonNull(operators.get(driver));
+        List<Symbol> joinedSymbols = new ArrayList<>(driver.outputs());
+        inputs.remove(driver);
+        unjoinedSymbols.removeAll(driver.outputs());
+        while (!inputs.isEmpty()) {
+            Plan next = inputs.stream()
+                    .filter(input -> conditions.stream()
+                            .anyMatch(condition -> findJoinKeys(condition, joinedSymbols, input.outputs()) != null))
+                    .findFirst()
+                    .orElse(inputs.getFirst());
+            inputs.remove(next);
+            unjoinedSymbols.removeAll(next.outputs());
+            operator = appendJoin(
+                    operator,
+                    joinedSymbols,
+                    next,
+                    Objects.requireNonNull(operators.get(next)),
+                    false,
+                    takeConditions(conditions, unjoinedSymbols));
+            joinedSymbols.addAll(next.outputs());
+        }
+        return operator;
+    }
+
+    private void collectInputs(Plan plan) {
+        if (plan instanceof Plan.Join join
+                && join.kind() == Plan.JoinKind.INNER
+                && !join.lateral()
+                && !Planner.isVolatile(join.condition())) {
+            collectInputs(join.left());
+            collectInputs(join.right());
+            conditions.addAll(Expressions.splitConjuncts(join.condition()));
+        } else {
+            inputs.add(plan);
+        }
+    }
+
+    /** From {@code a = b} and {@code a = value}, derives {@code b = value}. */
+    private void deriveEqualities() {
+        List<List<Expression>> equalities = new ArrayList<>();
+        for (Expression condition : conditions) {
+            if (condition instanceof Expression.Comparison comparison
+                    && comparison.operator() == ComparisonOperator.EQUAL) {
+                equalities.add(List.of(comparison.left(), comparison.right()));
+                equalities.add(List.of(comparison.right(), comparison.left()));
+            }
+        }
+        for (List<Expression> link : equalities) {
+            for (List<Expression> binding : equalities) {
+                Expression derived =
+                        new Expression.Comparison(ComparisonOperator.EQUAL, link.getLast(), binding.getLast());
+                if (link.getFirst().equals(binding.getFirst())
+                        && !isConstant(link.getLast())
+                        && isConstant(binding.getLast())
+                        && !conditions.contains(derived)) {
+                    conditions.add(derived);
+                }
+            }
+        }
+    }
+
+    private static boolean isConstant(Expression expression) {
+        return Expressions.getReferencedSymbols(expression).isEmpty();
+    }
+
+    /**
+     * Prefers rows that are computed anyway, then a table that an index or a range narrows, and a table that the others
+     * cannot look up by its primary key, which is usually the fact table.
+     */
+    private int scoreDriver(Plan input, Operator operator) {
+        if (!(operator instanceof Pipeline pipeline)) {
+            return 10;
+        }
+        TableAccess access = pipeline.access();
+        List<Symbol> otherSymbols = inputs.stream()
+                .filter(other -> !other.equals(input))
+                .flatMap(other -> other.outputs().stream())
+                .toList();
+        Set<ColumnDefinition> joinColumns = new HashSet<>();
+        for (Expression condition : conditions) {
+            List<Expression> keys = findJoinKeys(condition, otherSymbols, input.outputs());
+            ColumnDefinition column = keys == null ? null : pipeline.findColumn(keys.getLast());
+            if (column != null) {
+                joinColumns.add(column);
+            }
+        }
+        TableDefinition table = access.getScan().table();
+        boolean isLookupTarget = !table.primaryKey().isEmpty()
+                && table.primaryKey().stream().map(table.columns()::get).allMatch(joinColumns::contains);
+        int filterScore = access.hasEqualityCondition() ? 4 : access.hasRangeCondition() ? 2 : 0;
+        return filterScore + (isLookupTarget ? 0 : 3);
+    }
+
+    private Operator appendJoin(
+            Operator left,
+            List<Symbol> leftSymbols,
+            Plan right,
+            boolean keepsUnmatched,
+            List<Expression> joinConditions) {
+        return appendJoin(
+                left, leftSymbols, right, planner.compilePlan(right, List.of()), keepsUnmatched, joinConditions);
+    }
+
+    private Operator appendJoin(
+            Operator left,
+            List<Symbol> leftSymbols,
+            Plan right,
+            Operator rightOperator,
+            boolean keepsUnmatched,
+            List<Expression> joinConditions) {
+        if (rightOperator instanceof Pipeline pipeline && pipeline.isVolatile()) {
+            throw new FallbackException("a volatile join input");
+        }
+        List<Expression> leftKeys = new ArrayList<>();
+        List<Expression> rightKeys = new ArrayList<>();
+        List<Expression> residual = new ArrayList<>();
+        for (Expression condition : joinConditions) {
+            List<Expression> keys = findJoinKeys(planner.prepareExpression(condition), leftSymbols, right.outputs());
+            if (keys == null) {
+                residual.add(condition);
+            } else {
+                leftKeys.add(keys.getFirst());
+                rightKeys.add(keys.getLast());
+            }
+        }
+        return Pipeline.appendStep(
+                left,
+                new JoinStep(
+                        rightOperator,
+                        right,
+                        keepsUnmatched,
+                        leftKeys,
+                        rightKeys,
+                        Expressions.combineConjuncts(residual)));
+    }
+
+    /** Returns the left and the right operand if {@code condition} equates an expression over each side, otherwise null. */
+    private @Nullable List<Expression> findJoinKeys(
+            Expression condition, List<Symbol> leftSymbols, List<Symbol> rightSymbols) {
+        if (condition instanceof Expression.Comparison comparison
+                && comparison.operator() == ComparisonOperator.EQUAL) {
+            List<Expression> operands = List.of(comparison.left(), comparison.right());
+            for (List<Expression> keys : List.of(operands, operands.reversed())) {
+                if (refersOnlyTo(keys.getFirst(), leftSymbols) && refersOnlyTo(keys.getLast(), rightSymbols)) {
+                    return keys;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static boolean refersOnlyTo(Expression expression, List<Symbol> symbols) {
+        return !isConstant(expression) && symbols.containsAll(Expressions.getReferencedSymbols(expression));
+    }
+
+    /** Removes and returns the conditions that refer to none of {@code excludedSymbols}. */
+    private static List<Expression> takeConditions(List<Expression> conditions, List<Symbol> excludedSymbols) {
+        List<Expression> taken = conditions.stream()
+                .filter(condition -> Collections.disjoint(Expressions.getReferencedSymbols(condition), excludedSymbols))
+                .toList();
+        conditions.removeAll(taken);
+        return taken;
+    }
+
+    private static List<Symbol> subtractSymbols(List<Symbol> symbols, Plan plan) {
+        List<Symbol> remaining = new ArrayList<>(symbols);
+        remaining.removeAll(plan.outputs());
+        return remaining;
+    }
+
+    private static Plan addFilter(Plan plan, List<Expression> filters) {
+        return filters.isEmpty() ? plan : new Plan.Filter(plan, Expressions.combineConjuncts(filters));
+    }
+}

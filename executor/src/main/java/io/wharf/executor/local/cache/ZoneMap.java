@@ -1,0 +1,86 @@
+package io.wharf.executor.local.cache;
+
+import java.util.Arrays;
+
+/** The {@link Bounds} of each {@link Zone} of a LONG column. It is also valid for any prefix of the rows that it covers. */
+public final class ZoneMap {
+    static final ZoneMap EMPTY = new ZoneMap(0, new Bounds[Zone.LEVEL_COUNT][0]);
+
+    /** In unordered data a leaf's maximum exceeds its predecessor's half of the time. */
+    private static final double ORDERED_FRACTION = 0.7;
+
+    private static final int BYTES_PER_ZONE = 40;
+
+    private final int rowCount;
+    private final Bounds[][] levels;
+    private final boolean ordered;
+
+    private ZoneMap(int rowCount, Bounds[][] levels) {
+        this.rowCount = rowCount;
+        this.levels = levels;
+        Bounds[] leaves = levels[0];
+        int ascendingCount = 0;
+        int descendingCount = 0;
+        for (int index = 1; index < leaves.length; index++) {
+            ascendingCount += leaves[index].maximum() > leaves[index - 1].maximum() ? 1 : 0;
+            descendingCount += leaves[index].minimum() < leaves[index - 1].minimum() ? 1 : 0;
+        }
+        this.ordered = Math.max(ascendingCount, descendingCount) >= ORDERED_FRACTION * (leaves.length - 1);
+    }
+
+    /** Returns the map of {@code column}, of which this map covers a prefix. */
+    ZoneMap extendTo(StoredColumn column) {
+        Bounds[][] extended = new Bounds[Zone.LEVEL_COUNT][];
+        for (int level = 0; level < Zone.LEVEL_COUNT; level++) {
+            int sizeBits = Zone.getSizeBits(level);
+            extended[level] = Arrays.copyOf(levels[level], ((column.size() - 1) >> sizeBits) + 1);
+            for (int index = rowCount >> sizeBits; index < extended[level].length; index++) {
+                extended[level][index] =
+                        level == 0 ? scanLeaf(column, new Zone(0, index)) : combineChildren(extended[level - 1], index);
+            }
+        }
+        return new ZoneMap(column.size(), extended);
+    }
+
+    private static Bounds scanLeaf(StoredColumn column, Zone leaf) {
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        boolean hasNull = false;
+        for (int position = leaf.getStart(), end = leaf.getEnd(column.size()); position < end; position++) {
+            if (column.isNull(position)) {
+                hasNull = true;
+            } else {
+                long value = column.getLong(position);
+                minimum = Math.min(minimum, value);
+                maximum = Math.max(maximum, value);
+            }
+        }
+        return new Bounds(minimum, maximum, hasNull);
+    }
+
+    private static Bounds combineChildren(Bounds[] children, int parentIndex) {
+        Bounds bounds = Bounds.EMPTY;
+        int end = Math.min(children.length, (parentIndex + 1) << Zone.FAN_OUT_BITS);
+        for (int index = parentIndex << Zone.FAN_OUT_BITS; index < end; index++) {
+            bounds = bounds.addBounds(children[index]);
+        }
+        return bounds;
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    public Bounds getBounds(Zone zone) {
+        return levels[zone.level()][zone.index()];
+    }
+
+    /** Returns whether the values mostly rise or mostly fall with the position. */
+    public boolean isOrdered() {
+        return ordered;
+    }
+
+    long getSizeBytes() {
+        return (long) BYTES_PER_ZONE * levels[0].length;
+    }
+}

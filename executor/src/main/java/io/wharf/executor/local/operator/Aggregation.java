@@ -1,0 +1,192 @@
+package io.wharf.executor.local.operator;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.vector.GroupTable;
+import io.wharf.executor.local.vector.Vectors;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The groups and accumulators of one GROUP BY over some rows. */
+final class Aggregation implements Summarizer.Summary {
+    /** Beyond this, DuckDB's parallel and spilling aggregation is the better choice. */
+    private static final int MAX_GROUP_COUNT = 250_000;
+
+    private static final int BYTES_PER_CELL = 32;
+
+    private final Plan.Aggregate plan;
+    private final GroupTable groups;
+    private final Accumulator[] accumulators;
+    /** For each DISTINCT call, the pairs of group id and value that it has seen. */
+    private final Map<Integer, GroupTable> distinctValues = new HashMap<>(0);
+
+    private long[] rowCounts = new long[0];
+
+    Aggregation(Plan.Aggregate plan, List<SqlType> keyTypes, List<Supplier<Accumulator>> factories) {
+        this.plan = plan;
+        this.groups = new GroupTable(keyTypes);
+        this.accumulators = new Accumulator[factories.size()];
+        for (int index = 0; index < accumulators.length; index++) {
+            accumulators[index] = factories.get(index).get();
+        }
+        reserveGroups();
+    }
+
+    int getGroupCount() {
+        return groups.getGroupCount();
+    }
+
+    @Override
+    public int getSizeBytes() {
+        return BYTES_PER_CELL * (getGroupCount() + 8) * (plan.keys().size() + accumulators.length + 1);
+    }
+
+    /** Adds ({@code sign} 1) or removes ({@code sign} -1) rows. Returns false, leaving the state invalid, if it cannot remove them. */
+    @CanIgnoreReturnValue
+    boolean applyRows(Rows rows, int sign) {
+        if (rows.getRowCount() == 0) {
+            return true;
+        }
+        int[] groupIds = groups.addGroups(rows.getColumns(plan.keys()));
+        reserveGroups();
+        for (int groupId : groupIds) {
+            rowCounts[groupId] += sign;
+        }
+        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
+            Plan.AggregateCall call = plan.calls().get(callIndex);
+            if (!applyCall(callIndex, call, rows, groupIds, sign)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean applyCall(int callIndex, Plan.AggregateCall call, Rows allRows, int[] allGroupIds, int sign) {
+        Rows rows = allRows;
+        int[] groupIds = allGroupIds;
+        if (call.filter() != null) {
+            long[] flags = ((LongVector) rows.getColumn(call.filter())).getValues();
+            int[] indexes = new int[allGroupIds.length];
+            int count = 0;
+            for (int index = 0; index < indexes.length; index++) {
+                indexes[count] = index;
+                count += (int) flags[index];
+            }
+            rows = rows.selectRows(indexes, count);
+            groupIds = new int[count];
+            for (int index = 0; index < count; index++) {
+                groupIds[index] = allGroupIds[indexes[index]];
+            }
+        }
+        ColumnVector values = call.arguments().isEmpty()
+                ? new LongVector(SqlType.BOOLEAN, groupIds.length, null, new long[0])
+                : rows.getColumn(call.arguments().getFirst());
+        return accumulators[callIndex].applyValues(
+                call.distinct() ? skipRepeatedValues(callIndex, groupIds, values) : groupIds, values, sign);
+    }
+
+    private int[] skipRepeatedValues(int callIndex, int[] groupIds, ColumnVector values) {
+        GroupTable seen = distinctValues.computeIfAbsent(
+                callIndex, _ -> new GroupTable(List.of(SqlType.BIGINT, values.getType())));
+        ColumnVector groupColumn = new LongVector(
+                SqlType.BIGINT,
+                groupIds.length,
+                null,
+                Arrays.stream(groupIds).asLongStream().toArray());
+        int nextPairId = seen.getGroupCount();
+        int[] pairIds = seen.addGroups(new RowBatch(List.of(groupColumn, values), groupIds.length));
+        int[] firstOccurrences = new int[groupIds.length];
+        for (int index = 0; index < pairIds.length; index++) {
+            boolean isNew = pairIds[index] == nextPairId;
+            nextPairId += isNew ? 1 : 0;
+            firstOccurrences[index] = isNew ? groupIds[index] : -1;
+        }
+        requireGroupLimit(seen);
+        return firstOccurrences;
+    }
+
+    /** Adds the rows of {@code other}, which it does not modify. Neither has a DISTINCT call. */
+    void mergeAggregation(Aggregation other) {
+        int[] groupIds = groups.addGroups(other.groups.getKeys());
+        reserveGroups();
+        for (int otherId = 0; otherId < groupIds.length; otherId++) {
+            rowCounts[groupIds[otherId]] += other.rowCounts[otherId];
+        }
+        for (int index = 0; index < accumulators.length; index++) {
+            accumulators[index].mergeGroups(groupIds, other.accumulators[index]);
+        }
+    }
+
+    /** Returns a row for each group that has rows; without keys, always one. */
+    Rows buildRows() {
+        int[] groupIds = new int[getGroupCount()];
+        int count = 0;
+        for (int groupId = 0; groupId < groupIds.length; groupId++) {
+            if (rowCounts[groupId] > 0 || plan.keys().isEmpty()) {
+                groupIds[count++] = groupId;
+            }
+        }
+        Rows allGroups = new GroupRows(Vectors.createIndexes(getGroupCount()), getGroupCount());
+        return count == getGroupCount() ? allGroups : allGroups.selectRows(groupIds, count);
+    }
+
+    private void reserveGroups() {
+        requireGroupLimit(groups);
+        if (getGroupCount() > rowCounts.length) {
+            rowCounts = Arrays.copyOf(rowCounts, Math.max(getGroupCount(), 2 * rowCounts.length));
+            for (Accumulator accumulator : accumulators) {
+                accumulator.reserveGroups(rowCounts.length);
+            }
+        }
+    }
+
+    private static void requireGroupLimit(GroupTable table) {
+        if (table.getGroupCount() > MAX_GROUP_COUNT) {
+            throw FallbackException.createCostLimit("the query has too many groups");
+        }
+    }
+
+    /** Computes a result only for the groups and calls that are read. */
+    private final class GroupRows extends Rows {
+        private final int[] groupIds;
+
+        GroupRows(int[] groupIds, int count) {
+            super(count);
+            this.groupIds = groupIds;
+        }
+
+        @Override
+        public Rows selectRows(int[] indexes, int count) {
+            int[] selected = new int[count];
+            Arrays.setAll(selected, index -> groupIds[indexes[index]]);
+            return new GroupRows(selected, count);
+        }
+
+        @Override
+        protected @Nullable ColumnVector computeColumn(Symbol symbol) {
+            for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
+                if (plan.calls().get(callIndex).symbol().id() == symbol.id()) {
+                    VectorBuilder builder = new VectorBuilder(symbol.type(), getRowCount());
+                    for (int index = 0; index < getRowCount(); index++) {
+                        builder.appendValue(accumulators[callIndex].getResult(groupIds[index]));
+                    }
+                    return builder.build();
+                }
+            }
+            int keyIndex = plan.keys().indexOf(symbol);
+            return keyIndex < 0 ? null : groups.getKeys().getColumn(keyIndex).gather(groupIds, getRowCount());
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.wharf.executor.local.operator;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.runtime.Evaluator;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.Operator;
+import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.scan.KeyFilter;
+import io.wharf.executor.local.vector.Buckets;
+import io.wharf.executor.local.vector.GroupTable;
+import io.wharf.executor.local.vector.Vectors;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * An inner or left join. It hashes the keys of its input rows and, where the right side scans a table, reads only the
+ * rows with those keys through an index. The output keeps the order of the input.
+ */
+public final class JoinStep implements Step {
+    private final Operator right;
+    private final List<Object> definition;
+    private final boolean keepsUnmatched;
+    private final List<Expression> leftKeys;
+    private final List<Expression> rightKeys;
+    private final List<SqlType> keyTypes;
+    private final Expression residual;
+    private final List<Integer> indexedKeyIndexes = new ArrayList<>();
+    private final List<ColumnDefinition> indexedColumns = new ArrayList<>();
+
+    /** {@code rightPlan} is what {@code right} computes. Rows match if their keys are equal and {@code residual} is TRUE. */
+    public JoinStep(
+            Operator right,
+            Plan rightPlan,
+            boolean keepsUnmatched,
+            List<Expression> leftKeys,
+            List<Expression> rightKeys,
+            Expression residual) {
+        this.right = right;
+        this.keepsUnmatched = keepsUnmatched;
+        this.leftKeys = leftKeys;
+        this.rightKeys = rightKeys;
+        this.keyTypes = rightKeys.stream().map(Expression::type).toList();
+        this.residual = residual;
+        this.definition = Stream.of(List.of(rightPlan, keepsUnmatched, residual), leftKeys, rightKeys)
+                .<Object>flatMap(List::stream)
+                .toList();
+        for (int keyIndex = 0; keyIndex < rightKeys.size(); keyIndex++) {
+            ColumnDefinition column =
+                    right instanceof Pipeline pipeline ? pipeline.findColumn(rightKeys.get(keyIndex)) : null;
+            if (column != null) {
+                indexedKeyIndexes.add(keyIndex);
+                indexedColumns.add(column);
+            }
+        }
+    }
+
+    @Override
+    public List<Object> getDefinition() {
+        return definition;
+    }
+
+    @Override
+    public Rows transformRows(Rows left, Execution execution) {
+        GroupTable keys = new GroupTable(keyTypes);
+        int[] leftGroups =
+                keys.addGroups(Vectors.convertExactly(Evaluator.evaluateVectors(leftKeys, left, execution), keyTypes));
+        Rows rightRows = readRight(keys, execution);
+        Buckets rightByGroup = groupRight(keys, Evaluator.evaluateVectors(rightKeys, rightRows, execution));
+        long pairCount = 0;
+        for (int groupId : leftGroups) {
+            pairCount += rightByGroup.getEnd(groupId) - rightByGroup.getStart(groupId);
+        }
+        execution.chargeRows(pairCount + (indexedColumns.isEmpty() ? rightRows.getRowCount() : 0));
+        IntArrayList leftIndexes = new IntArrayList((int) pairCount);
+        IntArrayList rightIndexes = new IntArrayList((int) pairCount);
+        for (int leftIndex = 0; leftIndex < leftGroups.length; leftIndex++) {
+            for (int entry = rightByGroup.getStart(leftGroups[leftIndex]);
+                    entry < rightByGroup.getEnd(leftGroups[leftIndex]);
+                    entry++) {
+                leftIndexes.add(leftIndex);
+                rightIndexes.add(rightByGroup.getIndexes()[entry]);
+            }
+        }
+        Rows pairs = Rows.combineColumns(
+                left.selectRows(leftIndexes.elements(), leftIndexes.size()),
+                rightRows.selectRows(rightIndexes.elements(), rightIndexes.size()));
+        if (!keepsUnmatched) {
+            return Evaluator.filterRows(residual, pairs, execution);
+        }
+        return addUnmatched(
+                left, rightRows, leftIndexes, rightIndexes, Evaluator.findMatches(residual, pairs, execution));
+    }
+
+    private Rows readRight(GroupTable keys, Execution execution) {
+        if (indexedColumns.isEmpty()) {
+            return execution.memoize(this, Rows.class, () -> right.execute(execution));
+        }
+        return ((Pipeline) right)
+                .executeFiltered(
+                        execution,
+                        KeyFilter.createFilter(indexedColumns, keys.getKeys().selectColumns(indexedKeyIndexes)));
+    }
+
+    /** A key with a NULL matches nothing. */
+    private static Buckets groupRight(GroupTable keys, RowBatch rightKeyValues) {
+        int[] rightGroups = keys.findGroups(rightKeyValues);
+        boolean[] nullRows = Vectors.findNullRows(rightKeyValues);
+        for (int index = 0; index < rightGroups.length; index++) {
+            rightGroups[index] = nullRows[index] ? GroupTable.ABSENT : rightGroups[index];
+        }
+        return new Buckets(rightGroups, keys.getGroupCount());
+    }
+
+    private static Rows addUnmatched(
+            Rows left, Rows rightRows, IntArrayList leftIndexes, IntArrayList rightIndexes, IntArrayList matches) {
+        IntArrayList outputLeft = new IntArrayList(left.getRowCount());
+        IntArrayList outputMatches = new IntArrayList(left.getRowCount());
+        int[] matchedRight = new int[matches.size()];
+        int matchIndex = 0;
+        for (int leftIndex = 0; leftIndex < left.getRowCount(); leftIndex++) {
+            int firstMatchIndex = matchIndex;
+            for (;
+                    matchIndex < matches.size() && leftIndexes.getInt(matches.getInt(matchIndex)) == leftIndex;
+                    matchIndex++) {
+                matchedRight[matchIndex] = rightIndexes.getInt(matches.getInt(matchIndex));
+                outputLeft.add(leftIndex);
+                outputMatches.add(matchIndex);
+            }
+            if (matchIndex == firstMatchIndex) {
+                outputLeft.add(leftIndex);
+                outputMatches.add(-1);
+            }
+        }
+        Rows outputRight = rightRows
+                .selectRows(matchedRight, matchedRight.length)
+                .gatherRows(outputMatches.elements(), outputMatches.size());
+        return Rows.combineColumns(
+                outputLeft.size() == left.getRowCount()
+                        ? left
+                        : left.selectRows(outputLeft.elements(), outputLeft.size()),
+                outputRight);
+    }
+}

@@ -1,0 +1,78 @@
+package io.wharf.executor.local.operator;
+
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.vector.Vectors;
+import io.wharf.sql.plan.SortKey;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import java.util.Arrays;
+import java.util.List;
+
+/** Orders rows by sort keys. Rows with equal keys keep their order. */
+public final class RowOrder implements IntComparator {
+    private final List<SortKey> keys;
+    private final ColumnVector[] columns;
+
+    private RowOrder(Rows rows, List<SortKey> keys) {
+        this.keys = keys;
+        this.columns = new ColumnVector[keys.size()];
+        Arrays.setAll(columns, index -> rows.getColumn(keys.get(index).symbol()));
+    }
+
+    /** Returns the first {@code limit} rows in the order of {@code keys}. */
+    public static Rows sortRows(Rows rows, List<SortKey> keys, long limit) {
+        int[] indexes = findFirstRows(rows, keys, limit);
+        return rows.selectRows(indexes, indexes.length);
+    }
+
+    /** Returns the indexes of the first {@code limit} rows in the order of {@code keys}. */
+    static int[] findFirstRows(Rows rows, List<SortKey> keys, long limit) {
+        int rowCount = rows.getRowCount();
+        int count = (int) Math.min(limit, rowCount);
+        if (keys.isEmpty() || count == 0) {
+            return Vectors.createIndexes(count);
+        }
+        RowOrder order = new RowOrder(rows, keys);
+        if (count > rowCount / 4) {
+            int[] indexes = Vectors.createIndexes(rowCount);
+            IntArrays.stableSort(indexes, order);
+            return Arrays.copyOf(indexes, count);
+        }
+        // Rows are often stored in ascending key order, so a descending sort finds its first rows at the end.
+        boolean backwards = keys.getFirst().descending();
+        IntHeapPriorityQueue lastOnTop = new IntHeapPriorityQueue(count, order.reversed());
+        for (int step = 0; step < rowCount; step++) {
+            int index = backwards ? rowCount - 1 - step : step;
+            if (lastOnTop.size() < count) {
+                lastOnTop.enqueue(index);
+            } else if (order.compare(index, lastOnTop.firstInt()) < 0) {
+                lastOnTop.dequeueInt();
+                lastOnTop.enqueue(index);
+            }
+        }
+        int[] indexes = new int[count];
+        for (int index = count - 1; index >= 0; index--) {
+            indexes[index] = lastOnTop.dequeueInt();
+        }
+        return indexes;
+    }
+
+    @Override
+    public int compare(int leftIndex, int rightIndex) {
+        for (int keyIndex = 0; keyIndex < columns.length; keyIndex++) {
+            ColumnVector column = columns[keyIndex];
+            boolean leftNull = column.isNull(leftIndex);
+            boolean rightNull = column.isNull(rightIndex);
+            if (leftNull != rightNull) {
+                return leftNull == keys.get(keyIndex).nullsFirst() ? -1 : 1;
+            }
+            int order = leftNull ? 0 : Vectors.compareValues(column, leftIndex, column, rightIndex);
+            if (order != 0) {
+                return (order < 0) == keys.get(keyIndex).descending() ? 1 : -1;
+            }
+        }
+        return Integer.compare(leftIndex, rightIndex);
+    }
+}

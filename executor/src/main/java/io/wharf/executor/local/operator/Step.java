@@ -1,0 +1,84 @@
+package io.wharf.executor.local.operator;
+
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.executor.local.runtime.Evaluator;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.Rows;
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Transforms rows one by one: the output for a set of rows is the union of the outputs for each. */
+public sealed interface Step permits Step.Filter, Step.Project, JoinStep {
+    Rows transformRows(Rows rows, Execution execution);
+
+    /** Returns the plan fragments and expressions that determine what the step computes. */
+    List<Object> getDefinition();
+
+    default boolean isVolatile() {
+        return getDefinition().stream()
+                .anyMatch(part -> part instanceof Expression expression
+                        && Expressions.getVolatility(expression) == Volatility.VOLATILE);
+    }
+
+    record Filter(Expression condition) implements Step {
+        @Override
+        public Rows transformRows(Rows rows, Execution execution) {
+            return Evaluator.filterRows(condition, rows, execution);
+        }
+
+        @Override
+        public List<Object> getDefinition() {
+            return List.of("filter", condition);
+        }
+    }
+
+    /** Adds columns. If {@code hasVolatile}, they are computed at once, so that each row keeps its values. */
+    record Project(List<Plan.Assignment> assignments, boolean hasVolatile) implements Step {
+        @Override
+        public Rows transformRows(Rows rows, Execution execution) {
+            Rows projected = new Rows(rows.getRowCount()) {
+                @Override
+                protected @Nullable ColumnVector computeColumn(Symbol symbol) {
+                    Expression expression = findExpression(symbol);
+                    return expression == null
+                            ? rows.findColumn(symbol)
+                            : Evaluator.evaluateVector(expression, rows, execution);
+                }
+
+                @Override
+                public Rows selectRows(int[] indexes, int count) {
+                    return transformRows(rows.selectRows(indexes, count), execution);
+                }
+            };
+            if (!hasVolatile) {
+                return projected;
+            }
+            List<Symbol> symbols =
+                    assignments.stream().map(Plan.Assignment::symbol).toList();
+            return Rows.combineColumns(Rows.of(symbols, projected.getColumns(symbols)), rows);
+        }
+
+        @Nullable
+        Expression findExpression(Symbol symbol) {
+            for (Plan.Assignment assignment : assignments) {
+                if (assignment.symbol().id() == symbol.id()) {
+                    return assignment.expression();
+                }
+            }
+            return null;
+        }
+
+        @Override
+        public List<Object> getDefinition() {
+            List<Object> definition = new ArrayList<>();
+            assignments.forEach(assignment -> definition.addAll(List.of(assignment.symbol(), assignment.expression())));
+            return definition;
+        }
+    }
+}

@@ -1,0 +1,211 @@
+package io.wharf.executor.local.operator;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.VectorKind;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.cache.Bounds;
+import io.wharf.executor.local.cache.SegmentReader;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.scan.BoundScan;
+import io.wharf.executor.local.scan.TableRows;
+import io.wharf.executor.local.scan.ZoneScan;
+import io.wharf.executor.local.vector.Vectors;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Symbol;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the table rows that yield the first {@code limit} output rows of a pipeline. If the first sort key is a LONG
+ * column, it visits zones by their best bound and stops when no zone can improve the result. A large zone whose bounds
+ * do not help contributes its cached first rows.
+ */
+final class TopRowSearch implements Summarizer<TopRowSearch.TopPositions> {
+    /** The positions of the rows of one zone that yield its first output rows. */
+    static final class TopPositions implements Summarizer.Summary {
+        private final IntArrayList positions;
+
+        TopPositions(IntArrayList positions) {
+            this.positions = positions;
+        }
+
+        @Override
+        public int getSizeBytes() {
+            return Integer.BYTES * positions.size();
+        }
+    }
+
+    /** A zone and the best rank that any of its rows can have. A lower rank sorts earlier. */
+    private record Candidate(ZoneScan zone, long bestRank) {}
+
+    /** The rows found so far. A zone whose best rank exceeds {@code lastRank} cannot contribute. */
+    private record Result(TableRows rows, boolean full, long lastRank) {}
+
+    /** Numbers the table rows on their way through the steps. No plan has a negative symbol id. */
+    private static final Symbol ORDINAL = new Symbol(-1, SqlType.BIGINT);
+
+    private final Pipeline pipeline;
+    private final List<SortKey> keys;
+    private final int limit;
+    private final @Nullable ColumnDefinition rankColumn;
+
+    TopRowSearch(Pipeline pipeline, List<SortKey> keys, int limit) {
+        this.pipeline = pipeline;
+        this.keys = keys;
+        this.limit = limit;
+        ColumnDefinition column = keys.isEmpty()
+                ? null
+                : pipeline.findColumn(new Expression.Column(keys.getFirst().symbol()));
+        boolean hasRanks = column != null
+                && column.type().getVectorKind() == VectorKind.LONG
+                && Vectors.haveSameLayout(
+                        column.type(), keys.getFirst().symbol().type());
+        this.rankColumn = hasRanks ? column : null;
+    }
+
+    TableRows findRows(Execution execution, SummaryCache cache, @Nullable SummaryShape shape) {
+        BoundScan scan = pipeline.access().bindScan(execution, null);
+        execution.extendBudget(scan.getGeneralCost());
+        ZoneSummaries<TopPositions> summaries =
+                new ZoneSummaries<>(cache, shape == null ? null : shape.addValue(limit), this, execution);
+        PriorityQueue<Candidate> queue = new PriorityQueue<>(Comparator.comparingLong(Candidate::bestRank));
+        scan.listZones().forEach(zone -> queue.add(createCandidate(zone)));
+        Result result = new Result(pipeline.access().createBuilder().build(), false, Long.MAX_VALUE);
+        List<ZoneScan> pendingZones = new ArrayList<>();
+        long pendingRowCount = 0;
+        long batchRowCount = limit;
+        while (!queue.isEmpty()
+                && queue.element().bestRank() <= result.lastRank()
+                && !(keys.isEmpty() && result.full())) {
+            ZoneScan zone = queue.remove().zone();
+            if (zone.canSplit()
+                    && (keys.isEmpty()
+                            || (rankColumn != null
+                                    && zone.getReader().getZoneMap(rankColumn).isOrdered()))) {
+                zone.splitZone().forEach(child -> queue.add(createCandidate(child)));
+                continue;
+            }
+            pendingZones.add(zone);
+            pendingRowCount += Math.min(limit, zone.getCandidateCount());
+            if (pendingRowCount >= batchRowCount) {
+                result = addZones(result, pendingZones, summaries, execution);
+                pendingZones.clear();
+                pendingRowCount = 0;
+                batchRowCount *= 4;
+            }
+        }
+        return addZones(result, pendingZones, summaries, execution).rows();
+    }
+
+    private Result addZones(
+            Result result, List<ZoneScan> zones, ZoneSummaries<TopPositions> summaries, Execution execution) {
+        if (zones.isEmpty()) {
+            return result;
+        }
+        TableRows.Builder known = pipeline.access().createBuilder().addRows(result.rows());
+        List<ZoneScan> directZones =
+                summaries.summarizeZones(zones, (zone, summary) -> known.addRows(zone.getReader(), summary.positions));
+        return addDirectZones(known, directZones, execution);
+    }
+
+    private Result addDirectZones(TableRows.Builder known, List<ZoneScan> zones, Execution execution) {
+        TableRows.Builder[] pending = {known};
+        pipeline.access().readChunks(zones, execution, chunk -> {
+            if (pending[0].getRowCount() > 2 * limit + chunk.getRowCount() / 2) {
+                pending[0] = pipeline.access()
+                        .createBuilder()
+                        .addRows(selectFirstRows(pending[0].build(), execution).rows());
+            }
+            pending[0].addRows(chunk);
+        });
+        return selectFirstRows(pending[0].build(), execution);
+    }
+
+    private Result selectFirstRows(TableRows rows, Execution execution) {
+        long[] ordinals = new long[rows.getRowCount()];
+        Arrays.setAll(ordinals, index -> index);
+        Rows numbered = Rows.of(
+                List.of(ORDINAL),
+                new RowBatch(
+                        List.of(new LongVector(SqlType.BIGINT, ordinals.length, null, ordinals)), ordinals.length));
+        Rows output = pipeline.applySteps(Rows.combineColumns(numbered, rows), execution);
+        int[] firstIndexes = RowOrder.findFirstRows(output, keys, limit);
+        LongVector outputOrdinals = (LongVector) output.getColumn(ORDINAL);
+        BitSet selected = new BitSet(ordinals.length);
+        for (int index : firstIndexes) {
+            selected.set((int) outputOrdinals.getLong(index));
+        }
+        int[] selectedIndexes = selected.stream().toArray();
+        boolean full = firstIndexes.length == limit;
+        long lastRank = full && rankColumn != null
+                ? getRank((LongVector) output.getColumn(keys.getFirst().symbol()), firstIndexes[limit - 1])
+                : Long.MAX_VALUE;
+        return new Result(rows.selectRows(selectedIndexes, selectedIndexes.length), full, lastRank);
+    }
+
+    private long getRank(LongVector values, int index) {
+        SortKey key = keys.getFirst();
+        if (values.isNull(index)) {
+            return key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+        }
+        return key.descending() ? ~values.getLong(index) : values.getLong(index);
+    }
+
+    private Candidate createCandidate(ZoneScan zone) {
+        if (rankColumn == null) {
+            return new Candidate(zone, zone.zone().level());
+        }
+        SortKey key = keys.getFirst();
+        Bounds bounds = zone.getReader().getZoneMap(rankColumn).getBounds(zone.zone());
+        long bestRank = key.descending() ? ~bounds.maximum() : bounds.minimum();
+        return new Candidate(zone, bounds.hasNull() && key.nullsFirst() ? Long.MIN_VALUE : bestRank);
+    }
+
+    @Override
+    public Class<TopPositions> getSummaryClass() {
+        return TopPositions.class;
+    }
+
+    @Override
+    public TopPositions summarizeZone(ZoneScan zone, Execution execution) {
+        return new TopPositions(addDirectZones(pipeline.access().createBuilder(), List.of(zone), execution)
+                .rows()
+                .copyPositions());
+    }
+
+    @Override
+    public TopPositions combineSummaries(List<TopPositions> parts, SegmentReader reader, Execution execution) {
+        TableRows.Builder rows = pipeline.access().createBuilder();
+        parts.forEach(part -> rows.addRows(reader, part.positions));
+        return new TopPositions(selectFirstRows(rows.build(), execution).rows().copyPositions());
+    }
+
+    @Override
+    public @Nullable TopPositions updateSummary(
+            TopPositions summary,
+            SegmentReader reader,
+            IntArrayList addedPositions,
+            IntArrayList removedPositions,
+            Execution execution) {
+        for (int index = 0; index < summary.positions.size(); index++) {
+            if (Arrays.binarySearch(
+                            removedPositions.elements(), 0, removedPositions.size(), summary.positions.getInt(index))
+                    >= 0) {
+                return null;
+            }
+        }
+        return addedPositions.isEmpty()
+                ? summary
+                : combineSummaries(List.of(summary, new TopPositions(addedPositions)), reader, execution);
+    }
+}

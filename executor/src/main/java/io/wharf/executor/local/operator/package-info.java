@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.local.operator;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,205 @@
+package io.wharf.executor.local.runtime;
+
+import io.wharf.data.Casts;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.vector.Vectors;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.function.ScalarImplementation;
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Call;
+import io.wharf.sql.plan.Expression.Cast;
+import io.wharf.sql.plan.Symbol;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates expressions a vector at a time. Internally, a result that is the same for all rows is a vector of size 1.
+ * The planner has checked that each expression is supported.
+ */
+public final class Evaluator {
+    /** One row with no column. */
+    private static final Rows SINGLE_ROW_TEMPLATE = Rows.of(List.of(), new RowBatch(List.of(), 1));
+
+    private Evaluator() {}
+
+    /** Returns a vector of the expression's type with one value for each row. */
+    public static ColumnVector evaluateVector(Expression expression, Rows rows, Execution execution) {
+        int rowCount = rows.getRowCount();
+        if (rowCount == 0) {
+            return new VectorBuilder(expression.type(), 0).build();
+        }
+        return expandVector(Vectors.convertExactly(evaluate(expression, rows, execution), expression.type()), rowCount);
+    }
+
+    public static RowBatch evaluateVectors(List<Expression> expressions, Rows rows, Execution execution) {
+        List<ColumnVector> columns = new ArrayList<>(expressions.size());
+        for (Expression expression : expressions) {
+            columns.add(evaluateVector(expression, rows, execution));
+        }
+        return new RowBatch(columns, rows.getRowCount());
+    }
+
+    /** Returns the boxed value of an expression that refers to no column but those of outer queries. */
+    public static @Nullable Object evaluateScalar(Expression expression, Execution execution) {
+        return switch (expression) {
+            case Expression.Constant constant -> constant.value();
+            case Expression.Parameter parameter ->
+                execution.getContext().parameters().get(parameter.index());
+            case Cast cast -> castValue(cast, evaluateScalar(cast.operand(), execution), execution);
+            default -> evaluate(expression, SINGLE_ROW_TEMPLATE, execution).getValue(0);
+        };
+    }
+
+    /** Returns the ascending indexes of the rows for which {@code condition} is TRUE. */
+    public static IntArrayList findMatches(Expression condition, Rows rows, Execution execution) {
+        ColumnVector flags = evaluateVector(condition, rows, execution);
+        IntArrayList indexes = new IntArrayList(flags.size());
+        for (int index = 0; index < flags.size(); index++) {
+            if (Booleans.isTrue(flags, index)) {
+                indexes.add(index);
+            }
+        }
+        return indexes;
+    }
+
+    public static Rows filterRows(Expression condition, Rows rows, Execution execution) {
+        IntArrayList indexes = findMatches(condition, rows, execution);
+        return indexes.size() == rows.getRowCount() ? rows : rows.selectRows(indexes.elements(), indexes.size());
+    }
+
+    /** Returns the mask that maps a row index to an index in {@code vector}, which may hold one value for all rows. */
+    static int getIndexMask(ColumnVector vector) {
+        return vector.size() == 1 ? 0 : -1;
+    }
+
+    private static ColumnVector expandVector(ColumnVector vector, int rowCount) {
+        return vector.size() == rowCount ? vector : vector.gather(new int[rowCount], rowCount);
+    }
+
+    /** {@code rows} is not empty. The result has one value, or one for each row. */
+    static ColumnVector evaluate(Expression expression, Rows rows, Execution execution) {
+        return switch (expression) {
+            case Expression.Column column -> getColumn(column.symbol(), rows, execution);
+            case Expression.Constant _, Expression.Parameter _ ->
+                Vectors.createSingleton(expression.type(), evaluateScalar(expression, execution));
+            case Expression.Comparison comparison ->
+                Comparisons.compareVectors(
+                        comparison.operator(),
+                        evaluate(comparison.left(), rows, execution),
+                        evaluate(comparison.right(), rows, execution));
+            case Cast cast -> evaluateCast(cast, evaluate(cast.operand(), rows, execution), execution);
+            case Call call -> evaluateCall(call, rows, execution);
+            case Expression.And and -> Conditionals.evaluateConnective(and.operands(), false, rows, execution);
+            case Expression.Or or -> Conditionals.evaluateConnective(or.operands(), true, rows, execution);
+            case Expression.Not not -> Booleans.negateVector(evaluate(not.operand(), rows, execution));
+            case Expression.IsNull isNull -> testNulls(evaluate(isNull.operand(), rows, execution));
+            case Expression.Case caseExpression -> Conditionals.evaluateCase(caseExpression, rows, execution);
+            case Expression.Coalesce coalesce -> Conditionals.evaluateCoalesce(coalesce, rows, execution);
+            case Expression.ArrayConstructor array ->
+                applyFunction(
+                        array.type(),
+                        array.elements(),
+                        false,
+                        (elements, _) -> Arrays.asList(elements.clone()),
+                        rows,
+                        execution);
+            case Expression.InList _, Expression.ArrayComparison _, Expression.SubqueryComparison _ ->
+                Membership.of(expression).evaluate(rows, execution);
+            case Expression.ScalarSubquery subquery ->
+                Subqueries.evaluateSubquery(subquery, subquery.query(), rows, execution);
+            case Expression.Exists exists -> Subqueries.evaluateSubquery(exists, exists.query(), rows, execution);
+            case Expression.ArraySubquery subquery ->
+                Subqueries.evaluateSubquery(subquery, subquery.query(), rows, execution);
+        };
+    }
+
+    static ColumnVector getColumn(Symbol symbol, Rows rows, Execution execution) {
+        ColumnVector column = rows.findColumn(symbol);
+        return column == null ? execution.getOuterValue(symbol) : column;
+    }
+
+    private static ColumnVector testNulls(ColumnVector operand) {
+        Booleans result = new Booleans(operand.size());
+        for (int index = 0; index < operand.size(); index++) {
+            result.setValue(index, operand.isNull(index));
+        }
+        return result.build();
+    }
+
+    private static ColumnVector evaluateCast(Cast cast, ColumnVector operand, Execution execution) {
+        if (LosslessCasts.isLossless(cast)) {
+            return Vectors.convertExactly(operand, cast.type());
+        }
+        VectorBuilder builder = new VectorBuilder(cast.type(), operand.size());
+        for (int index = 0; index < operand.size(); index++) {
+            builder.appendValue(castValue(cast, operand.getValue(index), execution));
+        }
+        return builder.build();
+    }
+
+    private static @Nullable Object castValue(Cast cast, @Nullable Object value, Execution execution) {
+        return value == null
+                ? null
+                : Casts.castValue(
+                        value,
+                        cast.operand().type(),
+                        cast.type(),
+                        cast.context(),
+                        execution.getContext().session().getTimeZone());
+    }
+
+    private static ColumnVector evaluateCall(Call call, Rows rows, Execution execution) {
+        ScalarFunction function = call.function();
+        ScalarImplementation implementation = Objects.requireNonNull(function.implementation());
+        return applyFunction(
+                call.type(),
+                call.arguments(),
+                function.volatility() == Volatility.VOLATILE,
+                function.strict()
+                        ? (arguments, session) -> hasNull(arguments) ? null : implementation.apply(arguments, session)
+                        : implementation,
+                rows,
+                execution);
+    }
+
+    private static boolean hasNull(@Nullable Object[] values) {
+        for (Object value : values) {
+            if (value == null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static ColumnVector applyFunction(
+            SqlType resultType,
+            List<Expression> operands,
+            boolean differsByRow,
+            ScalarImplementation function,
+            Rows rows,
+            Execution execution) {
+        ColumnVector[] vectors = new ColumnVector[operands.size()];
+        int resultSize = differsByRow ? rows.getRowCount() : 1;
+        for (int operandIndex = 0; operandIndex < vectors.length; operandIndex++) {
+            vectors[operandIndex] = evaluate(operands.get(operandIndex), rows, execution);
+            resultSize = Math.max(resultSize, vectors[operandIndex].size());
+        }
+        VectorBuilder builder = new VectorBuilder(resultType, resultSize);
+        @Nullable Object[] arguments = new Object[vectors.length];
+        for (int index = 0; index < resultSize; index++) {
+            for (int operandIndex = 0; operandIndex < vectors.length; operandIndex++) {
+                arguments[operandIndex] = vectors[operandIndex].getValue(index & getIndexMask(vectors[operandIndex]));
+            }
+            builder.appendValue(function.apply(arguments, execution.getContext().session()));
+        }
+        return builder.build();
+    }
+}

@@ -1,0 +1,124 @@
+package io.wharf.executor.local.runtime;
+
+import io.wharf.common.Cancellation;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one run of a query, or of one run of a correlated subquery. One thread uses it. */
+public final class Execution {
+    /** About 5 ms of work: below it, a query on DuckDB would cost more. */
+    private static final long BASE_ROW_BUDGET = 200_000;
+    /** A virtual thread is not preempted, so it lets other sessions run after this many rows. */
+    private static final long ROWS_BETWEEN_YIELDS = 16_384;
+
+    private static final class Budget {
+        long remainingRowCount = BASE_ROW_BUDGET;
+        long rowsSinceYield;
+    }
+
+    private final ExecutionContext context;
+    private final IdentityHashMap<Plan, Subquery> subqueries;
+    private final Map<Symbol, ColumnVector> outerValues;
+    private final @Nullable Execution parent;
+    private final Budget budget;
+    private @Nullable IdentityHashMap<Object, Object> memo;
+
+    public Execution(ExecutionContext context, IdentityHashMap<Plan, Subquery> subqueries) {
+        this(context, subqueries, Map.of(), null);
+    }
+
+    private Execution(
+            ExecutionContext context,
+            IdentityHashMap<Plan, Subquery> subqueries,
+            Map<Symbol, ColumnVector> outerValues,
+            @Nullable Execution parent) {
+        this.context = context;
+        this.subqueries = subqueries;
+        this.outerValues = outerValues;
+        this.parent = parent;
+        this.budget = parent == null ? new Budget() : parent.budget;
+    }
+
+    public ExecutionContext getContext() {
+        return context;
+    }
+
+    /** Returns an execution with its own budget, for another thread. Cancelling this one does not affect it. */
+    public Execution forkExecution() {
+        return new Execution(
+                new ExecutionContext(
+                        context.snapshot(),
+                        context.parameters(),
+                        context.inputs(),
+                        context.session(),
+                        new Cancellation()),
+                subqueries);
+    }
+
+    /** Returns an execution that shares this one's budget and sees {@code values} as its outer columns. */
+    Execution bindOuterValues(Map<Symbol, ColumnVector> values) {
+        return new Execution(context, subqueries, values, this);
+    }
+
+    ColumnVector getOuterValue(Symbol symbol) {
+        return Objects.requireNonNull(outerValues.get(symbol), () -> "unbound symbol " + symbol);
+    }
+
+    /** Returns the execution of the outermost query. */
+    public Execution getRoot() {
+        return parent == null ? this : parent.getRoot();
+    }
+
+    Subquery getSubquery(Plan plan) {
+        return Objects.requireNonNull(subqueries.get(plan));
+    }
+
+    /** Computes a value once for the identity of {@code key}. */
+    public <T> T memoize(Object key, Class<T> type, Supplier<T> supplier) {
+        IdentityHashMap<Object, Object> values = memo == null ? new IdentityHashMap<>(4) : memo;
+        memo = values;
+        Object value = values.get(key);
+        if (value == null) {
+            value = supplier.get();
+            values.put(key, value);
+        }
+        return type.cast(value);
+    }
+
+    public void extendBudget(long rowCount) {
+        budget.remainingRowCount += rowCount;
+    }
+
+    /** Falls back at once if work on {@code rowCount} rows would exceed the budget. */
+    public void requireBudget(long rowCount) {
+        if (rowCount > budget.remainingRowCount) {
+            throw FallbackException.createCostLimit("the query reads too many rows");
+        }
+    }
+
+    /** Accounts for work on {@code rowCount} rows. */
+    public void chargeRows(long rowCount) {
+        requireBudget(rowCount);
+        budget.remainingRowCount -= rowCount;
+        budget.rowsSinceYield += rowCount;
+        if (budget.rowsSinceYield > ROWS_BETWEEN_YIELDS) {
+            budget.rowsSinceYield = 0;
+            context.cancellation().throwIfCancelled();
+            yieldThread();
+        }
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, this is the only way to give up its carrier.
+    private static void yieldThread() {
+        if (Thread.currentThread().isVirtual()) {
+            Thread.yield();
+        }
+    }
+}

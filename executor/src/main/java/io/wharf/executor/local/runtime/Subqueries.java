@@ -1,0 +1,62 @@
+package io.wharf.executor.local.runtime;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.vector.Vectors;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates scalar, EXISTS and ARRAY subqueries: once if they are uncorrelated, otherwise once for each row. */
+final class Subqueries {
+    /** The fixed cost of one run of a subquery, in rows. */
+    private static final int RUN_COST = 200;
+
+    private Subqueries() {}
+
+    static ColumnVector evaluateSubquery(Expression expression, Plan query, Rows rows, Execution execution) {
+        Subquery subquery = execution.getSubquery(query);
+        if (subquery.outerSymbols().isEmpty()) {
+            return execution.memoize(
+                    expression,
+                    ColumnVector.class,
+                    () -> Vectors.createSingleton(
+                            expression.type(), computeValue(expression, query, subquery, execution)));
+        }
+        execution.requireBudget((long) RUN_COST * rows.getRowCount());
+        VectorBuilder builder = new VectorBuilder(expression.type(), rows.getRowCount());
+        for (int index = 0; index < rows.getRowCount(); index++) {
+            execution.chargeRows(RUN_COST);
+            Map<Symbol, ColumnVector> outerValues = new HashMap<>();
+            for (Symbol symbol : subquery.outerSymbols()) {
+                ColumnVector column = Evaluator.getColumn(symbol, rows, execution);
+                outerValues.put(symbol, column.gather(new int[] {index & Evaluator.getIndexMask(column)}, 1));
+            }
+            builder.appendValue(computeValue(expression, query, subquery, execution.bindOuterValues(outerValues)));
+        }
+        return builder.build();
+    }
+
+    private static @Nullable Object computeValue(
+            Expression expression, Plan query, Subquery subquery, Execution execution) {
+        Rows result = subquery.operator().execute(execution);
+        if (expression instanceof Expression.Exists) {
+            return result.getRowCount() > 0;
+        }
+        ColumnVector values = result.getColumns(query.outputs()).getColumn(0);
+        if (expression instanceof Expression.ArraySubquery) {
+            return IntStream.range(0, values.size()).mapToObj(values::getValue).toList();
+        }
+        if (values.size() > 1) {
+            throw new WharfException(
+                    SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");
+        }
+        return values.size() == 0 ? null : values.getValue(0);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.local.runtime;
+
+import org.jspecify.annotations.NullMarked;

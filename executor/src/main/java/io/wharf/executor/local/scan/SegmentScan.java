@@ -1,0 +1,66 @@
+package io.wharf.executor.local.scan;
+
+import io.wharf.executor.local.cache.Bounds;
+import io.wharf.executor.local.cache.Positions;
+import io.wharf.executor.local.cache.SegmentReader;
+import io.wharf.executor.local.cache.Zone;
+import io.wharf.table.DeletionMask;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a scan that falls in one segment. A set of the scan's ranges is a bit mask of their indexes. */
+public final class SegmentScan {
+    private final SegmentReader reader;
+    private final List<ColumnRange> ranges;
+    private final @Nullable Positions candidates;
+    private final Map<List<DeletionMask>, int[]> differences = new HashMap<>();
+
+    /** {@code candidates} is null if every position is one. */
+    SegmentScan(SegmentReader reader, List<ColumnRange> ranges, @Nullable Positions candidates) {
+        this.reader = reader;
+        this.ranges = ranges;
+        this.candidates = candidates;
+    }
+
+    public SegmentReader getReader() {
+        return reader;
+    }
+
+    /** Returns the zone that covers the segment, or null if no row can match. */
+    public @Nullable ZoneScan findRootZone() {
+        return createZoneScan(Zone.getRoot(reader.getRowCount()), (1 << ranges.size()) - 1, candidates);
+    }
+
+    /** Returns null if no row of {@code zone} can match. */
+    @Nullable
+    ZoneScan createZoneScan(Zone zone, int parentRanges, @Nullable Positions parentCandidates) {
+        int openRanges = parentRanges;
+        for (int remaining = parentRanges; remaining != 0; remaining &= remaining - 1) {
+            ColumnRange range = getFirstRange(remaining);
+            Bounds bounds = reader.getZoneMap(range.column()).getBounds(zone);
+            if (range.excludesAll(bounds)) {
+                return null;
+            }
+            if (range.includesAll(bounds)) {
+                openRanges &= ~Integer.lowestOneBit(remaining);
+            }
+        }
+        Positions zoneCandidates = parentCandidates == null
+                ? null
+                : parentCandidates.selectRange(zone.getStart(), zone.getEnd(reader.getRowCount()));
+        return zoneCandidates != null && zoneCandidates.size() == 0
+                ? null
+                : new ZoneScan(this, zone, openRanges, zoneCandidates);
+    }
+
+    ColumnRange getFirstRange(int rangeSet) {
+        return ranges.get(Integer.numberOfTrailingZeros(rangeSet));
+    }
+
+    /** The zones of a segment usually need the same differences. */
+    int[] subtractMasks(DeletionMask mask, DeletionMask otherMask) {
+        return differences.computeIfAbsent(List.of(mask, otherMask), _ -> mask.subtractMask(otherMask));
+    }
+}

@@ -1,0 +1,150 @@
+package io.wharf.executor.local.scan;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.cache.KeySet;
+import io.wharf.executor.local.cache.Positions;
+import io.wharf.executor.local.cache.SegmentReader;
+import io.wharf.executor.local.cache.TableCache;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.table.DataFile;
+import io.wharf.table.Segment;
+import io.wharf.table.SegmentData;
+import io.wharf.table.TableSnapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the segments and candidate positions of one scan: by primary key if the filters give one, else by statistics and indexes. */
+record SegmentSelector(
+        TableSnapshot table,
+        TableCache cache,
+        List<ColumnDefinition> referencedColumns,
+        List<ColumnRange> ranges,
+        Execution execution) {
+    /** The cost of one key lookup, and of one visit to a segment, in rows. */
+    private static final int PROBE_COST = 2;
+
+    BoundScan selectSegments(List<KeyFilter> filters) {
+        RowBatch primaryKeys = combinePrimaryKeys(filters);
+        return primaryKeys == null ? selectByIndexes(filters) : selectByPrimaryKeys(primaryKeys);
+    }
+
+    /** Returns null unless the filters cover the primary key, with at most one of them holding several keys. */
+    private @Nullable RowBatch combinePrimaryKeys(List<KeyFilter> filters) {
+        TableDefinition definition = table.getDefinition();
+        List<ColumnVector> keyColumns = new ArrayList<>(definition.primaryKey().size());
+        KeyFilter multiKeyFilter = null;
+        for (int columnIndex : definition.primaryKey()) {
+            ColumnDefinition column = definition.columns().get(columnIndex);
+            KeyFilter best = null;
+            for (KeyFilter filter : filters) {
+                if (filter.columns().contains(column)
+                        && (best == null
+                                || filter.keys().rowCount() < best.keys().rowCount())) {
+                    best = filter;
+                }
+            }
+            if (best == null
+                    || (best.keys().rowCount() != 1 && multiKeyFilter != null && !multiKeyFilter.equals(best))) {
+                return null;
+            }
+            multiKeyFilter = best.keys().rowCount() == 1 ? multiKeyFilter : best;
+            keyColumns.add(best.keys().getColumn(best.columns().indexOf(column)));
+        }
+        int keyCount = multiKeyFilter == null ? 1 : multiKeyFilter.keys().rowCount();
+        keyColumns.replaceAll(
+                column -> column.size() == keyCount ? column : column.gather(new int[keyCount], keyCount));
+        return keyColumns.isEmpty() ? null : new RowBatch(keyColumns, keyCount);
+    }
+
+    private BoundScan selectByPrimaryKeys(RowBatch keys) {
+        execution.chargeRows((long) PROBE_COST * keys.rowCount());
+        long[] addresses = table.findKeys(keys);
+        Arrays.sort(addresses);
+        List<SegmentReader> readers = new ArrayList<>();
+        List<IntArrayList> positions = new ArrayList<>();
+        long previousAddress = TableSnapshot.ABSENT;
+        long segmentEnd = Long.MIN_VALUE;
+        for (long address : addresses) {
+            if (address == previousAddress) {
+                continue;
+            }
+            if (address >= segmentEnd) {
+                readers.add(cache.openSegment(table.getSegment(address)));
+                positions.add(new IntArrayList());
+                segmentEnd =
+                        readers.getLast().getFirstRowId() + readers.getLast().getRowCount();
+            }
+            positions.getLast().add((int) (address - readers.getLast().getFirstRowId()));
+            previousAddress = address;
+        }
+        admitColumns(readers);
+        List<SegmentScan> segments = new ArrayList<>(readers.size());
+        for (int index = 0; index < readers.size(); index++) {
+            segments.add(new SegmentScan(readers.get(index), ranges, Positions.of(positions.get(index))));
+        }
+        return new BoundScan(segments, 0);
+    }
+
+    private BoundScan selectByIndexes(List<KeyFilter> filters) {
+        List<SegmentReader> readers = new ArrayList<>();
+        long rowCount = 0;
+        for (Segment segment : table.getSegments()) {
+            if (segment.data().getRowCount() > segment.deletions().getDeletedCount() && !isExcluded(segment.data())) {
+                readers.add(cache.openSegment(segment));
+                rowCount += segment.data().getRowCount();
+            }
+        }
+        admitColumns(readers);
+        List<KeySet> keySets = new ArrayList<>(filters.size());
+        for (KeyFilter filter : filters) {
+            keySets.add(new KeySet(filter.keys().getColumn(0)));
+            execution.chargeRows((long) PROBE_COST * filter.keys().rowCount() * readers.size());
+        }
+        List<SegmentScan> segments = new ArrayList<>(readers.size());
+        for (SegmentReader reader : readers) {
+            Positions candidates = findCandidates(reader, filters, keySets);
+            if (candidates == null || candidates.size() > 0) {
+                segments.add(new SegmentScan(reader, ranges, candidates));
+            }
+        }
+        return new BoundScan(segments, rowCount);
+    }
+
+    /** Returns the fewest candidates that any filter yields, or null if there is no filter. */
+    private static @Nullable Positions findCandidates(
+            SegmentReader reader, List<KeyFilter> filters, List<KeySet> keySets) {
+        Positions best = null;
+        for (int index = 0; index < filters.size() && (best == null || best.size() > 0); index++) {
+            Positions candidates =
+                    reader.findCandidates(filters.get(index).columns().getFirst(), keySets.get(index));
+            if (best == null || candidates.size() < best.size()) {
+                best = candidates;
+            }
+        }
+        return best;
+    }
+
+    private boolean isExcluded(SegmentData data) {
+        if (data instanceof DataFile file) {
+            for (ColumnRange range : ranges) {
+                if (range.excludesFile(file)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void admitColumns(List<SegmentReader> readers) {
+        if (!cache.admitColumns(table, readers, referencedColumns)) {
+            throw new FallbackException("the columns are not cached");
+        }
+    }
+}

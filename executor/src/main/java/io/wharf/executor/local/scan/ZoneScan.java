@@ -1,0 +1,144 @@
+package io.wharf.executor.local.scan;
+
+import io.wharf.executor.local.cache.Positions;
+import io.wharf.executor.local.cache.SegmentReader;
+import io.wharf.executor.local.cache.Zone;
+import io.wharf.table.DeletionMask;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a scan that falls in one zone.
+ *
+ * @param openRanges the ranges that the zone's bounds do not decide; the others hold for all of its rows
+ * @param candidates null if every position of the zone is a candidate
+ */
+public record ZoneScan(
+        SegmentScan segment,
+        Zone zone,
+        int openRanges,
+        @Nullable Positions candidates) {
+    /** Filtering this few candidates is cheaper than a visit to 32 child zones. */
+    private static final int MIN_SPLIT_CANDIDATE_COUNT = 256;
+    /** Testing a range on a run of positions costs this many times less than processing a row. */
+    private static final int RANGE_TEST_DISCOUNT = 16;
+
+    public SegmentReader getReader() {
+        return segment.getReader();
+    }
+
+    public int getEnd() {
+        return zone.getEnd(getReader().getRowCount());
+    }
+
+    public int getCandidateCount() {
+        return candidates == null ? getEnd() - zone.getStart() : candidates.size();
+    }
+
+    /** Returns the least that {@link #findMatches} and the processing of its result cost, in rows. */
+    public int estimateCost() {
+        return candidates == null && openRanges != 0 ? getCandidateCount() / RANGE_TEST_DISCOUNT : getCandidateCount();
+    }
+
+    public boolean canSplit() {
+        return zone.level() > 0 && getCandidateCount() >= MIN_SPLIT_CANDIDATE_COUNT;
+    }
+
+    /** Returns the child zones in which a row can match. */
+    public List<ZoneScan> splitZone() {
+        List<ZoneScan> children = new ArrayList<>();
+        for (Zone child : zone.getChildren(getReader().getRowCount())) {
+            ZoneScan scan = segment.createZoneScan(child, openRanges, candidates);
+            if (scan != null) {
+                children.add(scan);
+            }
+        }
+        return children;
+    }
+
+    /** Appends this zone or, as far as that decides an open range for some of them, its descendants. */
+    public void collectZones(List<ZoneScan> zones) {
+        if (canSplit() && hasOpenInequality()) {
+            List<ZoneScan> children = splitZone();
+            if (children.size() < zone.getChildren(getReader().getRowCount()).size()
+                    || children.size() == 1
+                    || children.stream().anyMatch(child -> child.openRanges != openRanges)) {
+                children.forEach(child -> child.collectZones(zones));
+                return;
+            }
+        }
+        zones.add(this);
+    }
+
+    /** An index has already narrowed the candidates by an equality, so only the other ranges justify a split. */
+    private boolean hasOpenInequality() {
+        for (int remaining = openRanges; remaining != 0; remaining &= remaining - 1) {
+            if (!segment.getFirstRange(remaining).isSingleValue()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the open ranges: with the residual conditions, they determine which rows of the zone match. */
+    public List<ColumnRange> listOpenRanges() {
+        List<ColumnRange> ranges = new ArrayList<>(Integer.bitCount(openRanges));
+        for (int remaining = openRanges; remaining != 0; remaining &= remaining - 1) {
+            ranges.add(segment.getFirstRange(remaining));
+        }
+        return ranges;
+    }
+
+    /** Returns the live candidates from {@code start} up to {@code end}, both within the zone, that are in all ranges. */
+    public IntArrayList findMatches(int start, int end) {
+        IntArrayList positions;
+        if (candidates == null) {
+            int[] all = new int[end - start];
+            for (int index = 0; index < all.length; index++) {
+                all[index] = start + index;
+            }
+            positions = IntArrayList.wrap(all);
+        } else {
+            Positions selected = candidates.selectRange(start, end);
+            positions = new IntArrayList(selected.size());
+            selected.appendTo(positions);
+        }
+        retainInRanges(positions);
+        retainLive(positions);
+        return positions;
+    }
+
+    /** Returns, ascending, the zone's positions before {@code end} that are in all ranges, in {@code mask} and not in {@code otherMask}. */
+    public IntArrayList findMatchesInDifference(DeletionMask mask, DeletionMask otherMask, int end) {
+        int[] difference = segment.subtractMasks(mask, otherMask);
+        IntArrayList positions = new IntArrayList();
+        new Positions(difference, 0, difference.length)
+                .selectRange(zone.getStart(), end)
+                .appendTo(positions);
+        retainInRanges(positions);
+        return positions;
+    }
+
+    private void retainInRanges(IntArrayList positions) {
+        for (int remaining = openRanges; remaining != 0 && !positions.isEmpty(); remaining &= remaining - 1) {
+            ColumnRange range = segment.getFirstRange(remaining);
+            range.retainMatches(getReader().getValues(range.column()), positions);
+        }
+    }
+
+    private void retainLive(IntArrayList positions) {
+        DeletionMask deletions = getReader().getDeletions();
+        if (deletions.getDeletedCount() == 0) {
+            return;
+        }
+        int[] array = positions.elements();
+        int liveCount = 0;
+        for (int index = 0, count = positions.size(); index < count; index++) {
+            array[liveCount] = array[index];
+            liveCount += deletions.isDeleted(array[index]) ? 0 : 1;
+        }
+        positions.size(liveCount);
+    }
+}

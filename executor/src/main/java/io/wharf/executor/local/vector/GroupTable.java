@@ -1,0 +1,114 @@
+package io.wharf.executor.local.vector;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
+import java.util.Arrays;
+import java.util.List;
+
+/** Numbers distinct key tuples from 0, in order of first appearance. NULLs are equal. With no key there is one group. */
+public final class GroupTable {
+    /** What {@link #findGroups} returns for a tuple that was never added. */
+    public static final int ABSENT = -1;
+
+    private static final int INITIAL_CAPACITY = 8;
+
+    private final VectorBuilder[] builders;
+    private final ColumnVector[] keys;
+    /** The group id plus one, or 0 for a free slot. */
+    private int[] slots = new int[2 * INITIAL_CAPACITY];
+
+    private int[] groupHashes = new int[INITIAL_CAPACITY];
+    private int groupCount;
+
+    public GroupTable(List<SqlType> keyTypes) {
+        builders = new VectorBuilder[keyTypes.size()];
+        keys = new ColumnVector[keyTypes.size()];
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+            builders[keyIndex] = new VectorBuilder(keyTypes.get(keyIndex), INITIAL_CAPACITY);
+            keys[keyIndex] = builders[keyIndex].build();
+        }
+        groupCount = keys.length == 0 ? 1 : 0;
+    }
+
+    public int getGroupCount() {
+        return groupCount;
+    }
+
+    /** Returns the key of each group, by group id. */
+    public RowBatch getKeys() {
+        return new RowBatch(List.of(keys), groupCount);
+    }
+
+    /** Returns the group id of each row, and adds the groups that are new. */
+    public int[] addGroups(RowBatch rows) {
+        return probeRows(rows, true);
+    }
+
+    /** Returns the group id of each row, or {@link #ABSENT}. */
+    public int[] findGroups(RowBatch rows) {
+        return probeRows(rows, false);
+    }
+
+    private int[] probeRows(RowBatch rows, boolean addMissing) {
+        int[] groupIds = new int[rows.rowCount()];
+        if (keys.length == 0) {
+            return groupIds;
+        }
+        ColumnVector[] columns = rows.columns().toArray(new ColumnVector[keys.length]);
+        int[] hashes = new int[groupIds.length];
+        for (ColumnVector column : columns) {
+            for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
+                hashes[rowIndex] = 31 * hashes[rowIndex] + Vectors.hashValue(column, rowIndex);
+            }
+        }
+        for (int rowIndex = 0; rowIndex < groupIds.length; rowIndex++) {
+            int hash = hashes[rowIndex];
+            int mask = slots.length - 1;
+            int slot = hash & mask;
+            while (slots[slot] != 0
+                    && !(groupHashes[slots[slot] - 1] == hash && hasKey(slots[slot] - 1, columns, rowIndex))) {
+                slot = (slot + 1) & mask;
+            }
+            groupIds[rowIndex] =
+                    slots[slot] == 0 && addMissing ? addGroup(slot, hash, columns, rowIndex) : slots[slot] - 1;
+        }
+        return groupIds;
+    }
+
+    private boolean hasKey(int groupId, ColumnVector[] columns, int rowIndex) {
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+            if (!Vectors.areNotDistinct(keys[keyIndex], groupId, columns[keyIndex], rowIndex)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int addGroup(int slot, int hash, ColumnVector[] columns, int rowIndex) {
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+            builders[keyIndex].appendFrom(columns[keyIndex], rowIndex);
+            keys[keyIndex] = builders[keyIndex].build();
+        }
+        groupHashes[groupCount++] = hash;
+        slots[slot] = groupCount;
+        if (groupCount == groupHashes.length) {
+            growSlots();
+        }
+        return groupCount - 1;
+    }
+
+    private void growSlots() {
+        groupHashes = Arrays.copyOf(groupHashes, 4 * groupCount);
+        slots = new int[2 * groupHashes.length];
+        int mask = slots.length - 1;
+        for (int groupId = 0; groupId < groupCount; groupId++) {
+            int slot = groupHashes[groupId] & mask;
+            while (slots[slot] != 0) {
+                slot = (slot + 1) & mask;
+            }
+            slots[slot] = groupId + 1;
+        }
+    }
+}
