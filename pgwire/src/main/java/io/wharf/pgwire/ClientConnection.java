@@ -1,0 +1,205 @@
+package io.wharf.pgwire;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.format.OutputBuffer;
+import io.wharf.data.vector.RowStream;
+import io.wharf.engine.api.SessionClient;
+import io.wharf.engine.api.SqlService;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.sql.command.CopyOptions;
+import io.wharf.sql.command.ResultColumn;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection from its first byte to its end: login, then the dispatch of messages and the reporting of errors. */
+final class ClientConnection implements SessionClient {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Transport transport;
+    private final MessageReader reader;
+    private final MessageWriter writer;
+    private final SqlService service;
+    private final ConnectionRegistry registry;
+    private final int secretKey = RANDOM.nextInt();
+    private volatile @Nullable QueryHandler handler;
+
+    ClientConnection(Transport transport, SqlService service, ConnectionRegistry registry) {
+        this.transport = transport;
+        this.reader = new MessageReader(transport);
+        this.writer = new MessageWriter(transport);
+        this.service = service;
+        this.registry = registry;
+    }
+
+    /** Returns when the connection has ended. */
+    void serveClient() {
+        int processId = 0;
+        try {
+            processId = registry.addConnection(this);
+            switch (Startup.readRequest(transport, reader, writer)) {
+                case Startup.CancelRequest request ->
+                    registry.cancelStatement(request.processId(), request.secretKey());
+                case Startup.Login login -> serveLogin(login, processId);
+            }
+        } catch (RuntimeException exception) {
+            reportFatalError(convertFailure(exception));
+        } finally {
+            registry.removeConnection(processId);
+        }
+    }
+
+    void cancelStatement(int clientSecretKey) {
+        QueryHandler currentHandler = handler;
+        if (currentHandler != null && clientSecretKey == secretKey) {
+            currentHandler.getSession().cancelStatement();
+        }
+    }
+
+    void closeIfExpired(long nowNanos) {
+        if (transport.isExpired(nowNanos)) {
+            transport.closeSocket();
+        }
+    }
+
+    void closeConnection() {
+        transport.closeSocket();
+        cancelStatement(secretKey);
+    }
+
+    @Override
+    public void reportSetting(String name, String value) {
+        writer.writeMessage('S', name, value);
+    }
+
+    @Override
+    public void sendNotice(String severity, String sqlStateCode, String message) {
+        writer.writeNotice(severity, sqlStateCode, message);
+    }
+
+    @Override
+    public RowStream receiveCopy(String tableName, List<ResultColumn> columns, CopyOptions options) {
+        return new CopyProtocol(
+                        reader,
+                        writer,
+                        columns,
+                        options,
+                        getHandler().getSession().getTimeZone())
+                .receiveRows(tableName);
+    }
+
+    @Override
+    public long sendCopy(List<ResultColumn> columns, CopyOptions options, RowStream rows) {
+        return new CopyProtocol(
+                        reader,
+                        writer,
+                        columns,
+                        options,
+                        getHandler().getSession().getTimeZone())
+                .sendRows(rows);
+    }
+
+    @Override
+    public void deallocateStatement(@Nullable String name) {
+        getHandler().deallocateStatement(name);
+    }
+
+    private QueryHandler getHandler() {
+        return Objects.requireNonNull(handler);
+    }
+
+    private void serveLogin(Startup.Login login, int processId) {
+        ScramAuthentication.authenticateUser(login.userName(), service.findVerifier(login.userName()), reader, writer);
+        transport.markAuthenticated();
+        registry.acquireSessionPermit();
+        try (SqlSession session =
+                        service.openSession(login.userName(), login.databaseName(), processId, login.settings(), this);
+                QueryHandler sessionHandler = new QueryHandler(session, reader, writer)) {
+            handler = sessionHandler;
+            OutputBuffer keyData = writer.beginMessage('K');
+            keyData.writeInt(processId);
+            keyData.writeInt(secretKey);
+            writer.endMessage();
+            writer.writeReadyForQuery(session.getTransactionStatus());
+            dispatchMessages(sessionHandler);
+        } finally {
+            registry.releaseSessionPermit();
+        }
+    }
+
+    private void dispatchMessages(QueryHandler sessionHandler) {
+        boolean skipsUntilSync = false;
+        while (true) {
+            char type = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
+            if (type == 'X') {
+                return;
+            }
+            if (skipsUntilSync && type != 'S') {
+                continue;
+            }
+            boolean endsRequest = type == 'S' || type == 'Q' || type == 'F';
+            skipsUntilSync = !handleMessage(type, sessionHandler) && !endsRequest;
+            if (endsRequest) {
+                writer.writeReadyForQuery(sessionHandler.getSession().getTransactionStatus());
+            }
+        }
+    }
+
+    /** Returns false if it reported an error. */
+    private boolean handleMessage(char type, QueryHandler sessionHandler) {
+        try {
+            switch (type) {
+                case 'Q' -> sessionHandler.handleSimpleQuery();
+                case 'P' -> sessionHandler.handleParse();
+                case 'B' -> sessionHandler.handleBind();
+                case 'D' -> sessionHandler.handleDescribe();
+                case 'E' -> sessionHandler.handleExecute();
+                case 'C' -> sessionHandler.handleClose();
+                case 'S' -> sessionHandler.finishRequest();
+                case 'H' -> writer.flushMessages();
+                case 'F' -> throw WharfException.createUnsupported("the function call message");
+                // The client may still be sending the data of a COPY that has failed.
+                case 'd', 'c', 'f' -> {}
+                default -> throw reader.loseFraming("invalid frontend message type " + (int) type);
+            }
+            return true;
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+            WharfException error = convertFailure(failure);
+            if (reader.isFramingLost() || transport.isClosed() || error.getSqlState() == SqlState.ADMIN_SHUTDOWN) {
+                throw error;
+            }
+            sessionHandler.failTransaction();
+            writer.writeError("ERROR", error);
+            return false;
+        }
+    }
+
+    private void reportFatalError(WharfException error) {
+        try {
+            writer.writeError("FATAL", error);
+        } catch (WharfException connectionLost) {
+            LOG.trace("the client did not receive its error", error);
+        }
+    }
+
+    private static WharfException convertFailure(Throwable failure) {
+        if (failure instanceof WharfException error) {
+            if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+                LOG.error("internal error", error);
+            }
+            return error;
+        }
+        if (failure instanceof StackOverflowError) {
+            return new WharfException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", failure);
+        }
+        LOG.error("unexpected failure of a request", failure);
+        return failure instanceof OutOfMemoryError
+                ? new WharfException(SqlState.OUT_OF_MEMORY, "out of memory", failure)
+                : new WharfException(SqlState.INTERNAL_ERROR, "internal error: " + failure, failure);
+    }
+}

@@ -1,0 +1,78 @@
+package io.wharf.pgwire;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The open connections of a server, by process id, and the limits on their number. */
+final class ConnectionRegistry {
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
+
+    private final Map<Integer, ClientConnection> connections = new ConcurrentHashMap<>();
+    private final AtomicInteger lastProcessId = new AtomicInteger();
+    private final ProtocolOptions options;
+    private final Semaphore sessionPermits;
+
+    ConnectionRegistry(ProtocolOptions options) {
+        this.options = options;
+        this.sessionPermits = new Semaphore(options.maxConnectionCount());
+    }
+
+    /** Returns the connection's process id. Throws 53300 if too many connections have not logged in yet. */
+    int addConnection(ClientConnection connection) {
+        if (connections.size() - getSessionCount() >= options.maxUnauthenticatedCount()) {
+            throw createLimitError("unauthenticated connections", options.maxUnauthenticatedCount());
+        }
+        while (true) {
+            int processId = lastProcessId.incrementAndGet() & Integer.MAX_VALUE;
+            if (processId != 0 && connections.putIfAbsent(processId, connection) == null) {
+                return processId;
+            }
+        }
+    }
+
+    void removeConnection(int processId) {
+        connections.remove(processId);
+    }
+
+    /** Throws 53300 if the node has its maximum number of sessions. */
+    void acquireSessionPermit() {
+        if (!sessionPermits.tryAcquire()) {
+            throw createLimitError("connections", options.maxConnectionCount());
+        }
+    }
+
+    void releaseSessionPermit() {
+        sessionPermits.release();
+    }
+
+    int getSessionCount() {
+        return options.maxConnectionCount() - sessionPermits.availablePermits();
+    }
+
+    void cancelStatement(int processId, int secretKey) {
+        ClientConnection connection = connections.get(processId);
+        if (connection != null) {
+            connection.cancelStatement(secretKey);
+        }
+    }
+
+    void closeExpiredConnections() {
+        long nowNanos = System.nanoTime();
+        connections.values().forEach(connection -> connection.closeIfExpired(nowNanos));
+    }
+
+    void closeAllConnections() {
+        connections.values().forEach(ClientConnection::closeConnection);
+    }
+
+    private static WharfException createLimitError(String subject, int limit) {
+        return new WharfException(
+                        SqlState.TOO_MANY_CONNECTIONS, "too many " + subject + ": the limit of this node is " + limit)
+                .withHint("retry_after_ms=" + RETRY_AFTER.toMillis());
+    }
+}

@@ -1,0 +1,84 @@
+package io.wharf.pgwire;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.api.SqlSession.PreparedStatement;
+import io.wharf.engine.api.SqlSession.StatementResult;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with its parameter values, and the position in its result. */
+final class Portal implements AutoCloseable {
+    private static final RowBatch EMPTY_BATCH = new RowBatch(List.of(), 0);
+
+    private final @Nullable PreparedStatement statement;
+    private final List<@Nullable Object> parameters;
+    private final FormatCodes resultFormats;
+    private @Nullable StatementResult result;
+    private @Nullable RowStream rows;
+    private RowBatch batch = EMPTY_BATCH;
+    private int nextRowIndex;
+
+    /** {@code statement} is null for an empty query. */
+    Portal(@Nullable PreparedStatement statement, List<@Nullable Object> parameters, FormatCodes resultFormats) {
+        this.statement = statement;
+        this.parameters = parameters;
+        this.resultFormats = resultFormats;
+    }
+
+    void writeDescription(MessageWriter writer) {
+        writer.writeRowDescription(statement == null ? null : statement.getResultColumns(), resultFormats);
+    }
+
+    /** Runs the statement unless it has started, and writes up to {@code maxRowCount} rows and the closing message. */
+    void executePortal(SqlSession session, long maxRowCount, boolean endsImplicitTransaction, MessageWriter writer) {
+        if (statement == null) {
+            writer.writeMessage('I');
+            return;
+        }
+        if (result == null) {
+            result = session.executeStatement(statement, parameters, endsImplicitTransaction);
+            rows = result.getRows();
+        } else if (statement.getResultColumns() == null) {
+            throw new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
+        }
+        ZoneId timeZone = session.getTimeZone();
+        long sentRowCount = 0;
+        for (; sentRowCount < maxRowCount && hasNextRow(); sentRowCount++) {
+            writer.writeDataRow(batch, nextRowIndex++, resultFormats, timeZone);
+        }
+        if (sentRowCount == maxRowCount) {
+            writer.writeMessage('s');
+        } else {
+            writer.writeMessage('C', result.getCommandTag(sentRowCount));
+        }
+    }
+
+    @Override
+    public void close() {
+        RowStream openRows = rows;
+        rows = null;
+        batch = EMPTY_BATCH;
+        nextRowIndex = 0;
+        if (openRows != null) {
+            openRows.close();
+        }
+    }
+
+    private boolean hasNextRow() {
+        while (nextRowIndex == batch.rowCount()) {
+            RowBatch nextBatch = rows == null ? null : rows.readBatch();
+            if (nextBatch == null) {
+                close();
+                return false;
+            }
+            batch = nextBatch;
+            nextRowIndex = 0;
+        }
+        return true;
+    }
+}

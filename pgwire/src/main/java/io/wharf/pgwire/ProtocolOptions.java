@@ -1,0 +1,27 @@
+package io.wharf.pgwire;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a {@link ProtocolServer}.
+ *
+ * @param maxUnauthenticatedCount the number of connections that may be between accept and login at one time
+ * @param writeTimeout how long a client may leave a response unread before it is disconnected
+ * @param tlsContext null to refuse TLS; otherwise clients on other hosts must use it
+ */
+public record ProtocolOptions(
+        InetSocketAddress listenAddress,
+        int maxConnectionCount,
+        int maxUnauthenticatedCount,
+        Duration authenticationTimeout,
+        Duration writeTimeout,
+        @Nullable SSLContext tlsContext) {
+    public static ProtocolOptions createDefault(
+            InetSocketAddress listenAddress, int maxConnectionCount, @Nullable SSLContext tlsContext) {
+        return new ProtocolOptions(
+                listenAddress, maxConnectionCount, 4096, Duration.ofSeconds(30), Duration.ofMinutes(5), tlsContext);
+    }
+}

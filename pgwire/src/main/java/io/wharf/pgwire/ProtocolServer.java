@@ -1,0 +1,95 @@
+package io.wharf.pgwire;
+
+import io.wharf.engine.api.SqlService;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts PostgreSQL clients and serves each on its own virtual thread. */
+public final class ProtocolServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ProtocolServer.class);
+    private static final int ACCEPT_BACKLOG = 8192;
+    private static final Duration DEADLINE_CHECK_PERIOD = Duration.ofMillis(500);
+    private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+
+    private final SqlService service;
+    private final ProtocolOptions options;
+    private final ServerSocket serverSocket = new ServerSocket();
+    private final ConnectionRegistry registry;
+    private final ExecutorService connectionThreads = Executors.newVirtualThreadPerTaskExecutor();
+    private final ScheduledExecutorService deadlineTimer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("sql-deadlines").daemon().factory());
+
+    private ProtocolServer(SqlService service, ProtocolOptions options) throws IOException {
+        this.service = service;
+        this.options = options;
+        this.registry = new ConnectionRegistry(options);
+    }
+
+    public static ProtocolServer start(SqlService service, ProtocolOptions options) throws IOException {
+        ProtocolServer server = new ProtocolServer(service, options);
+        server.serverSocket.setReuseAddress(true);
+        server.serverSocket.bind(options.listenAddress(), ACCEPT_BACKLOG);
+        long periodMillis = DEADLINE_CHECK_PERIOD.toMillis();
+        var _ = server.deadlineTimer.scheduleWithFixedDelay(
+                server.registry::closeExpiredConnections, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+        Thread.ofPlatform().name("sql-accept").daemon().start(server::acceptConnections);
+        return server;
+    }
+
+    public int getPort() {
+        return serverSocket.getLocalPort();
+    }
+
+    /** Returns the number of authenticated connections. */
+    public int getSessionCount() {
+        return registry.getSessionCount();
+    }
+
+    /** Stops accepting, cancels running statements, disconnects all clients and briefly waits for their sessions. */
+    @Override
+    public void close() throws IOException {
+        serverSocket.close();
+        deadlineTimer.shutdownNow();
+        connectionThreads.shutdown();
+        registry.closeAllConnections();
+        try {
+            if (!connectionThreads.awaitTermination(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+                LOG.warn("{} sessions are still open after {}", getSessionCount(), SHUTDOWN_TIMEOUT);
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void acceptConnections() {
+        while (!serverSocket.isClosed()) {
+            try {
+                Socket socket = serverSocket.accept();
+                connectionThreads.execute(() -> serveClient(socket));
+            } catch (IOException exception) {
+                if (!serverSocket.isClosed()) {
+                    LOG.warn("cannot accept a connection: {}", exception.toString());
+                    LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
+                }
+            }
+        }
+    }
+
+    private void serveClient(Socket socket) {
+        try (socket) {
+            new ClientConnection(new Transport(socket, options), service, registry).serveClient();
+        } catch (IOException exception) {
+            LOG.debug("connection from {} failed", socket.getRemoteSocketAddress(), exception);
+        }
+    }
+}

@@ -1,0 +1,262 @@
+package io.wharf.pgwire;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.format.BinaryFormat;
+import io.wharf.data.format.TextFormat;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.api.SqlSession.ParsedStatement;
+import io.wharf.engine.api.SqlSession.PreparedStatement;
+import io.wharf.engine.api.SqlSession.TransactionStatus;
+import io.wharf.sql.command.ResultColumn;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Handles the messages of the simple and extended query protocols, and holds a session's statements and portals. */
+final class QueryHandler implements AutoCloseable {
+    private static final int MAX_STATEMENT_COUNT = 10_000;
+    private static final int MAX_PORTAL_COUNT = 1000;
+    private static final String UNNAMED = "";
+
+    private final SqlSession session;
+    private final MessageReader reader;
+    private final MessageWriter writer;
+    /** An empty value is a statement without text. */
+    private final Map<String, Optional<PreparedStatement>> statements = new HashMap<>();
+
+    private final Map<String, Portal> portals = new HashMap<>();
+
+    QueryHandler(SqlSession session, MessageReader reader, MessageWriter writer) {
+        this.session = session;
+        this.reader = reader;
+        this.writer = writer;
+    }
+
+    SqlSession getSession() {
+        return session;
+    }
+
+    void handleSimpleQuery() {
+        String sql = reader.readString();
+        reader.expectEnd();
+        statements.remove(UNNAMED);
+        closePortal(UNNAMED);
+        List<ParsedStatement> parsedStatements = session.parseStatements(sql);
+        if (parsedStatements.isEmpty()) {
+            writer.writeMessage('I');
+        }
+        for (int index = 0; index < parsedStatements.size(); index++) {
+            PreparedStatement statement = session.prepareStatement(parsedStatements.get(index), List.of());
+            if (!statement.getParameterTypes().isEmpty()) {
+                throw new WharfException(
+                        SqlState.UNDEFINED_PARAMETER,
+                        "there is no parameter $"
+                                + statement.getParameterTypes().size());
+            }
+            try (Portal portal = new Portal(statement, List.of(), FormatCodes.ALL_TEXT)) {
+                if (statement.getResultColumns() != null) {
+                    portal.writeDescription(writer);
+                }
+                executePortal(portal, Long.MAX_VALUE, index == parsedStatements.size() - 1);
+            }
+        }
+        finishRequest();
+    }
+
+    void handleParse() {
+        String name = reader.readString();
+        String sql = reader.readString();
+        List<SqlType> parameterTypes = new ArrayList<>();
+        for (int remainingCount = reader.readUnsignedShort(); remainingCount > 0; remainingCount--) {
+            int oid = reader.readInt();
+            parameterTypes.add(
+                    oid == 0
+                            ? SqlType.UNKNOWN
+                            : SqlType.findByOid(oid)
+                                    .orElseThrow(() ->
+                                            WharfException.createUnsupported("the parameter type with OID " + oid)));
+        }
+        reader.expectEnd();
+        if (name.isEmpty()) {
+            statements.remove(UNNAMED);
+        } else if (statements.containsKey(name)) {
+            throw new WharfException(
+                    SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
+        }
+        checkCount(statements, MAX_STATEMENT_COUNT, "prepared statements");
+        List<ParsedStatement> parsedStatements = session.parseStatements(sql);
+        if (parsedStatements.size() > 1) {
+            throw new WharfException(
+                    SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        statements.put(
+                name,
+                parsedStatements.isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(session.prepareStatement(parsedStatements.getFirst(), parameterTypes)));
+        writer.writeMessage('1');
+    }
+
+    void handleBind() {
+        String portalName = reader.readString();
+        String statementName = reader.readString();
+        PreparedStatement statement = getStatement(statementName);
+        List<@Nullable Object> parameters =
+                readParameters(statementName, statement == null ? List.of() : statement.getParameterTypes());
+        List<ResultColumn> columns = statement == null ? null : statement.getResultColumns();
+        FormatCodes resultFormats =
+                FormatCodes.readCodes(reader, columns == null ? 0 : columns.size(), "result columns");
+        reader.expectEnd();
+        if (portalName.isEmpty()) {
+            closePortal(UNNAMED);
+        } else if (portals.containsKey(portalName)) {
+            throw new WharfException(SqlState.DUPLICATE_CURSOR, "portal \"" + portalName + "\" already exists");
+        }
+        checkCount(portals, MAX_PORTAL_COUNT, "open portals");
+        portals.put(portalName, new Portal(statement, parameters, resultFormats));
+        writer.writeMessage('2');
+    }
+
+    void handleDescribe() {
+        if (readTargetsPortal()) {
+            getPortal(reader.readString()).writeDescription(writer);
+        } else {
+            PreparedStatement statement = getStatement(reader.readString());
+            writer.writeParameterDescription(statement == null ? List.of() : statement.getParameterTypes());
+            writer.writeRowDescription(statement == null ? null : statement.getResultColumns(), FormatCodes.ALL_TEXT);
+        }
+    }
+
+    void handleExecute() {
+        Portal portal = getPortal(reader.readString());
+        int maxRowCount = reader.readInt();
+        reader.expectEnd();
+        executePortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, reader.isNextMessage('S'));
+    }
+
+    void handleClose() {
+        if (readTargetsPortal()) {
+            closePortal(reader.readString());
+        } else {
+            statements.remove(reader.readString());
+        }
+        writer.writeMessage('3');
+    }
+
+    /** Ends the implicit transaction, at Sync or after a simple query. */
+    void finishRequest() {
+        if (session.getTransactionStatus() == TransactionStatus.IDLE) {
+            close();
+        }
+        session.finishImplicitTransaction();
+    }
+
+    void failTransaction() {
+        close();
+        session.failTransaction();
+    }
+
+    void deallocateStatement(@Nullable String name) {
+        if (name == null) {
+            statements.keySet().retainAll(Set.of(UNNAMED));
+        } else if (statements.remove(name) == null) {
+            throw createUnknownStatementError(name);
+        }
+    }
+
+    /** Closes all portals. */
+    @Override
+    public void close() {
+        if (!portals.isEmpty()) {
+            portals.values().forEach(Portal::close);
+            portals.clear();
+        }
+    }
+
+    private void executePortal(Portal portal, long maxRowCount, boolean endsImplicitTransaction) {
+        boolean wasInTransactionBlock = session.getTransactionStatus() != TransactionStatus.IDLE;
+        portal.executePortal(session, maxRowCount, endsImplicitTransaction, writer);
+        if (wasInTransactionBlock && session.getTransactionStatus() == TransactionStatus.IDLE) {
+            close();
+        }
+    }
+
+    private List<@Nullable Object> readParameters(String statementName, List<SqlType> types) {
+        FormatCodes formats = FormatCodes.readCodes(reader, types.size(), "parameters");
+        int parameterCount = reader.readUnsignedShort();
+        if (parameterCount != types.size()) {
+            throw MessageReader.createViolation(
+                    "bind message supplies %d parameters, but prepared statement \"%s\" requires %d"
+                            .formatted(parameterCount, statementName, types.size()));
+        }
+        ZoneId timeZone = session.getTimeZone();
+        List<@Nullable Object> parameters = new ArrayList<>(parameterCount);
+        for (int index = 0; index < parameterCount; index++) {
+            int length = reader.readInt();
+            try {
+                if (length == -1) {
+                    parameters.add(null);
+                } else if (formats.isBinary(index)) {
+                    parameters.add(BinaryFormat.parseValue(
+                            reader.getBuffer(), reader.skipBytes(length), length, types.get(index)));
+                } else {
+                    parameters.add(TextFormat.parseValue(reader.readText(length), types.get(index), timeZone));
+                }
+            } catch (WharfException error) {
+                throw error.withContext("parameter $" + (index + 1));
+            }
+        }
+        return parameters;
+    }
+
+    /** Reads the byte that says whether Describe or Close names a portal or a statement. */
+    private boolean readTargetsPortal() {
+        int target = reader.readByte();
+        if (target != 'P' && target != 'S') {
+            throw MessageReader.createViolation("invalid message subtype " + target);
+        }
+        return target == 'P';
+    }
+
+    private @Nullable PreparedStatement getStatement(String name) {
+        return statements
+                .computeIfAbsent(name, _ -> {
+                    throw createUnknownStatementError(name);
+                })
+                .orElse(null);
+    }
+
+    private Portal getPortal(String name) {
+        Portal portal = portals.get(name);
+        if (portal == null) {
+            throw new WharfException(SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
+        }
+        return portal;
+    }
+
+    private void closePortal(String name) {
+        Portal portal = portals.remove(name);
+        if (portal != null) {
+            portal.close();
+        }
+    }
+
+    private static void checkCount(Map<String, ?> entries, int maxCount, String subject) {
+        if (entries.size() >= maxCount) {
+            throw new WharfException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + maxCount + " " + subject);
+        }
+    }
+
+    private static WharfException createUnknownStatementError(String name) {
+        return new WharfException(
+                SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"" + name + "\" does not exist");
+    }
+}

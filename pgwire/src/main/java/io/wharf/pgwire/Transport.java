@@ -1,0 +1,119 @@
+package io.wharf.pgwire;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A client's socket with optional TLS and deadlines. An I/O error closes it and is thrown as 08006. */
+final class Transport {
+    private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+    private static final long NO_DEADLINE = 0;
+
+    private final Socket socket;
+    private final ProtocolOptions options;
+    private InputStream input;
+    private OutputStream output;
+    private boolean encrypted;
+    private boolean authenticated;
+    private volatile long deadlineNanos;
+
+    Transport(Socket socket, ProtocolOptions options) throws IOException {
+        this.socket = socket;
+        this.options = options;
+        socket.setTcpNoDelay(true);
+        socket.setKeepAlive(true);
+        input = socket.getInputStream();
+        output = socket.getOutputStream();
+        deadlineNanos = System.nanoTime() + options.authenticationTimeout().toNanos();
+    }
+
+    boolean canStartTls() {
+        return options.tlsContext() != null && !encrypted;
+    }
+
+    boolean lacksRequiredTls() {
+        return canStartTls() && !socket.getInetAddress().isLoopbackAddress();
+    }
+
+    void startTls() {
+        SSLContext context = Objects.requireNonNull(options.tlsContext());
+        try {
+            Socket tlsSocket = context.getSocketFactory().createSocket(socket, null, true);
+            input = tlsSocket.getInputStream();
+            output = tlsSocket.getOutputStream();
+            encrypted = true;
+        } catch (IOException exception) {
+            throw closeAfterFailure(exception);
+        }
+    }
+
+    void markAuthenticated() {
+        authenticated = true;
+        deadlineNanos = NO_DEADLINE;
+    }
+
+    /** Blocks until it has read at least one byte, and returns the count. */
+    int readBytes(byte[] bytes, int offset, int maxLength) {
+        try {
+            int count = input.read(bytes, offset, maxLength);
+            if (count < 0) {
+                throw closeAfterFailure(null);
+            }
+            return count;
+        } catch (IOException exception) {
+            throw closeAfterFailure(exception);
+        }
+    }
+
+    boolean hasInput() {
+        try {
+            return input.available() > 0;
+        } catch (IOException exception) {
+            throw closeAfterFailure(exception);
+        }
+    }
+
+    void writeBytes(byte[] bytes, int length) {
+        long previousDeadlineNanos = deadlineNanos;
+        if (authenticated) {
+            deadlineNanos = System.nanoTime() + options.writeTimeout().toNanos();
+        }
+        try {
+            output.write(bytes, 0, length);
+        } catch (IOException exception) {
+            throw closeAfterFailure(exception);
+        }
+        deadlineNanos = previousDeadlineNanos;
+    }
+
+    boolean isExpired(long nowNanos) {
+        long currentDeadlineNanos = deadlineNanos;
+        return currentDeadlineNanos != NO_DEADLINE && nowNanos - currentDeadlineNanos > 0;
+    }
+
+    boolean isClosed() {
+        return socket.isClosed();
+    }
+
+    /** May be called from any thread. */
+    void closeSocket() {
+        try {
+            socket.close();
+        } catch (IOException exception) {
+            LOG.debug("cannot close the socket of {}", socket.getRemoteSocketAddress(), exception);
+        }
+    }
+
+    private WharfException closeAfterFailure(@Nullable IOException cause) {
+        closeSocket();
+        return new WharfException(SqlState.CONNECTION_FAILURE, "connection to client lost", cause);
+    }
+}

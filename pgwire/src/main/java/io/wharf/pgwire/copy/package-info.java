@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.pgwire.copy;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.pgwire;
+
+import org.jspecify.annotations.NullMarked;
