@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.sql.command.Command;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Set;
  * @param cacheable whether the result may be reused, by any session, for the same text, {@link BindEnvironment} and
  *     declared parameter types
  * @param readTableIds the tables that the command's plans scan, through views too
+ * @param scannedRelations the tables and views whose values the text itself reads; not those inside views
  * @param inputRelationNames the system relations that the command's plans read
  */
 public record BoundStatement(
@@ -19,4 +21,5 @@ public record BoundStatement(
         List<SqlType> parameterTypes,
         boolean cacheable,
         Set<Long> readTableIds,
+        List<RelationDefinition> scannedRelations,
         Set<String> inputRelationNames) {}

@@ -1,6 +1,7 @@
 package io.wharf.sql.command;
 
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
 import io.wharf.sql.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ public sealed interface Command
                 Command.CopyFrom,
                 Command.CopyTo,
                 Command.Explain,
+                Command.Execute,
+                Command.DeclareCursor,
                 Command.Utility {
     /** {@code columns} describes the outputs of {@code plan}, in order. */
     record Query(Plan plan, List<ResultColumn> columns) implements Command {}
@@ -32,6 +35,14 @@ public sealed interface Command
     record CopyTo(Query query, CopyOptions options) implements Command {}
 
     record Explain(Command command, boolean analyze) implements Command {}
+
+    /**
+     * EXECUTE. {@code arguments} yields one row, in which quoted literals are text; the caller casts each value to its
+     * parameter's type.
+     */
+    record Execute(String name, Query arguments) implements Command {}
+
+    record DeclareCursor(String name, Query query, boolean withHold) implements Command {}
 
     /** A statement that needs no schema. The parser produces it directly. */
     sealed interface Utility extends Command {}
@@ -73,6 +84,15 @@ public sealed interface Command
     record ShowSetting(@Nullable String name) implements Utility {}
 
     record DiscardAll() implements Utility {}
+
+    /** PREPARE. {@code sql} is the text of one query or write. */
+    record Prepare(String name, List<SqlType> parameterTypes, String sql) implements Utility {}
+
+    /** FETCH, or MOVE if {@code move}, always forward. {@code rowCount} is {@link Long#MAX_VALUE} for ALL. */
+    record Fetch(String cursorName, long rowCount, boolean move) implements Utility {}
+
+    /** CLOSE ALL if {@code name} is null. */
+    record CloseCursor(@Nullable String name) implements Utility {}
 
     /** DEALLOCATE ALL if {@code name} is null. */
     record Deallocate(@Nullable String name) implements Utility {}

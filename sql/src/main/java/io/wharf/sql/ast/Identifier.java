@@ -1,0 +1,3 @@
+package io.wharf.sql.ast;
+
+public record Identifier(String name, int offset) {}

@@ -1,0 +1,70 @@
+package io.wharf.sql.ast;
+
+import io.wharf.data.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that changes schemas, tables or views. */
+public sealed interface SchemaSyntax extends StatementSyntax {
+    enum ObjectKind {
+        SCHEMA,
+        TABLE,
+        VIEW
+    }
+
+    /** A DEFAULT expression with its source text. */
+    record DefaultClause(ExpressionSyntax expression, String sql) {}
+
+    sealed interface TableElement {}
+
+    record ColumnElement(
+            Identifier name,
+            SqlType type,
+            boolean notNull,
+            boolean primaryKey,
+            @Nullable DefaultClause defaultClause) implements TableElement {}
+
+    record PrimaryKeyElement(List<Identifier> columnNames, int offset) implements TableElement, Alteration {}
+
+    record LikeElement(QualifiedName source, boolean withDefaults, boolean withPrimaryKey) implements TableElement {}
+
+    record NewRelation(QualifiedName name, boolean temporary, boolean ifNotExists) {}
+
+    record CreateSchema(String name, boolean ifNotExists) implements SchemaSyntax {}
+
+    record CreateTable(NewRelation relation, List<TableElement> elements) implements SchemaSyntax {}
+
+    record CreateTableAs(NewRelation relation, List<Identifier> columnNames, QuerySyntax query, boolean withData)
+            implements SchemaSyntax {}
+
+    record CreateView(
+            NewRelation relation, boolean orReplace, List<Identifier> columnNames, QuerySyntax query, String querySql)
+            implements SchemaSyntax {}
+
+    record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
+            implements SchemaSyntax {}
+
+    record Truncate(List<QualifiedName> names) implements SchemaSyntax {}
+
+    record Alter(ObjectKind kind, QualifiedName name, boolean ifExists, List<Alteration> alterations)
+            implements SchemaSyntax {}
+
+    sealed interface Alteration {}
+
+    record AddColumn(ColumnElement column, boolean ifNotExists) implements Alteration {}
+
+    record DropColumn(String columnName, boolean ifExists, boolean cascade) implements Alteration {}
+
+    record RenameColumn(String columnName, String newName) implements Alteration {}
+
+    record RenameRelation(String newName) implements Alteration {}
+
+    record SetSchema(String schemaName) implements Alteration {}
+
+    /** DROP DEFAULT if {@code defaultClause} is null. */
+    record SetDefault(String columnName, @Nullable DefaultClause defaultClause) implements Alteration {}
+
+    record SetNotNull(String columnName, boolean notNull) implements Alteration {}
+
+    record DropConstraint(String constraintName, boolean ifExists) implements Alteration {}
+}

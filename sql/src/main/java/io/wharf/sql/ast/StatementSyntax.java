@@ -1,0 +1,36 @@
+package io.wharf.sql.ast;
+
+import io.wharf.sql.command.Command;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement as written. */
+public sealed interface StatementSyntax
+        permits QuerySyntax,
+                WriteSyntax,
+                SchemaSyntax,
+                StatementSyntax.UtilityStatement,
+                StatementSyntax.ExplainStatement,
+                StatementSyntax.CopyStatement,
+                StatementSyntax.ExecuteStatement,
+                StatementSyntax.DeclareStatement {
+    record UtilityStatement(Command.Utility command) implements StatementSyntax {}
+
+    record ExplainStatement(StatementSyntax statement, boolean analyze) implements StatementSyntax {}
+
+    /** An option of COPY or EXPLAIN, or a storage parameter. {@code values} is empty if only the name is given. */
+    record Option(String name, List<String> values, int offset) {}
+
+    /** COPY FROM STDIN or TO STDOUT. {@code source} is a named table or, for COPY TO, a derived table. */
+    record CopyStatement(
+            TableSyntax source,
+            List<Identifier> columnNames,
+            boolean fromClient,
+            List<Option> options,
+            @Nullable ExpressionSyntax where)
+            implements StatementSyntax {}
+
+    record ExecuteStatement(String name, List<ExpressionSyntax> arguments) implements StatementSyntax {}
+
+    record DeclareStatement(String cursorName, boolean withHold, QuerySyntax query) implements StatementSyntax {}
+}

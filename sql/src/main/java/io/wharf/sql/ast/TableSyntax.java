@@ -1,0 +1,32 @@
+package io.wharf.sql.ast;
+
+import io.wharf.sql.plan.Plan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An item of a FROM clause. */
+public sealed interface TableSyntax {
+    record Alias(String name, List<Identifier> columnNames) {}
+
+    record NamedTable(QualifiedName name, @Nullable Alias alias) implements TableSyntax {}
+
+    record DerivedTable(
+            QuerySyntax query, boolean lateral, @Nullable Alias alias) implements TableSyntax {}
+
+    record FunctionTable(
+            ExpressionSyntax.FunctionCall call,
+            boolean withOrdinality,
+            @Nullable Alias alias) implements TableSyntax {}
+
+    /** A cross join has no {@code condition} and no {@code usingColumns}, and is not {@code natural}. */
+    record JoinedTable(
+            Plan.JoinKind kind,
+            TableSyntax left,
+            TableSyntax right,
+            @Nullable ExpressionSyntax condition,
+            List<Identifier> usingColumns,
+            boolean natural)
+            implements TableSyntax {}
+
+    record AliasedJoin(TableSyntax join, Alias alias) implements TableSyntax {}
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.sql.ast;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,108 @@
+package io.wharf.sql.parser;
+
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.TableSyntax;
+import io.wharf.sql.plan.Plan;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the items of a FROM clause. */
+final class FromParser {
+    private static final Set<String> JOIN_KEYWORDS =
+            Set.of("join", "inner", "left", "right", "full", "cross", "natural");
+
+    private final TokenStream tokens;
+    private final ExpressionParser expressions;
+    private final QueryParser queries;
+
+    FromParser(TokenStream tokens, ExpressionParser expressions, QueryParser queries) {
+        this.tokens = tokens;
+        this.expressions = expressions;
+        this.queries = queries;
+    }
+
+    /** Parses {@code keyword} and a list of tables if they follow; otherwise returns none. */
+    List<TableSyntax> parseOptionalTables(String keyword) {
+        return tokens.accept(keyword) ? tokens.parseList(this::parseTable) : List.of();
+    }
+
+    /** Parses a table name. ONLY and {@code *} have no effect, because tables have no children. */
+    QualifiedName parseTableName() {
+        tokens.accept("only");
+        QualifiedName name = tokens.parseQualifiedName();
+        tokens.accept("*");
+        return name;
+    }
+
+    TableSyntax parseTable() {
+        return tokens.parseNested(() -> {
+            TableSyntax table = parsePrimary();
+            while (tokens.peek().matchesAny(JOIN_KEYWORDS)) {
+                table = parseJoin(table);
+            }
+            return table;
+        });
+    }
+
+    private TableSyntax parseJoin(TableSyntax left) {
+        boolean cross = tokens.accept("cross");
+        boolean natural = !cross && tokens.accept("natural");
+        Plan.JoinKind kind = Plan.JoinKind.INNER;
+        if (!cross && !tokens.accept("inner") && (tokens.isAt("left") || tokens.isAt("right") || tokens.isAt("full"))) {
+            kind = Plan.JoinKind.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+            tokens.accept("outer");
+        }
+        tokens.expect("join");
+        if (cross || natural) {
+            return new TableSyntax.JoinedTable(kind, left, parsePrimary(), null, List.of(), natural);
+        }
+        TableSyntax right = parseTable();
+        if (tokens.accept("on")) {
+            return new TableSyntax.JoinedTable(kind, left, right, expressions.parseExpression(), List.of(), false);
+        }
+        tokens.expect("using");
+        List<Identifier> columnNames = tokens.parseParenthesizedList(tokens::parseIdentifier);
+        tokens.rejectFeature("an alias for USING columns", "as");
+        return new TableSyntax.JoinedTable(kind, left, right, null, columnNames, false);
+    }
+
+    private TableSyntax parsePrimary() {
+        boolean lateral = tokens.accept("lateral");
+        if (queries.isAtParenthesizedQuery()) {
+            return new TableSyntax.DerivedTable(tokens.parseParenthesized(queries::parseQuery), lateral, parseAlias());
+        }
+        if (tokens.isAt("(")) {
+            TableSyntax join = tokens.parseParenthesized(this::parseTable);
+            TableSyntax.Alias alias = parseAlias();
+            return alias == null ? join : new TableSyntax.AliasedJoin(join, alias);
+        }
+        if (tokens.isAt("rows", "from") || tokens.isAt("json_table", "(") || tokens.isAt("xmltable", "(")) {
+            throw tokens.createUnsupported("ROWS FROM, JSON_TABLE or XMLTABLE");
+        }
+        QualifiedName name = parseTableName();
+        if (tokens.isAt("(")) {
+            ExpressionSyntax.FunctionCall call = new CallParser(tokens, expressions, queries).parseCall(name);
+            return new TableSyntax.FunctionTable(call, tokens.accept("with", "ordinality"), parseAlias());
+        }
+        TableSyntax table = new TableSyntax.NamedTable(name, parseAlias());
+        tokens.rejectFeature("TABLESAMPLE", "tablesample");
+        return table;
+    }
+
+    private TableSyntax.@Nullable Alias parseAlias() {
+        if (!tokens.accept("as") && !tokens.peek().isIdentifier()) {
+            return null;
+        }
+        if (tokens.isAt("(")
+                || (tokens.peek(1).matches("(")
+                        && tokens.peek(2).isLabel()
+                        && tokens.peek(3).isLabel())) {
+            throw tokens.createUnsupported("a column definition list");
+        }
+        return new TableSyntax.Alias(tokens.parseName(), tokens.parseOptionalColumnNames());
+    }
+}

@@ -1,0 +1,364 @@
+package io.wharf.sql.parser;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Splits SQL into tokens by PostgreSQL's lexical rules, with {@code standard_conforming_strings} on. */
+final class Lexer {
+    private static final int MAX_IDENTIFIER_BYTES = 63;
+    private static final int MAX_NUMBER_LENGTH = 1000;
+    private static final int MAX_LONG_DIGITS = 18;
+    private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
+    private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
+
+    private final String source;
+    private int index;
+    private int tokenOffset;
+
+    private Lexer(String source) {
+        this.source = source;
+    }
+
+    /** Returns the tokens of {@code source}; the last is END. */
+    static List<Token> tokenize(String source) {
+        Lexer lexer = new Lexer(source);
+        List<Token> tokens = new ArrayList<>(Math.min(source.length() / 3 + 4, 1 << 15));
+        Token token;
+        do {
+            token = lexer.readToken();
+            tokens.add(token);
+        } while (token.kind() != TokenKind.END);
+        return tokens;
+    }
+
+    private char peekCharacter(int distance) {
+        return index + distance < source.length() ? source.charAt(index + distance) : 0;
+    }
+
+    private Token createToken(TokenKind kind, String text) {
+        return new Token(kind, text, 0, tokenOffset, index);
+    }
+
+    private Token readPunctuation(String text) {
+        index += text.length();
+        return createToken(TokenKind.PUNCTUATION, text);
+    }
+
+    private WharfException createError(String problem) {
+        int endOffset = Math.min(Math.min(Math.max(index, tokenOffset + 1), tokenOffset + 200), source.length());
+        return new WharfException(
+                        SqlState.SYNTAX_ERROR,
+                        problem + " at or near \"" + source.substring(tokenOffset, endOffset) + "\"")
+                .withPosition(SourcePositions.toPosition(source, tokenOffset));
+    }
+
+    private Token readToken() {
+        skipWhitespaceAndComments();
+        tokenOffset = index;
+        if (index >= source.length()) {
+            return createToken(TokenKind.END, "");
+        }
+        char first = source.charAt(index);
+        return switch (first) {
+            case ',' -> readPunctuation(",");
+            case '(' -> readPunctuation("(");
+            case ')' -> readPunctuation(")");
+            case '[' -> readPunctuation("[");
+            case ']' -> readPunctuation("]");
+            case ';' -> readPunctuation(";");
+            case ':' -> readPunctuation(peekCharacter(1) == ':' ? "::" : peekCharacter(1) == '=' ? ":=" : ":");
+            case '.' -> isDigit(peekCharacter(1)) ? readNumber() : readPunctuation(".");
+            case '\'' -> createToken(TokenKind.STRING, readString(false));
+            case '"' -> readQuotedIdentifier();
+            case '$' -> isDigit(peekCharacter(1)) ? readParameter() : readDollarQuotedString();
+            default -> isDigit(first) ? readNumber() : isWordStart(first) ? readWord() : readOperator();
+        };
+    }
+
+    private static boolean isDigit(char character) {
+        return character >= '0' && character <= '9';
+    }
+
+    private static boolean isWordStart(char character) {
+        return (character >= 'a' && character <= 'z')
+                || (character >= 'A' && character <= 'Z')
+                || character == '_'
+                || character >= 0x80;
+    }
+
+    private static boolean isWhitespace(char character) {
+        return character == ' ' || (character >= '\t' && character <= '\r');
+    }
+
+    private void skipWhitespaceAndComments() {
+        while (true) {
+            char character = peekCharacter(0);
+            if (isWhitespace(character)) {
+                index++;
+            } else if (character == '-' && peekCharacter(1) == '-') {
+                skipLineComment();
+            } else if (character == '/' && peekCharacter(1) == '*') {
+                skipBlockComment();
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void skipLineComment() {
+        while (index < source.length() && peekCharacter(0) != '\n' && peekCharacter(0) != '\r') {
+            index++;
+        }
+    }
+
+    private void skipBlockComment() {
+        tokenOffset = index;
+        int depth = 0;
+        do {
+            if (index >= source.length()) {
+                throw createError("unterminated /* comment");
+            }
+            int change = source.startsWith("/*", index) ? 1 : source.startsWith("*/", index) ? -1 : 0;
+            depth += change;
+            index += change == 0 ? 1 : 2;
+        } while (depth > 0);
+    }
+
+    private Token readWord() {
+        char first = Character.toLowerCase(peekCharacter(0));
+        if (peekCharacter(1) == '\'' && (first == 'e' || first == 'n')) {
+            index++;
+            return createToken(TokenKind.STRING, readString(first == 'e'));
+        }
+        if (peekCharacter(1) == '\'' && (first == 'b' || first == 'x')) {
+            throw WharfException.createUnsupported("a bit string literal");
+        }
+        if (first == 'u' && peekCharacter(1) == '&' && (peekCharacter(2) == '\'' || peekCharacter(2) == '"')) {
+            throw WharfException.createUnsupported("U& quoting").withHint("Use an E'...' string with \\u escapes.");
+        }
+        StringBuilder word = new StringBuilder();
+        for (char next = peekCharacter(0); isWordStart(next) || isDigit(next) || next == '$'; next = peekCharacter(0)) {
+            word.append(next >= 'A' && next <= 'Z' ? Character.toLowerCase(next) : next);
+            index++;
+        }
+        return createToken(TokenKind.WORD, truncateIdentifier(word.toString()));
+    }
+
+    private Token readQuotedIdentifier() {
+        String name = readQuoted('"', "unterminated quoted identifier");
+        if (name.isEmpty()) {
+            throw createError("zero-length delimited identifier");
+        }
+        return createToken(TokenKind.QUOTED_IDENTIFIER, truncateIdentifier(name));
+    }
+
+    private static String truncateIdentifier(String name) {
+        if (name.length() * 3 <= MAX_IDENTIFIER_BYTES) {
+            return name;
+        }
+        CharBuffer characters = CharBuffer.wrap(name);
+        StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(MAX_IDENTIFIER_BYTES), true);
+        return name.substring(0, characters.position());
+    }
+
+    /** Reads text between two {@code quote} characters, in which a doubled one stands for itself. */
+    private String readQuoted(char quote, String problem) {
+        int contentOffset = index + 1;
+        boolean hasDoubledQuote = false;
+        int closeOffset = source.indexOf(quote, contentOffset);
+        while (closeOffset >= 0 && closeOffset + 1 < source.length() && source.charAt(closeOffset + 1) == quote) {
+            hasDoubledQuote = true;
+            closeOffset = source.indexOf(quote, closeOffset + 2);
+        }
+        if (closeOffset < 0) {
+            index = source.length();
+            throw createError(problem);
+        }
+        index = closeOffset + 1;
+        String content = source.substring(contentOffset, closeOffset);
+        return hasDoubledQuote ? content.replace("" + quote + quote, String.valueOf(quote)) : content;
+    }
+
+    private String readString(boolean withEscapes) {
+        String first = readStringPart(withEscapes);
+        if (!skipToContinuation()) {
+            return first;
+        }
+        StringBuilder text = new StringBuilder(first);
+        do {
+            text.append(readStringPart(withEscapes));
+        } while (skipToContinuation());
+        return text.toString();
+    }
+
+    private String readStringPart(boolean withEscapes) {
+        if (!withEscapes) {
+            return readQuoted('\'', "unterminated quoted string");
+        }
+        int contentOffset = ++index;
+        while (peekCharacter(0) != '\'' || peekCharacter(1) == '\'') {
+            if (index >= source.length()) {
+                throw createError("unterminated quoted string");
+            }
+            index += peekCharacter(0) == '\\' || peekCharacter(0) == '\'' ? 2 : 1;
+        }
+        return StringEscapes.decodeEscapes(source.substring(contentOffset, index++));
+    }
+
+    /** Moves to the next string part if only whitespace with a line break precedes it. */
+    private boolean skipToContinuation() {
+        int endOffset = index;
+        boolean sawLineBreak = false;
+        for (char next = peekCharacter(0);
+                isWhitespace(next) || (next == '-' && peekCharacter(1) == '-');
+                next = peekCharacter(0)) {
+            sawLineBreak |= next == '\n' || next == '\r';
+            if (next == '-') {
+                skipLineComment();
+            } else {
+                index++;
+            }
+        }
+        if (sawLineBreak && peekCharacter(0) == '\'') {
+            return true;
+        }
+        index = endOffset;
+        return false;
+    }
+
+    private Token readDollarQuotedString() {
+        do {
+            index++;
+        } while (isWordStart(peekCharacter(0)) || isDigit(peekCharacter(0)));
+        if (peekCharacter(0) != '$') {
+            index = tokenOffset + 1;
+            throw createError("syntax error");
+        }
+        String delimiter = source.substring(tokenOffset, ++index);
+        int closeOffset = source.indexOf(delimiter, index);
+        if (closeOffset < 0) {
+            index = source.length();
+            throw createError("unterminated dollar-quoted string");
+        }
+        String content = source.substring(index, closeOffset);
+        index = closeOffset + delimiter.length();
+        return createToken(TokenKind.STRING, content);
+    }
+
+    private Token readParameter() {
+        index++;
+        long number = 0;
+        while (isDigit(peekCharacter(0))) {
+            number = number * 10 + (source.charAt(index++) - '0');
+            if (number > Integer.MAX_VALUE) {
+                throw createError("parameter number too large");
+            }
+        }
+        rejectTrailingWord("trailing junk after parameter");
+        return new Token(TokenKind.PARAMETER, "", number, tokenOffset, index);
+    }
+
+    private Token readNumber() {
+        long value = 0;
+        while (isDigit(peekCharacter(0))) {
+            value = value * 10 + (source.charAt(index++) - '0');
+        }
+        if (index - tokenOffset <= MAX_LONG_DIGITS && peekCharacter(0) != '.' && !isWordStart(peekCharacter(0))) {
+            return new Token(TokenKind.INTEGER, "", value, tokenOffset, index);
+        }
+        index = tokenOffset;
+        int radix = peekCharacter(0) != '0'
+                ? 10
+                : switch (Character.toLowerCase(peekCharacter(1))) {
+                    case 'x' -> 16;
+                    case 'o' -> 8;
+                    case 'b' -> 2;
+                    default -> 10;
+                };
+        int digitsOffset = radix == 10 ? index : index + 2;
+        index = digitsOffset;
+        skipDigits(radix);
+        int integerEndOffset = index;
+        if (radix == 10) {
+            skipFractionAndExponent();
+        }
+        rejectTrailingWord("trailing junk after numeric literal");
+        if (index == digitsOffset || index - digitsOffset > MAX_NUMBER_LENGTH) {
+            throw createError("invalid numeric literal");
+        }
+        String digits = source.substring(digitsOffset, index).replace("_", "");
+        if (index != integerEndOffset) {
+            return createToken(TokenKind.DECIMAL, digits);
+        }
+        BigInteger integer = new BigInteger(digits, radix);
+        return integer.bitLength() < Long.SIZE
+                ? new Token(TokenKind.INTEGER, "", integer.longValue(), tokenOffset, index)
+                : createToken(TokenKind.DECIMAL, integer.toString());
+    }
+
+    private void skipDigits(int radix) {
+        int startOffset = index;
+        while (isDigit(peekCharacter(0), radix)
+                || (peekCharacter(0) == '_'
+                        && (index > startOffset || radix != 10)
+                        && isDigit(peekCharacter(1), radix))) {
+            index++;
+        }
+    }
+
+    private static boolean isDigit(char character, int radix) {
+        return character < 0x80 && Character.digit(character, radix) >= 0;
+    }
+
+    private void skipFractionAndExponent() {
+        if (peekCharacter(0) == '.' && peekCharacter(1) != '.') {
+            index++;
+            skipDigits(10);
+        }
+        if (peekCharacter(0) == 'e' || peekCharacter(0) == 'E') {
+            int digitDistance = peekCharacter(1) == '+' || peekCharacter(1) == '-' ? 2 : 1;
+            if (isDigit(peekCharacter(digitDistance))) {
+                index += digitDistance;
+                skipDigits(10);
+            }
+        }
+    }
+
+    private void rejectTrailingWord(String problem) {
+        if (isWordStart(peekCharacter(0))) {
+            while (isWordStart(peekCharacter(0)) || isDigit(peekCharacter(0))) {
+                index++;
+            }
+            throw createError(problem);
+        }
+    }
+
+    private Token readOperator() {
+        boolean nonStandard = false;
+        while (OPERATOR_CHARACTERS.indexOf(peekCharacter(0)) >= 0
+                && !source.startsWith("--", index)
+                && !source.startsWith("/*", index)) {
+            nonStandard |= NON_STANDARD_OPERATOR_CHARACTERS.indexOf(source.charAt(index++)) >= 0;
+            if (index - tokenOffset > MAX_IDENTIFIER_BYTES) {
+                throw createError("operator too long");
+            }
+        }
+        if (index == tokenOffset) {
+            throw createError("syntax error");
+        }
+        // A standard operator cannot end in a sign, so that a<-1 is a < -1.
+        while (!nonStandard && index - tokenOffset > 1 && (peekCharacter(-1) == '+' || peekCharacter(-1) == '-')) {
+            index--;
+        }
+        String symbol = source.substring(tokenOffset, index);
+        return symbol.equals("=>")
+                ? createToken(TokenKind.PUNCTUATION, symbol)
+                : createToken(TokenKind.OPERATOR, symbol.equals("!=") ? "<>" : symbol);
+    }
+}

@@ -1,0 +1,151 @@
+package io.wharf.sql.parser;
+
+import io.wharf.data.SqlType;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.StatementSyntax;
+import io.wharf.sql.ast.StatementSyntax.UtilityStatement;
+import io.wharf.sql.command.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Parses PostgreSQL's dialect by recursive descent. Invalid text is error 42601, and valid text that uses an
+ * unsupported feature is error 0A000.
+ */
+public final class Parser {
+    private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.splitWords(
+            "call cluster comment do grant import listen load lock notify reassign refresh reindex revoke security unlisten");
+    private static final Set<String> IGNORED_EXPLAIN_OPTIONS =
+            Set.of("verbose", "costs", "settings", "buffers", "wal", "timing", "summary", "memory");
+    private static final Set<String> FALSE_WORDS = Set.of("false", "off", "0");
+
+    private final TokenStream tokens;
+    private final QueryParser queries;
+
+    private Parser(String sql) {
+        this.tokens = new TokenStream(sql);
+        this.queries = new QueryParser(tokens);
+    }
+
+    /** Parses zero or more statements separated by semicolons. */
+    public static List<ParsedStatement> parseStatements(String sql) {
+        Parser parser = new Parser(sql);
+        TokenStream tokens = parser.tokens;
+        List<ParsedStatement> statements = new ArrayList<>(1);
+        while (tokens.peek().kind() != TokenKind.END) {
+            if (!tokens.accept(";")) {
+                int startOffset = tokens.getOffset();
+                StatementSyntax syntax = parser.parseStatement();
+                if (!tokens.isAtStatementEnd()) {
+                    throw tokens.createSyntaxError();
+                }
+                statements.add(new ParsedStatement(syntax, sql, startOffset, tokens.getEndOffset()));
+            }
+        }
+        return statements;
+    }
+
+    public static QuerySyntax parseQuery(String sql) {
+        return parseWhole(sql, parser -> parser.queries.parseQuery());
+    }
+
+    public static ExpressionSyntax parseExpression(String sql) {
+        return parseWhole(sql, parser -> parser.queries.getExpressionParser().parseExpression());
+    }
+
+    public static SqlType parseType(String sql) {
+        return parseWhole(sql, parser -> new TypeParser(parser.tokens).parseType());
+    }
+
+    /** Parses a dotted name in which any keyword is allowed, as the input of {@code regclass} is. */
+    public static QualifiedName parseName(String sql) {
+        return parseWhole(sql, parser -> parser.tokens.parseNameSuffix(parser.tokens.parseLabel(), 0));
+    }
+
+    private static <T> T parseWhole(String sql, Function<Parser, T> rule) {
+        Parser parser = new Parser(sql);
+        T result = rule.apply(parser);
+        if (parser.tokens.peek().kind() != TokenKind.END) {
+            throw parser.tokens.createSyntaxError();
+        }
+        return result;
+    }
+
+    private StatementSyntax parseStatement() {
+        if (tokens.peek().kind() != TokenKind.WORD) {
+            return queries.parseQuery();
+        }
+        Command.Utility utility = new SessionParser(tokens).parseUtility();
+        if (utility != null) {
+            return new UtilityStatement(utility);
+        } else if (tokens.accept("create")) {
+            return new SchemaParser(tokens, queries).parseCreate();
+        } else if (tokens.accept("drop")) {
+            return new SchemaParser(tokens, queries).parseDrop();
+        } else if (tokens.accept("alter")) {
+            return new SchemaParser(tokens, queries).parseAlter();
+        } else if (tokens.accept("truncate")) {
+            return new SchemaParser(tokens, queries).parseTruncate();
+        } else if (tokens.accept("copy")) {
+            return new CopyParser(tokens, queries).parseCopy();
+        } else if (tokens.accept("explain")) {
+            return parseExplain();
+        } else if (tokens.accept("prepare")) {
+            return parsePrepare();
+        } else if (tokens.accept("execute")) {
+            return new StatementSyntax.ExecuteStatement(
+                    tokens.parseName(), tokens.isAt("(") ? queries.parseValuesRow() : List.of());
+        } else if (tokens.accept("declare")) {
+            return parseDeclare();
+        } else if (tokens.peek().matchesAny(UNSUPPORTED_STATEMENTS)) {
+            throw tokens.createUnsupported(tokens.peek().text().toUpperCase(Locale.ROOT));
+        }
+        return new WriteParser(tokens, queries).parseWriteOrQuery();
+    }
+
+    private StatementSyntax parseExplain() {
+        boolean analyze = tokens.acceptAny("analyze", "analyse");
+        if (!tokens.accept("verbose") && tokens.isAt("(") && !queries.isAtParenthesizedQuery()) {
+            for (StatementSyntax.Option option : CopyParser.parseOptions(tokens)) {
+                String value = String.join(" ", option.values()).toLowerCase(Locale.ROOT);
+                if (option.name().equals("analyze")) {
+                    analyze = !FALSE_WORDS.contains(value);
+                } else if (!IGNORED_EXPLAIN_OPTIONS.contains(option.name())
+                        && !(option.name().equals("format") && value.equals("text"))) {
+                    throw tokens.createUnsupported(("EXPLAIN option " + option.name() + " " + value).strip());
+                }
+            }
+        }
+        tokens.rejectFeature("EXPLAIN of this statement", "create", "execute", "declare");
+        return new StatementSyntax.ExplainStatement(new WriteParser(tokens, queries).parseWriteOrQuery(), analyze);
+    }
+
+    private StatementSyntax parsePrepare() {
+        tokens.rejectFeature("two-phase commit", "transaction");
+        String name = tokens.parseName();
+        List<SqlType> parameterTypes =
+                tokens.isAt("(") ? tokens.parseParenthesizedList(new TypeParser(tokens)::parseType) : List.of();
+        tokens.expect("as");
+        int offset = tokens.getOffset();
+        new WriteParser(tokens, queries).parseWriteOrQuery();
+        return new UtilityStatement(new Command.Prepare(name, parameterTypes, tokens.getTextSince(offset)));
+    }
+
+    private StatementSyntax parseDeclare() {
+        String name = tokens.parseName();
+        while (!tokens.accept("cursor")) {
+            tokens.rejectFeature("a BINARY or SCROLL cursor", "binary", "scroll");
+            if (!tokens.acceptAny("insensitive", "asensitive")) {
+                tokens.expect("no", "scroll");
+            }
+        }
+        boolean withHold = !tokens.accept("without", "hold") && tokens.accept("with", "hold");
+        tokens.expect("for");
+        return new StatementSyntax.DeclareStatement(name, withHold, queries.parseQuery());
+    }
+}

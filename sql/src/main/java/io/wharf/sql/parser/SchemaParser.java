@@ -1,0 +1,169 @@
+package io.wharf.sql.parser;
+
+import io.wharf.common.WharfException;
+import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.ast.SchemaSyntax.ObjectKind;
+import io.wharf.sql.ast.StatementSyntax;
+import io.wharf.sql.ast.StatementSyntax.UtilityStatement;
+import io.wharf.sql.command.Command;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Parses CREATE, DROP, ALTER and TRUNCATE, each after its first keyword. */
+final class SchemaParser {
+    private static final Set<String> UNSUPPORTED_OBJECTS = Keywords.splitWords("""
+            access aggregate cast collation constraint conversion database default domain event extension foreign
+            function group index language large materialized operator owned policy procedural procedure publication
+            recursive role routine rule schema sequence server statistics subscription system tablespace text transform
+            trigger trusted type unique user""");
+
+    private final TokenStream tokens;
+    private final QueryParser queries;
+    private final TableElementParser elements;
+
+    SchemaParser(TokenStream tokens, QueryParser queries) {
+        this.tokens = tokens;
+        this.queries = queries;
+        this.elements = new TableElementParser(tokens, queries.getExpressionParser());
+    }
+
+    StatementSyntax parseCreate() {
+        if (tokens.accept("database")) {
+            String name = tokens.parseName();
+            if (!tokens.isAtStatementEnd()) {
+                throw tokens.createUnsupported("an option of CREATE DATABASE");
+            }
+            return new UtilityStatement(new Command.CreateDatabase(name));
+        }
+        if (tokens.accept("schema")) {
+            boolean ifNotExists = tokens.accept("if", "not", "exists");
+            tokens.rejectFeature("CREATE SCHEMA AUTHORIZATION", "authorization");
+            String name = tokens.parseName();
+            tokens.rejectFeature("CREATE SCHEMA with an owner or with elements", "authorization", "create", "grant");
+            return new SchemaSyntax.CreateSchema(name, ifNotExists);
+        }
+        boolean orReplace = tokens.accept("or", "replace");
+        tokens.acceptAny("global", "local");
+        // An unlogged table is allowed to lose its rows in a crash; keeping them is always correct.
+        boolean temporary = !tokens.accept("unlogged") && tokens.acceptAny("temporary", "temp");
+        if (tokens.accept("view")) {
+            return parseView(new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, false), orReplace);
+        }
+        if (orReplace || !tokens.accept("table")) {
+            throw createUnknownObjectError("CREATE");
+        }
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        return parseTable(new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, ifNotExists));
+    }
+
+    private WharfException createUnknownObjectError(String verb) {
+        if (!tokens.peek().matchesAny(UNSUPPORTED_OBJECTS)) {
+            return tokens.createSyntaxError();
+        }
+        String object =
+                tokens.peek().text() + (tokens.isAt("materialized") ? " view" : tokens.isAt("unique") ? " index" : "");
+        return tokens.createUnsupported(verb + " " + object.toUpperCase(Locale.ROOT));
+    }
+
+    private StatementSyntax parseView(SchemaSyntax.NewRelation relation, boolean orReplace) {
+        List<Identifier> columnNames = tokens.parseOptionalColumnNames();
+        tokens.rejectFeature("a view option", "with");
+        tokens.expect("as");
+        int offset = tokens.getOffset();
+        QuerySyntax query = queries.parseQuery();
+        tokens.rejectFeature("WITH CHECK OPTION", "with");
+        return new SchemaSyntax.CreateView(relation, orReplace, columnNames, query, tokens.getTextSince(offset));
+    }
+
+    private StatementSyntax parseTable(SchemaSyntax.NewRelation relation) {
+        tokens.rejectFeature("a typed table or partition", "of", "partition");
+        if (tokens.accept("(", ")")) {
+            throw tokens.createUnsupported("a table without columns");
+        }
+        if (tokens.isAt("(") && !tokens.peek(2).matches(",") && !tokens.peek(2).matches(")")) {
+            List<SchemaSyntax.TableElement> tableElements = tokens.parseParenthesizedList(elements::parseElement);
+            parseTableOptions();
+            return new SchemaSyntax.CreateTable(relation, tableElements);
+        }
+        List<Identifier> columnNames = tokens.parseOptionalColumnNames();
+        parseTableOptions();
+        tokens.expect("as");
+        tokens.rejectFeature("CREATE TABLE AS EXECUTE", "execute");
+        QuerySyntax query = queries.parseQuery();
+        return new SchemaSyntax.CreateTableAs(
+                relation, columnNames, query, tokens.accept("with", "data") || !tokens.accept("with", "no", "data"));
+    }
+
+    /** Skips the options that only tune PostgreSQL's heap storage, and rejects those that change behavior. */
+    private void parseTableOptions() {
+        tokens.rejectFeature("table inheritance", "inherits");
+        tokens.rejectFeature("table partitioning", "partition");
+        tokens.accept("using", "heap");
+        tokens.accept("without", "oids");
+        if (tokens.accept("with")) {
+            tokens.parseParenthesizedList(() -> {
+                String name = tokens.parseQualifiedName().getLastPart();
+                if (!name.equals("fillfactor") && !name.startsWith("autovacuum_")) {
+                    throw tokens.createUnsupported("storage parameter \"" + name + "\"");
+                }
+                return tokens.accept("=") ? tokens.parseOptionValue() : name;
+            });
+        }
+        tokens.accept("on", "commit", "preserve", "rows");
+        tokens.rejectFeature("ON COMMIT DROP or DELETE ROWS", "on");
+        tokens.rejectFeature("a tablespace or access method", "tablespace", "using");
+    }
+
+    StatementSyntax parseDrop() {
+        if (tokens.accept("database")) {
+            boolean ifExists = tokens.accept("if", "exists");
+            String name = tokens.parseName();
+            tokens.accept("with");
+            tokens.accept("(", "force", ")");
+            return new UtilityStatement(new Command.DropDatabase(name, ifExists));
+        }
+        ObjectKind kind = tokens.accept("schema") ? ObjectKind.SCHEMA : parseRelationKind("DROP");
+        boolean ifExists = tokens.accept("if", "exists");
+        return new SchemaSyntax.Drop(
+                kind, tokens.parseList(tokens::parseQualifiedName), ifExists, elements.parseCascade());
+    }
+
+    private ObjectKind parseRelationKind(String verb) {
+        if (tokens.accept("table")) {
+            return ObjectKind.TABLE;
+        } else if (tokens.accept("view")) {
+            return ObjectKind.VIEW;
+        }
+        throw createUnknownObjectError(verb);
+    }
+
+    StatementSyntax parseAlter() {
+        if (tokens.accept("database")) {
+            String name = tokens.parseName();
+            if (!tokens.accept("set", "owner_group")) {
+                throw tokens.createUnsupported("ALTER DATABASE, other than SET owner_group,");
+            }
+            tokens.expect(tokens.isAt("to") ? "to" : "=");
+            return new UtilityStatement(new Command.SetOwnerGroup(name, tokens.parseOptionValue()));
+        }
+        ObjectKind kind = parseRelationKind("ALTER");
+        boolean ifExists = tokens.accept("if", "exists");
+        return new SchemaSyntax.Alter(
+                kind, queries.getFromParser().parseTableName(), ifExists, elements.parseAlterations());
+    }
+
+    StatementSyntax parseTruncate() {
+        tokens.accept("table");
+        List<QualifiedName> names = tokens.parseList(queries.getFromParser()::parseTableName);
+        // No table has sequences or foreign keys, so these options have no effect.
+        if (tokens.acceptAny("restart", "continue")) {
+            tokens.expect("identity");
+        }
+        elements.parseCascade();
+        return new SchemaSyntax.Truncate(names);
+    }
+}

@@ -1,0 +1,179 @@
+package io.wharf.sql.parser;
+
+import io.wharf.sql.command.Command;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the statements that control transactions, settings, prepared statements and cursors. */
+final class SessionParser {
+    private final TokenStream tokens;
+
+    SessionParser(TokenStream tokens) {
+        this.tokens = tokens;
+    }
+
+    /** Returns the command, or null without consuming a token if the next statement is of another kind. */
+    Command.@Nullable Utility parseUtility() {
+        int startIndex = tokens.getIndex();
+        String keyword = tokens.next().text();
+        return switch (keyword) {
+            case "begin" -> {
+                tokens.acceptAny("work", "transaction");
+                yield new Command.Begin("BEGIN", parseTransactionMode());
+            }
+            case "start" -> {
+                tokens.expect("transaction");
+                yield new Command.Begin("START TRANSACTION", parseTransactionMode());
+            }
+            case "commit", "end" -> {
+                parseTransactionEnd();
+                yield new Command.Commit();
+            }
+            case "rollback", "abort" -> {
+                parseTransactionEnd();
+                yield tokens.accept("to")
+                        ? new Command.RollbackToSavepoint(parseSavepointName())
+                        : new Command.Rollback();
+            }
+            case "savepoint" -> new Command.Savepoint(tokens.parseName());
+            case "release" -> new Command.ReleaseSavepoint(parseSavepointName());
+            case "set" -> parseSet();
+            case "reset" -> new Command.ResetSetting(tokens.accept("all") ? null : parseSettingName());
+            case "show" -> new Command.ShowSetting(tokens.accept("all") ? null : parseSettingName());
+            case "discard" -> {
+                tokens.rejectFeature("DISCARD, other than DISCARD ALL,", "plans", "sequences", "temp", "temporary");
+                tokens.expect("all");
+                yield new Command.DiscardAll();
+            }
+            case "deallocate" -> {
+                tokens.accept("prepare");
+                yield new Command.Deallocate(parseNameOrAll());
+            }
+            case "close" -> new Command.CloseCursor(parseNameOrAll());
+            case "fetch", "move" -> parseFetch(keyword.equals("move"));
+            case "vacuum", "analyze", "analyse", "checkpoint" -> {
+                while (!tokens.isAtStatementEnd()) {
+                    tokens.next();
+                }
+                yield new Command.Housekeeping(
+                        keyword.replace("analyse", "analyze").toUpperCase(Locale.ROOT));
+            }
+            default -> {
+                tokens.rewindTo(startIndex);
+                yield null;
+            }
+        };
+    }
+
+    private @Nullable String parseNameOrAll() {
+        return tokens.accept("all") ? null : tokens.parseName();
+    }
+
+    private String parseSavepointName() {
+        if (tokens.peek(1).isIdentifier()) {
+            tokens.accept("savepoint");
+        }
+        return tokens.parseName();
+    }
+
+    private void parseTransactionEnd() {
+        tokens.rejectFeature("two-phase commit", "prepared");
+        tokens.acceptAny("work", "transaction");
+        tokens.accept("and", "no", "chain");
+        tokens.rejectFeature("AND CHAIN", "and");
+    }
+
+    private Command.TransactionMode parseTransactionMode() {
+        Command.IsolationLevel isolationLevel = null;
+        Boolean readOnly = null;
+        while (!tokens.isAtStatementEnd()) {
+            if (tokens.accept("isolation", "level")) {
+                isolationLevel = parseIsolationLevel();
+            } else if (tokens.accept("read")) {
+                readOnly = tokens.isAt("only");
+                tokens.expect(readOnly ? "only" : "write");
+            } else {
+                // A read-only transaction never fails validation, which is all that DEFERRABLE asks for.
+                tokens.accept("not");
+                tokens.expect("deferrable");
+            }
+            tokens.accept(",");
+        }
+        return new Command.TransactionMode(isolationLevel, readOnly);
+    }
+
+    private Command.IsolationLevel parseIsolationLevel() {
+        for (Command.IsolationLevel level : Command.IsolationLevel.values()) {
+            if (tokens.accept(level.name().toLowerCase(Locale.ROOT).split("_", -1))) {
+                return level;
+            }
+        }
+        throw tokens.createSyntaxError();
+    }
+
+    private Command.Utility parseSet() {
+        if (tokens.accept("session", "characteristics", "as", "transaction")) {
+            return new Command.SetTransaction(parseTransactionMode(), true);
+        }
+        boolean local = tokens.accept("local");
+        if (!local && !tokens.isAt("session", "authorization")) {
+            tokens.accept("session");
+        }
+        if (tokens.accept("transaction")) {
+            tokens.rejectFeature("SET TRANSACTION SNAPSHOT", "snapshot");
+            return new Command.SetTransaction(parseTransactionMode(), false);
+        }
+        tokens.rejectFeature("SET CONSTRAINTS, ROLE or SESSION AUTHORIZATION", "constraints", "role", "session");
+        String name;
+        if (tokens.accept("time", "zone")) {
+            name = "timezone";
+            tokens.rejectFeature("a time zone given as an interval", "interval");
+            if (tokens.accept("local")) {
+                return new Command.SetSetting(name, List.of(), local);
+            }
+        } else if (tokens.isAt("schema") || tokens.isAt("names")) {
+            name = tokens.next().matches("schema") ? "search_path" : "client_encoding";
+        } else {
+            name = parseSettingName();
+            tokens.expect(tokens.isAt("to") ? "to" : "=");
+        }
+        return new Command.SetSetting(
+                name, tokens.accept("default") ? List.of() : tokens.parseList(tokens::parseOptionValue), local);
+    }
+
+    private String parseSettingName() {
+        if (tokens.accept("time", "zone")) {
+            return "timezone";
+        } else if (tokens.accept("transaction", "isolation", "level")) {
+            return "transaction_isolation";
+        } else if (tokens.accept("session", "authorization")) {
+            return "session_authorization";
+        }
+        return tokens.parseQualifiedName().toString().toLowerCase(Locale.ROOT);
+    }
+
+    private Command.Utility parseFetch(boolean move) {
+        tokens.rejectFeature(
+                "a cursor direction other than forward",
+                "prior",
+                "first",
+                "last",
+                "absolute",
+                "relative",
+                "backward",
+                "-");
+        long rowCount = 1;
+        if (!tokens.accept("next")) {
+            tokens.accept("forward");
+            rowCount = tokens.accept("all")
+                    ? Long.MAX_VALUE
+                    : tokens.peek().kind() == TokenKind.INTEGER ? tokens.next().number() : 1;
+        }
+        if (rowCount == 0) {
+            throw tokens.createUnsupported("fetching the current row of a cursor again");
+        }
+        tokens.acceptAny("from", "in");
+        return new Command.Fetch(tokens.parseName(), rowCount, move);
+    }
+}

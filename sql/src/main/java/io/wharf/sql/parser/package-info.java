@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.sql.parser;
+
+import org.jspecify.annotations.NullMarked;
