@@ -21,6 +21,10 @@ public final class Cancellation {
         listeners.forEach(Runnable::run);
     }
 
+    public boolean isCancelled() {
+        return reason != null;
+    }
+
     public void throwIfCancelled() {
         WharfException currentReason = reason;
         if (currentReason != null) {

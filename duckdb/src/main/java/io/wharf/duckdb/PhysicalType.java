@@ -21,8 +21,7 @@ enum PhysicalType {
     DECIMAL(19),
     LIST(24),
     STRUCT(25),
-    UUID(27),
-    TIMESTAMPTZ(31);
+    UUID(27);
 
     private final int typeId;
 
@@ -45,8 +44,8 @@ enum PhysicalType {
             case NUMERIC -> type.scale() == SqlType.UNSPECIFIED ? STRUCT : DECIMAL;
             case DATE -> DATE;
             case TIME -> TIME;
-            case TIMESTAMP -> TIMESTAMP;
-            case TIMESTAMPTZ -> TIMESTAMPTZ;
+            // Java converts time zones, which keeps DuckDB's slow ICU calendar out of every query.
+            case TIMESTAMP, TIMESTAMPTZ -> TIMESTAMP;
             case INTERVAL -> INTERVAL;
             case UUID -> UUID;
             case BYTEA -> BLOB;

@@ -25,7 +25,7 @@ final class AggregateFunctions {
     static void defineAll(Registry registry) {
         defineNative(registry.define("count() -> int8"), "count(*)", SqlType.BIGINT);
         defineNative(registry.define("count(any) -> int8"), COUNT.sqlTemplate(), SqlType.BIGINT);
-        defineNative(registry.define("grouping(any...) -> int4"), "grouping({*})", SqlType.INTEGER);
+        defineNative(registry.define("grouping(any...) -> int4"), "grouping({key*})", SqlType.INTEGER);
         for (String name : List.of("min", "max")) {
             defineSameType(
                     registry.define(name + "(T) -> T for T in " + ORDERED_TYPES, name + "(anyarray) -> anyarray"),

@@ -1,7 +1,9 @@
 package io.wharf.sql.function;
 
+import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,16 @@ public record ScalarFunction(
         boolean strict,
         @Nullable String sqlTemplate,
         @Nullable ScalarImplementation implementation) {
+    /** Calls {@code implementation}, which must be present, unless the function is strict and an argument is NULL. */
+    public @Nullable Object applyFunction(@Nullable Object[] arguments, SessionContext session) {
+        for (int index = 0; strict && index < arguments.length; index++) {
+            if (arguments[index] == null) {
+                return null;
+            }
+        }
+        return Objects.requireNonNull(implementation).apply(arguments, session);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof ScalarFunction function

@@ -1,0 +1,128 @@
+package io.wharf.executor.general;
+
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.PreparedQuery;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.plan.Plan;
+import io.wharf.table.DataFile;
+import io.wharf.table.DataFileCache;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs any plan by printing it as DuckDB SQL. A query that scans few rows starts in the light lane, on one thread. Other
+ * queries, and those that turn out to be slow or large, run in the heavy lane: on all cores, at idle priority.
+ */
+public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
+    private static final long TIMER_PERIOD_MILLIS = 100;
+    private static final List<SqlType> EXPLAIN_TYPES = List.of(SqlType.TEXT, SqlType.TEXT);
+
+    private final DataFileCache fileCache;
+    private final GeneralExecutorSettings settings;
+    private final Lane lightLane;
+    private final Lane heavyLane;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("query-timer").daemon().factory());
+    private final Future<?> interruptTask;
+
+    public GeneralExecutor(DataFileCache fileCache, GeneralExecutorSettings settings) {
+        this.fileCache = fileCache;
+        this.settings = settings;
+        this.lightLane = new Lane("light", settings.light(), settings);
+        this.heavyLane = new Lane("heavy", settings.heavy(), settings);
+        interruptTask = timer.scheduleWithFixedDelay(
+                () -> {
+                    lightLane.interruptDueQueries();
+                    heavyLane.interruptDueQueries();
+                },
+                TIMER_PERIOD_MILLIS,
+                TIMER_PERIOD_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public PreparedQuery prepareQuery(Plan plan) {
+        return new PreparedQuery() {
+            @Override
+            public RowStream execute(ExecutionContext context) {
+                return startQuery(new BoundQuery(plan, context), "", plan.getOutputTypes(), context.cancellation());
+            }
+
+            @Override
+            public List<String> explainPlan(ExecutionContext context) {
+                BoundQuery query = new BoundQuery(plan, context);
+                List<String> lines = new ArrayList<>(
+                        List.of("General executor, " + (isLight(query) ? lightLane : heavyLane).getName() + " lane"));
+                lines.addAll(query.describeScans());
+                RowBatch rows = startQuery(query, "EXPLAIN ", EXPLAIN_TYPES, context.cancellation())
+                        .readAllBatches()
+                        .getFirst();
+                lines.addAll(
+                        String.valueOf(rows.getColumn(1).getValue(0)).lines().toList());
+                return lines;
+            }
+        };
+    }
+
+    @Override
+    public void warmFiles(TableDefinition table, List<DataFile> files) {
+        new LocalFiles(fileCache, files, new Cancellation()).close();
+    }
+
+    @Override
+    public void close() {
+        interruptTask.cancel(false);
+        timer.shutdown();
+        lightLane.close();
+        heavyLane.close();
+    }
+
+    private boolean isLight(BoundQuery query) {
+        return query.getScannedRowCount() <= settings.maxLightRowCount();
+    }
+
+    private RowStream startQuery(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
+        LocalFiles files = new LocalFiles(fileCache, query.listFiles(), cancellation);
+        try {
+            Function<QueryResources, String> printer = resources -> prefix + query.printSql(resources, files);
+            ResultStream result = isLight(query) ? tryLightLane(printer, types, cancellation) : null;
+            if (result == null) {
+                result = new ResultStream(heavyLane, cancellation);
+                result.startQuery(printer, types, null);
+            }
+            result.addReleaseAction(files::close);
+            return result;
+        } catch (RuntimeException | StackOverflowError failure) {
+            files.close();
+            throw failure;
+        }
+    }
+
+    /** Returns null if the query needs more time or memory than the light lane gives before its first rows. */
+    private @Nullable ResultStream tryLightLane(
+            Function<QueryResources, String> printer, List<SqlType> types, Cancellation cancellation) {
+        ResultStream result = new ResultStream(lightLane, cancellation);
+        try {
+            result.startQuery(printer, types, settings.lightTimeout());
+        } catch (WharfException failure) {
+            if (result.isTimedOut() || failure.getSqlState() == SqlState.OUT_OF_MEMORY) {
+                return null;
+            }
+            throw failure;
+        }
+        return result;
+    }
+}

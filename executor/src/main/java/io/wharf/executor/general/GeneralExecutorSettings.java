@@ -1,0 +1,69 @@
+package io.wharf.executor.general;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The resources of a {@link GeneralExecutor}.
+ *
+ * @param fileDirectory the directory under which the {@link DataFileCache} keeps its files
+ * @param maxLightRowCount the most rows that a query may scan, after pruning, to start in the light lane
+ * @param lightTimeout how long a query may run in the light lane before it is restarted in the heavy one
+ * @param stalledResultTimeout how long a client may leave a result unread before it may be aborted to admit a query
+ */
+public record GeneralExecutorSettings(
+        Path fileDirectory,
+        Path spillDirectory,
+        LaneSettings light,
+        LaneSettings heavy,
+        long maxLightRowCount,
+        Duration lightTimeout,
+        Duration stalledResultTimeout) {
+    /**
+     * The limits of one DuckDB instance.
+     *
+     * @param threadCount the threads that one query may use
+     * @param maxRunningCount the queries that compute at one time
+     * @param maxWaitingCount the queries that wait for their turn; more get 53000
+     * @param maxOpenResultCount the unfinished results that hold DuckDB memory while their clients read them
+     */
+    public record LaneSettings(
+            int threadCount,
+            long memoryLimitBytes,
+            boolean idlePriority,
+            int maxRunningCount,
+            int maxWaitingCount,
+            int maxOpenResultCount,
+            Duration retryAfter) {}
+
+    /** Returns the settings for the cores of this process, with a quarter of the machine's memory for DuckDB. */
+    public static GeneralExecutorSettings createDefault(Path fileDirectory, Path spillDirectory) {
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return createDefault(
+                fileDirectory, spillDirectory, Runtime.getRuntime().availableProcessors(), machineBytes / 4);
+    }
+
+    /** Returns the settings for {@code coreCount} cores and {@code memoryBytes} of DuckDB memory, outside the heap. */
+    public static GeneralExecutorSettings createDefault(
+            Path fileDirectory, Path spillDirectory, int coreCount, long memoryBytes) {
+        int heavyCount = Math.clamp(coreCount / 2, 2, 8);
+        return new GeneralExecutorSettings(
+                fileDirectory,
+                spillDirectory,
+                new LaneSettings(1, memoryBytes / 4, false, Math.max(2, coreCount), 4096, 256, Duration.ofMillis(100)),
+                new LaneSettings(
+                        coreCount,
+                        memoryBytes - memoryBytes / 4,
+                        true,
+                        heavyCount,
+                        8 * heavyCount,
+                        4 * heavyCount,
+                        Duration.ofSeconds(1)),
+                2_000_000,
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(5));
+    }
+}

@@ -1,0 +1,197 @@
+package io.wharf.executor.general;
+
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.duckdb.DuckDbConnection;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a query in one lane. It holds a permit only while DuckDB computes the next batches, so a client that
+ * reads slowly, or not at all, delays nobody. A small result releases its connection before the client reads it.
+ */
+final class ResultStream implements RowStream {
+    private static final long READ_AHEAD_BYTES = 4 << 20;
+    private static final int READ_AHEAD_BATCH_COUNT = 64;
+
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    private final Lane lane;
+    private final Cancellation cancellation;
+    private final ArrayDeque<RowBatch> buffer = new ArrayDeque<>();
+    private final ReentrantLock lock = new ReentrantLock();
+    /** Undoes what {@link #startQuery} has acquired, last first. */
+    private final ArrayDeque<Runnable> releaseActions = new ArrayDeque<>();
+
+    private @Nullable RowStream source;
+    private @Nullable DuckDbConnection connection;
+    private @Nullable WharfException abortReason;
+    private boolean timedOut;
+    private volatile long deadlineNanos = NO_DEADLINE;
+    private long lastReadNanos;
+
+    ResultStream(Lane lane, Cancellation cancellation) {
+        this.lane = lane;
+        this.cancellation = cancellation;
+    }
+
+    /**
+     * Starts the query that {@code printer} returns and reads its first batches. A failure closes the stream.
+     *
+     * @param timeout how long this may take, not counting the wait for a permit; null for no limit
+     */
+    void startQuery(Function<QueryResources, String> printer, List<SqlType> types, @Nullable Duration timeout) {
+        runWithPermit(false, () -> {
+            QueryResources resources = new QueryResources(lane);
+            releaseActions.push(resources::close);
+            String sql = printer.apply(resources);
+            DuckDbConnection acquired = lane.acquireConnection(this);
+            setConnection(acquired);
+            releaseActions.push(() -> {
+                setConnection(null);
+                lane.releaseConnection(this, acquired);
+            });
+            acquired.setFunctionContext(resources);
+            deadlineNanos = timeout == null ? NO_DEADLINE : System.nanoTime() + timeout.toNanos();
+            releaseActions.push(cancellation.addListener(this::interruptIfDue)::close);
+            source = acquired.query(sql, types);
+            releaseActions.push(source::close);
+        });
+        if (clearDeadline() && source != null) {
+            close();
+            throw new WharfException(SqlState.QUERY_CANCELED, "the query exceeded the timeout " + timeout);
+        }
+    }
+
+    /** Returns whether {@link #startQuery} was interrupted for exceeding its timeout. */
+    synchronized boolean isTimedOut() {
+        return timedOut;
+    }
+
+    /** Runs {@code action} when DuckDB no longer reads the query's inputs, which may already be the case. */
+    void addReleaseAction(Runnable action) {
+        lock.lock();
+        try {
+            releaseActions.addLast(action);
+            if (source == null) {
+                releaseQuery();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Interrupts DuckDB if the query is cancelled or past its deadline. Repeat it: a starting statement misses it. */
+    synchronized void interruptIfDue() {
+        if (connection != null) {
+            timedOut |= deadlineNanos != NO_DEADLINE && System.nanoTime() - deadlineNanos > 0;
+            if (timedOut || cancellation.isCancelled()) {
+                connection.interrupt();
+            }
+        }
+    }
+
+    @Override
+    public @Nullable RowBatch readBatch() {
+        cancellation.throwIfCancelled();
+        lock.lock();
+        try {
+            if (abortReason != null) {
+                throw abortReason;
+            }
+            if (buffer.isEmpty() && source != null) {
+                runWithPermit(true, () -> {});
+            }
+            lastReadNanos = System.nanoTime();
+            return buffer.poll();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Frees the query's resources, and fails its next read, if the client has not read for {@code timeout}. */
+    boolean abortIfStalled(Duration timeout, Duration retryAfter) {
+        if (!lock.tryLock()) {
+            return false;
+        }
+        try {
+            if (source == null || System.nanoTime() - lastReadNanos < timeout.toNanos()) {
+                return false;
+            }
+            abortReason = WharfException.createOverloaded(
+                    "this compute group is overloaded, and the result was not read for " + timeout.toMillis() + " ms",
+                    retryAfter);
+            close();
+            return true;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public void close() {
+        lock.lock();
+        try {
+            buffer.clear();
+            releaseQuery();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void runWithPermit(boolean isAdmitted, Runnable prepare) {
+        lock.lock();
+        try {
+            lane.getAdmission().runWithPermit(isAdmitted, cancellation, () -> {
+                prepare.run();
+                fillBuffer();
+            });
+            lastReadNanos = System.nanoTime();
+        } catch (RuntimeException | StackOverflowError failure) {
+            close();
+            cancellation.throwIfCancelled();
+            throw failure;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void fillBuffer() {
+        long bufferedBytes = 0;
+        while (source != null && bufferedBytes < READ_AHEAD_BYTES && buffer.size() < READ_AHEAD_BATCH_COUNT) {
+            RowBatch batch = source.readBatch();
+            if (batch == null) {
+                releaseQuery();
+            } else {
+                buffer.add(batch);
+                bufferedBytes += batch.getSizeBytes();
+            }
+        }
+    }
+
+    private void releaseQuery() {
+        source = null;
+        while (!releaseActions.isEmpty()) {
+            releaseActions.pop().run();
+        }
+    }
+
+    /** The monitor keeps a late interrupt from reaching the next user of the pooled connection. */
+    private synchronized void setConnection(@Nullable DuckDbConnection connection) {
+        this.connection = connection;
+    }
+
+    /** Returns whether the deadline has caused an interrupt. */
+    private synchronized boolean clearDeadline() {
+        deadlineNanos = NO_DEADLINE;
+        return timedOut;
+    }
+}

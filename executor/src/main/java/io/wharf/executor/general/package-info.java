@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.general;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,150 @@
+package io.wharf.executor.printer;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.executor.printer.SelectBlock.Clause;
+import io.wharf.sql.function.AggregateForm;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Prints aggregation and window nodes from the {@link AggregateForm}s of their functions. */
+final class AggregatePrinter {
+    private final ExpressionPrinter expressions;
+
+    AggregatePrinter(ExpressionPrinter expressions) {
+        this.expressions = expressions;
+    }
+
+    SelectBlock printAggregate(Plan.Aggregate aggregate, SelectBlock input) {
+        List<String> items = new ArrayList<>();
+        for (Symbol key : aggregate.keys()) {
+            String name = ExpressionPrinter.printSymbol(key);
+            items.add(
+                    ExpressionPrinter.needsKey(key.type())
+                            ? "CASE WHEN " + ExpressionPrinter.printKeys(List.of(key)) + " IS NOT NULL THEN any_value("
+                                    + name + ") END AS " + name
+                            : name);
+        }
+        for (Plan.AggregateCall call : aggregate.calls()) {
+            String orderBy =
+                    call.orderBy().isEmpty() ? "" : " ORDER BY " + ExpressionPrinter.printSortKeys(call.orderBy());
+            items.add(printCall(
+                    call.symbol(),
+                    call.function(),
+                    printArguments(call.arguments(), aggregate.input()),
+                    template -> insertModifiers(template, call.distinct(), orderBy) + printFilter(call.filter())));
+        }
+        String groupBy =
+                aggregate.groupingSets().size() <= 1 && !aggregate.keys().isEmpty()
+                        ? ExpressionPrinter.printKeys(aggregate.keys())
+                        : printGroupingSets(aggregate.groupingSets());
+        return input.addClause(Clause.GROUP_BY, groupBy)
+                .addClause(Clause.SELECT, items.isEmpty() ? "count(*)" : String.join(", ", items));
+    }
+
+    SelectBlock printWindow(Plan.Window window, SelectBlock input) {
+        List<String> items = new ArrayList<>(List.of("*"));
+        for (WindowCall call : window.calls()) {
+            String suffix = printFilter(call.filter()) + " OVER (" + printSpecification(call) + ")";
+            items.add(printCall(
+                    call.symbol(),
+                    call.function(),
+                    printArguments(call.arguments(), window.input()),
+                    template -> template + suffix));
+        }
+        return input.addClause(Clause.SELECT, String.join(", ", items));
+    }
+
+    private static String printGroupingSets(List<List<Symbol>> sets) {
+        return sets.size() <= 1
+                ? "()"
+                : sets.stream()
+                        .map(set -> "(" + ExpressionPrinter.printKeys(set) + ")")
+                        .collect(Collectors.joining(", ", "GROUPING SETS (", ")"));
+    }
+
+    private String printCall(
+            Symbol symbol, AggregateFunction function, List<String> arguments, UnaryOperator<String> addClauses) {
+        List<String> keys = IntStream.range(0, arguments.size())
+                .mapToObj(index -> ExpressionPrinter.printKey(
+                        arguments.get(index), function.argumentTypes().get(index)))
+                .toList();
+        AggregateForm form = FunctionCatalog.getAggregateForm(function);
+        List<Expression> parts = new ArrayList<>();
+        for (AggregateForm.Part part : form.parts()) {
+            String sql = SqlTemplates.expandTemplate(
+                    part.sqlTemplate(),
+                    placeholder -> SqlTemplates.selectArguments(
+                            placeholder, placeholder.startsWith("key") ? keys : arguments));
+            parts.add(expressions.wrapFragment(
+                    ConstantPrinter.printCast(addClauses.apply(sql), part.type()), part.type()));
+        }
+        return expressions.printExpression(new Expression.Call(form.finisher(), parts)) + " AS "
+                + ExpressionPrinter.printSymbol(symbol);
+    }
+
+    /** DuckDB requires some arguments, such as a separator or a percentile, to be constants and not constant columns. */
+    private List<String> printArguments(List<Symbol> arguments, Plan input) {
+        Map<Symbol, Expression> constants = new HashMap<>();
+        if (input instanceof Plan.Project project && arguments.size() > 1) {
+            project.assignments().stream()
+                    .filter(assignment -> assignment.expression() instanceof Expression.Constant)
+                    .forEach(assignment -> constants.put(assignment.symbol(), assignment.expression()));
+        }
+        return arguments.stream()
+                .map(symbol ->
+                        expressions.printExpression(constants.getOrDefault(symbol, new Expression.Column(symbol))))
+                .toList();
+    }
+
+    private static String insertModifiers(String call, boolean distinct, String orderBy) {
+        int start = call.indexOf('(') + 1;
+        return call.substring(0, start) + (distinct ? "DISTINCT " : "") + call.substring(start, call.length() - 1)
+                + orderBy + ")";
+    }
+
+    private static String printFilter(@Nullable Symbol filter) {
+        return filter == null ? "" : " FILTER (WHERE " + ExpressionPrinter.printSymbol(filter) + ")";
+    }
+
+    private String printSpecification(WindowCall call) {
+        WindowCall.Frame frame = call.frame();
+        return (call.partitionBy().isEmpty()
+                        ? ""
+                        : "PARTITION BY " + ExpressionPrinter.printKeys(call.partitionBy()) + " ")
+                + (call.orderBy().isEmpty() ? "" : "ORDER BY " + ExpressionPrinter.printSortKeys(call.orderBy()) + " ")
+                + frame.unit() + " BETWEEN " + printBound(frame.start()) + " AND " + printBound(frame.end())
+                + (frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
+                        ? ""
+                        : " EXCLUDE " + printKeywords(frame.exclusion()));
+    }
+
+    private String printBound(WindowCall.Bound bound) {
+        if (bound.offset() instanceof Expression.Constant offset) {
+            if (offset.value() == null) {
+                throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
+            }
+            if (offset.value() instanceof Number number && number.doubleValue() < 0) {
+                throw new WharfException(
+                        SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
+            }
+        }
+        return (bound.offset() == null ? "" : expressions.printKey(bound.offset()) + " ") + printKeywords(bound.kind());
+    }
+
+    private static String printKeywords(Enum<?> constant) {
+        return constant.name().replace('_', ' ');
+    }
+}

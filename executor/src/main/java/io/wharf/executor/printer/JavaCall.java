@@ -1,0 +1,59 @@
+package io.wharf.executor.printer;
+
+import io.wharf.data.SessionContext;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.sql.function.CastFunctions;
+import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.plan.Expression;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An expression that DuckDB evaluates by calling back into Java.
+ *
+ * @param body a tree of calls, constants and parameters; the parameters stand for the arguments
+ */
+public record JavaCall(Expression.Call body, List<SqlType> argumentTypes) {
+    /** Evaluates the body for each row. The first argument is the column at {@code firstColumnIndex}. */
+    public ColumnVector evaluateBatch(RowBatch rows, int firstColumnIndex, SessionContext session) {
+        boolean roundsResult = NumericTypes.isUnconstrained(body.type())
+                && !body.function().name().equals(CastFunctions.NAME);
+        IntFunction<@Nullable Object> evaluator = compileExpression(body, rows, firstColumnIndex, session);
+        VectorBuilder results = new VectorBuilder(body.type(), rows.rowCount());
+        for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+            Object result = evaluator.apply(rowIndex);
+            results.appendValue(
+                    roundsResult && result instanceof BigDecimal decimal
+                            ? ConstantPrinter.roundNumeric(decimal)
+                            : result);
+        }
+        return results.build();
+    }
+
+    private static IntFunction<@Nullable Object> compileExpression(
+            Expression expression, RowBatch rows, int firstColumnIndex, SessionContext session) {
+        if (expression instanceof Expression.Constant constant) {
+            return _ -> constant.value();
+        }
+        if (expression instanceof Expression.Parameter parameter) {
+            return rows.getColumn(firstColumnIndex + parameter.index())::getValue;
+        }
+        Expression.Call call = (Expression.Call) expression;
+        List<IntFunction<@Nullable Object>> operands = new ArrayList<>();
+        call.arguments()
+                .forEach(argument -> operands.add(compileExpression(argument, rows, firstColumnIndex, session)));
+        @Nullable Object[] values = new Object[operands.size()];
+        return rowIndex -> {
+            for (int index = 0; index < values.length; index++) {
+                values[index] = operands.get(index).apply(rowIndex);
+            }
+            return call.function().applyFunction(values, session);
+        };
+    }
+}

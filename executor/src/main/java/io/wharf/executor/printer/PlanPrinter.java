@@ -1,0 +1,260 @@
+package io.wharf.executor.printer;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.printer.SelectBlock.Clause;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.SetFunction;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Symbol;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Prints a plan without parameters as one DuckDB query. The text consists of generated identifiers, the catalog's
+ * templates and printed constants; the column of a symbol is named after its id.
+ */
+public final class PlanPrinter {
+    /** DuckDB parses a row of VALUES about a thousand times slower than it scans one. */
+    private static final int MAX_PRINTED_CONSTANT_ROWS = 4;
+
+    private final PrintTarget target;
+    private final ExpressionPrinter expressions;
+    private final AggregatePrinter aggregates;
+    private final Set<Symbol> usedSymbols = new HashSet<>();
+    private int aliasCount;
+
+    private PlanPrinter(PrintTarget target, ZoneId timeZone) {
+        this.target = target;
+        this.expressions = new ExpressionPrinter(this, target, timeZone);
+        this.aggregates = new AggregatePrinter(expressions);
+    }
+
+    /** Returns a query whose first columns are the outputs of {@code plan}. */
+    public static String printPlan(Plan plan, PrintTarget target, ZoneId timeZone) {
+        PlanPrinter printer = new PlanPrinter(target, timeZone);
+        Plans.forEachNode(plan, node -> printer.usedSymbols.addAll(Plans.getReferencedSymbols(node)));
+        return printer.printQuery(plan);
+    }
+
+    String printQuery(Plan plan) {
+        usedSymbols.addAll(plan.outputs());
+        SelectBlock block = printBlock(plan);
+        return (listsOutputs(plan) ? block : block.addClause(Clause.SELECT, printSymbols(plan.outputs()))).printSql();
+    }
+
+    /** Returns a query of the outputs of {@code plan} in the form in which they are compared. */
+    String printKeyQuery(Plan plan) {
+        if (plan.getOutputTypes().stream().noneMatch(ExpressionPrinter::needsKey)) {
+            return printQuery(plan);
+        }
+        usedSymbols.addAll(plan.outputs());
+        return printBlock(plan)
+                .addClause(Clause.SELECT, ExpressionPrinter.printKeys(plan.outputs()))
+                .printSql();
+    }
+
+    /** Returns whether the block of {@code plan} has exactly its outputs, in order. */
+    private static boolean listsOutputs(Plan plan) {
+        return switch (plan) {
+            case Plan.Project _, Plan.Aggregate _, Plan.SetOperation _ -> true;
+            case Plan.PassThrough node -> listsOutputs(node.input());
+            default -> false;
+        };
+    }
+
+    private SelectBlock printBlock(Plan plan) {
+        return switch (plan) {
+            case Plan.TableScan scan -> {
+                List<Symbol> symbols =
+                        scan.outputs().stream().filter(usedSymbols::contains).toList();
+                yield createBlock("(" + target.printScan(scan, symbols) + ")", symbols);
+            }
+            case Plan.InputRelation input -> createBlock(target.printInput(input), input.outputs());
+            case Plan.Values values -> createBlock(printValues(values), values.outputs());
+            case Plan.TableFunction function ->
+                createBlock("(" + printTableFunction(function) + ")", function.outputs());
+            case Plan.Filter filter ->
+                printBlock(filter.input()).addClause(Clause.WHERE, expressions.printExpression(filter.condition()));
+            case Plan.Project project ->
+                printBlock(project.input()).addClause(Clause.SELECT, printAssignments(project.assignments()));
+            case Plan.Join join -> printJoin(join);
+            case Plan.Aggregate aggregate -> aggregates.printAggregate(aggregate, printBlock(aggregate.input()));
+            case Plan.Window window -> aggregates.printWindow(window, printBlock(window.input()));
+            case Plan.Sort sort -> printSort(printBlock(sort.input()), sort.keys());
+            case Plan.Limit limit ->
+                printBlock(limit.input())
+                        .addClause(
+                                Clause.LIMIT,
+                                printRowCount(limit.count(), SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT", "ALL")
+                                        + " OFFSET "
+                                        + printRowCount(
+                                                limit.offset(),
+                                                SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
+                                                "OFFSET",
+                                                "0"));
+            case Plan.DistinctOn distinct -> printDistinctOn(distinct);
+            case Plan.SetOperation operation ->
+                comparesNumerics(operation)
+                        ? printBlock(Lowering.lowerSetOperation(operation))
+                        : createBlock("(" + printSetOperation(operation) + ")", operation.outputs());
+            case Plan.With with ->
+                printBlock(with.input())
+                        .addClause(
+                                Clause.WITH,
+                                with.tables().stream()
+                                        .map(this::printCommonTable)
+                                        .collect(Collectors.joining(", ", "RECURSIVE ", "")));
+            case Plan.CommonTableScan scan -> createBlock("w" + scan.id(), scan.outputs());
+        };
+    }
+
+    private SelectBlock createBlock(String relation, List<Symbol> columns) {
+        return new SelectBlock(
+                relation + " " + createAlias() + (columns.isEmpty() ? "" : "(" + printSymbols(columns) + ")"),
+                this::createAlias);
+    }
+
+    private String createAlias() {
+        return "t" + aliasCount++;
+    }
+
+    private static String printSymbols(List<Symbol> symbols) {
+        return joinItems(symbols.stream().map(ExpressionPrinter::printSymbol).toList());
+    }
+
+    /** DuckDB has no relation without columns. */
+    private static String joinItems(List<String> items) {
+        return items.isEmpty() ? "1" : String.join(", ", items);
+    }
+
+    private String printAssignments(List<Plan.Assignment> assignments) {
+        return joinItems(assignments.stream()
+                .map(assignment -> {
+                    String sql = expressions.printExpression(assignment.expression());
+                    String name = ExpressionPrinter.printSymbol(assignment.symbol());
+                    return sql.equals(name) ? name : sql + " AS " + name;
+                })
+                .toList());
+    }
+
+    private String printValues(Plan.Values values) {
+        List<List<Expression>> rows = values.rows();
+        if (rows.isEmpty()
+                || (rows.size() > MAX_PRINTED_CONSTANT_ROWS
+                        && rows.stream().flatMap(List::stream).allMatch(Expression.Constant.class::isInstance))) {
+            return target.printRows(RowBatch.of(
+                    values.getOutputTypes(),
+                    rows.stream()
+                            .map(row -> row.stream()
+                                    .map(constant -> ((Expression.Constant) constant).value())
+                                    .toList())
+                            .toList()));
+        }
+        return rows.stream()
+                .map(row -> "("
+                        + joinItems(
+                                row.stream().map(expressions::printExpression).toList()) + ")")
+                .collect(Collectors.joining(", ", "(VALUES ", ")"));
+    }
+
+    private String printTableFunction(Plan.TableFunction function) {
+        List<Expression> arguments = function.arguments();
+        List<SetFunction.Column> columns = FunctionCatalog.resolveTableFunction(
+                        function.name(),
+                        arguments.stream().map(Expression::type).toList())
+                .columns();
+        if (IntegerSeries.countRows(function).isPresent()) {
+            return "SELECT " + ConstantPrinter.printCast("v", columns.getFirst().type())
+                    + (function.withOrdinality() ? ", n" : "")
+                    + " FROM generate_series("
+                    + joinItems(
+                            arguments.stream().map(expressions::printExpression).toList())
+                    + (function.withOrdinality() ? ") WITH ORDINALITY series(v, n)" : ") series(v)");
+        }
+        List<String> arrays = new ArrayList<>();
+        List<String> items = new ArrayList<>();
+        for (SetFunction.Column column : columns) {
+            arrays.add(expressions.printExpression(new Expression.Call(column.values(), arguments)) + " AS a"
+                    + items.size());
+            items.add("unnest(a" + items.size() + ")");
+        }
+        if (function.withOrdinality()) {
+            items.add("unnest(generate_series(1, len(a0)))");
+        }
+        return "SELECT " + joinItems(items) + " FROM (SELECT " + joinItems(arrays) + ")";
+    }
+
+    private SelectBlock printJoin(Plan.Join join) {
+        SelectBlock left = printBlock(join.left());
+        boolean isUnconditional = join.condition().equals(Expressions.TRUE);
+        if (join.lateral()
+                && !Collections.disjoint(
+                        Plans.getFreeSymbols(join.right()), join.left().outputs())) {
+            // DuckDB accepts only simple conditions on an outer lateral join.
+            Plan right = isUnconditional ? join.right() : new Plan.Filter(join.right(), join.condition());
+            return left.addJoin(join.kind() + " JOIN LATERAL", printBlock(right), " ON TRUE");
+        }
+        return isUnconditional && join.kind() == Plan.JoinKind.INNER
+                ? left.addJoin("CROSS JOIN", printBlock(join.right()), "")
+                : left.addJoin(
+                        join.kind() + " JOIN",
+                        printBlock(join.right()),
+                        " ON " + expressions.printExpression(join.condition()));
+    }
+
+    private static SelectBlock printSort(SelectBlock input, List<SortKey> keys) {
+        return keys.isEmpty() ? input : input.addClause(Clause.ORDER_BY, ExpressionPrinter.printSortKeys(keys));
+    }
+
+    private String printRowCount(Expression count, SqlState negativeState, String keyword, String defaultSql) {
+        if (!(count instanceof Expression.Constant constant)) {
+            return expressions.printExpression(count);
+        }
+        if (constant.value() instanceof Long value && value < 0) {
+            throw new WharfException(negativeState, keyword + " must not be negative");
+        }
+        // DuckDB rejects a limit of 2^62 or more.
+        return constant.value() instanceof Long value ? Long.toString(Math.min(value, 1L << 60)) : defaultSql;
+    }
+
+    private SelectBlock printDistinctOn(Plan.DistinctOn distinct) {
+        String keys = ExpressionPrinter.printKeys(distinct.keys());
+        SelectBlock block = createBlock("(" + printBlock(distinct.input()).printSql() + ")", List.of());
+        String orderBy =
+                distinct.orderBy().isEmpty() ? "" : " ORDER BY " + ExpressionPrinter.printSortKeys(distinct.orderBy());
+        return createBlock(
+                "("
+                        + block.addClause(Clause.SELECT, "DISTINCT ON (" + keys + ") *")
+                                .printSql() + orderBy + ")",
+                List.of());
+    }
+
+    private static boolean comparesNumerics(Plan.SetOperation operation) {
+        boolean comparesRows = !operation.all() || operation.operator() != Plan.SetOperator.UNION;
+        return comparesRows && operation.getOutputTypes().stream().anyMatch(ExpressionPrinter::needsKey);
+    }
+
+    private String printSetOperation(Plan.SetOperation operation) {
+        return "(" + printQuery(operation.left()) + ") " + operation.operator() + (operation.all() ? " ALL (" : " (")
+                + printQuery(operation.right()) + ")";
+    }
+
+    private String printCommonTable(Plan.CommonTable table) {
+        return "w" + table.id()
+                + (table.recursive()
+                        ? " AS (" + printSetOperation((Plan.SetOperation) table.query())
+                        : " AS MATERIALIZED (" + printQuery(table.query()))
+                + ")";
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.printer;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,94 @@
+package io.wharf.executor.pruning;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.SessionContext;
+import io.wharf.data.SqlType;
+import io.wharf.sql.function.CastFunctions;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces parameters by their values, and calls and casts of constants by their results, for one execution. */
+public final class ConstantFolder {
+    private final List<@Nullable Object> parameters;
+    private final SessionContext session;
+
+    public ConstantFolder(List<@Nullable Object> parameters, SessionContext session) {
+        this.parameters = parameters;
+        this.session = session;
+    }
+
+    public Plan foldPlan(Plan plan) {
+        return Plans.rewriteExpressions(plan, this::foldNode);
+    }
+
+    public Expression foldExpression(Expression expression) {
+        return Expressions.rewrite(expression, this::foldNode);
+    }
+
+    private Expression foldNode(Expression expression) {
+        return switch (expression) {
+            case Expression.Parameter parameter ->
+                new Expression.Constant(parameter.type(), parameters.get(parameter.index()));
+            case Expression.Cast cast
+            when cast.operand() instanceof Expression.Constant ->
+                foldCall(cast, CastFunctions.createFunction(cast.operand().type(), cast.type(), cast.context()));
+            case Expression.Call call
+            when call.function().volatility() != Volatility.VOLATILE -> foldCall(call, call.function());
+            case Expression.ArrayConstructor array
+            when areConstants(array.elements()) ->
+                new Expression.Constant(array.type(), Arrays.asList(getValues(array.elements())));
+            case Expression.ArrayComparison comparison -> foldArrayComparison(comparison);
+            default -> expression;
+        };
+    }
+
+    /** A call that fails stays in the plan, because it may be in a branch that no row takes. */
+    private Expression foldCall(Expression expression, ScalarFunction function) {
+        List<Expression> operands = Expressions.getOperands(expression);
+        if (function.implementation() == null || !areConstants(operands)) {
+            return expression;
+        }
+        try {
+            return new Expression.Constant(function.resultType(), function.applyFunction(getValues(operands), session));
+        } catch (WharfException failure) {
+            return expression;
+        }
+    }
+
+    /** Turns {@code = ANY} and {@code <> ALL} of a constant array into an IN list. */
+    private static Expression foldArrayComparison(Expression.ArrayComparison comparison) {
+        ComparisonOperator membershipOperator =
+                comparison.all() ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL;
+        if (comparison.operator() != membershipOperator
+                || !(comparison.array() instanceof Expression.Constant(SqlType type, List<?> elements))
+                || elements.isEmpty()) {
+            return comparison;
+        }
+        SqlType elementType = Objects.requireNonNull(type.elementType());
+        Expression inList = new Expression.InList(
+                comparison.operand(),
+                elements.stream()
+                        .<Expression>map(element -> new Expression.Constant(elementType, element))
+                        .toList());
+        return comparison.all() ? new Expression.Not(inList) : inList;
+    }
+
+    private static boolean areConstants(List<Expression> expressions) {
+        return expressions.stream().allMatch(Expression.Constant.class::isInstance);
+    }
+
+    private static @Nullable Object[] getValues(List<Expression> constants) {
+        return constants.stream()
+                .map(constant -> ((Expression.Constant) constant).value())
+                .toArray();
+    }
+}

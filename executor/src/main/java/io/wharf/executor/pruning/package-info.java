@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.pruning;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,95 @@
+package io.wharf.sql.function;
+
+import io.wharf.data.CastContext;
+import io.wharf.data.Casts;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.VectorKind;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Presents a cast as a scalar function: {@link Casts} is its Java form, and the common casts also have a template. */
+public final class CastFunctions {
+    public static final String NAME = "cast";
+
+    private static final String NATIVE_CAST = "{0}";
+    /** A decimal of up to this many digits converts to a double with one rounding. */
+    private static final int EXACT_DOUBLE_DIGITS = 15;
+
+    private CastFunctions() {}
+
+    public static ScalarFunction createFunction(SqlType from, SqlType to, CastContext context) {
+        boolean usesTimeZone = (from.kind() == TypeKind.TIMESTAMPTZ) != (to.kind() == TypeKind.TIMESTAMPTZ);
+        return new ScalarFunction(
+                NAME,
+                List.of(from),
+                to,
+                usesTimeZone ? Volatility.STABLE : Volatility.IMMUTABLE,
+                true,
+                findTemplate(from, to),
+                (values, session) -> Casts.castValue(values[0], from, to, context, session.getTimeZone()));
+    }
+
+    private static @Nullable String findTemplate(SqlType from, SqlType to) {
+        if (from.equals(to)) {
+            return NATIVE_CAST;
+        }
+        if (NumericTypes.isUnconstrained(from)) {
+            return isExactNumber(to) ? "struct_extract({0}, 'value')" : null;
+        }
+        return switch (to.kind()) {
+            case SMALLINT, INTEGER, BIGINT ->
+                isExactNumber(from) || isFloat(from) || from.kind() == TypeKind.BOOLEAN ? NATIVE_CAST : null;
+            case NUMERIC -> findNumericTemplate(from, to);
+            case DOUBLE -> findDoubleTemplate(from);
+            case TEXT, VARCHAR -> findTextTemplate(from, to);
+            case DATE, TIMESTAMP, TIMESTAMPTZ ->
+                isDateOrTimestamp(from) && to.precision() == SqlType.UNSPECIFIED ? NATIVE_CAST : null;
+            default -> from.kind() == to.kind() && to.equals(SqlType.of(to.kind())) ? NATIVE_CAST : null;
+        };
+    }
+
+    private static @Nullable String findNumericTemplate(SqlType from, SqlType to) {
+        if (!isExactNumber(from)) {
+            return null;
+        }
+        if (!NumericTypes.isUnconstrained(to)) {
+            return NATIVE_CAST;
+        }
+        int scale = Math.max(from.scale(), 0);
+        return scale > NumericTypes.MAX_STATIC_SCALE
+                ? null
+                : "CASE WHEN {0} IS NOT NULL THEN struct_pack(value := {0}, scale := " + scale + ") END";
+    }
+
+    private static @Nullable String findDoubleTemplate(SqlType from) {
+        if (from.kind() == TypeKind.NUMERIC && from.precision() > EXACT_DOUBLE_DIGITS) {
+            return Definition.guardTemplate(NATIVE_CAST, "abs({0}) >= 1e" + (EXACT_DOUBLE_DIGITS - from.scale()));
+        }
+        return isExactNumber(from) || isFloat(from) ? NATIVE_CAST : null;
+    }
+
+    private static @Nullable String findTextTemplate(SqlType from, SqlType to) {
+        boolean isUnbounded = to.precision() == SqlType.UNSPECIFIED;
+        return switch (from.kind()) {
+            case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, JSON, JSONB ->
+                isUnbounded ? NATIVE_CAST : Definition.guardTemplate(NATIVE_CAST, "strlen({0}) > " + to.precision());
+            case BOOLEAN, SMALLINT, INTEGER, BIGINT, OID, UUID -> isUnbounded ? NATIVE_CAST : null;
+            default -> null;
+        };
+    }
+
+    /** Returns whether {@code type} is an integer or a numeric with a static scale. */
+    public static boolean isExactNumber(SqlType type) {
+        return !NumericTypes.isUnconstrained(NumericTypes.findExactType(type));
+    }
+
+    private static boolean isFloat(SqlType type) {
+        return type.getVectorKind() == VectorKind.DOUBLE;
+    }
+
+    private static boolean isDateOrTimestamp(SqlType type) {
+        return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
+    }
+}
