@@ -1,0 +1,186 @@
+package io.wharf.pgwire;
+
+import io.wharf.catalog.ScramVerifier;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.engine.api.SessionClient;
+import io.wharf.engine.api.SqlService;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.sql.command.CopyOptions;
+import io.wharf.sql.command.ResultColumn;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+
+/**
+ * A service with a tiny language: "count N" yields N rows, "echo" yields its integer parameter, "copy" reads COPY
+ * input, "begin" and "commit" change the status, "fail" raises 22012, and anything else is a syntax error.
+ */
+final class ScriptedService implements SqlService {
+    static final String PASSWORD = "secret";
+
+    private static final ScramVerifier VERIFIER = ScramVerifier.createFromPassword(PASSWORD);
+    private static final List<ResultColumn> COLUMNS = List.of(new ResultColumn("n", SqlType.INTEGER));
+
+    /** What the sessions were asked to do, in order. */
+    final List<String> events = Collections.synchronizedList(new ArrayList<>());
+
+    final AtomicInteger openStreamCount = new AtomicInteger();
+
+    @Override
+    public Optional<ScramVerifier> findVerifier(String userName) {
+        return Optional.of(VERIFIER).filter(_ -> userName.equals("admin"));
+    }
+
+    @Override
+    public SqlSession openSession(
+            String userName, String databaseName, int processId, Map<String, String> settings, SessionClient client) {
+        settings.forEach(client::reportSetting);
+        return new ScriptedSession(client);
+    }
+
+    private record Statement(String text) implements SqlSession.ParsedStatement, SqlSession.PreparedStatement {
+        @Override
+        public List<SqlType> getParameterTypes() {
+            return text.equals("echo") ? List.of(SqlType.INTEGER) : List.of();
+        }
+
+        @Override
+        public List<ResultColumn> getResultColumns() {
+            return text.equals("echo") || text.startsWith("count") ? COLUMNS : null;
+        }
+    }
+
+    private final class Result implements SqlSession.StatementResult, RowStream {
+        private final Iterator<?> values;
+
+        Result(List<?> values) {
+            this.values = values.iterator();
+            openStreamCount.incrementAndGet();
+        }
+
+        @Override
+        public RowStream getRows() {
+            return this;
+        }
+
+        @Override
+        public String getCommandTag(long sentRowCount) {
+            return "DONE " + sentRowCount;
+        }
+
+        @Override
+        public RowBatch readBatch() {
+            return values.hasNext()
+                    ? RowBatch.of(List.of(SqlType.INTEGER), List.of(Collections.singletonList(values.next())))
+                    : null;
+        }
+
+        @Override
+        public void close() {
+            openStreamCount.decrementAndGet();
+        }
+    }
+
+    private final class ScriptedSession implements SqlSession {
+        private final SessionClient client;
+        private TransactionStatus status = TransactionStatus.IDLE;
+
+        ScriptedSession(SessionClient client) {
+            this.client = client;
+        }
+
+        @Override
+        public List<ParsedStatement> parseStatements(String sql) {
+            if (!sql.matches("((count \\d{1,7}|echo|copy|begin|commit|fail)(;|$))*+")) {
+                throw new WharfException(SqlState.SYNTAX_ERROR, "syntax error");
+            }
+            return Arrays.stream(sql.split(";", -1))
+                    .filter(text -> !text.isEmpty())
+                    .<ParsedStatement>map(Statement::new)
+                    .toList();
+        }
+
+        @Override
+        public PreparedStatement prepareStatement(ParsedStatement statement, List<SqlType> parameterTypes) {
+            return (Statement) statement;
+        }
+
+        @Override
+        public StatementResult executeStatement(
+                PreparedStatement statement, List<Object> parameters, boolean endsImplicitTransaction) {
+            String text = ((Statement) statement).text();
+            events.add(text + (endsImplicitTransaction ? " (last)" : ""));
+            switch (text) {
+                case "fail" -> throw new WharfException(SqlState.DIVISION_BY_ZERO, "division by zero");
+                case "begin" -> status = TransactionStatus.IN_TRANSACTION;
+                case "commit" -> status = TransactionStatus.IDLE;
+                case "copy" -> {
+                    CopyOptions options = new CopyOptions(
+                            CopyOptions.Format.TEXT,
+                            '\t',
+                            "\\N",
+                            CopyOptions.Header.ABSENT,
+                            '"',
+                            '"',
+                            Set.of(),
+                            Set.of(),
+                            Set.of());
+                    client.receiveCopy("t", COLUMNS, options)
+                            .readAllBatches()
+                            .forEach(batch -> events.add("copied " + batch.rowCount()));
+                }
+                default -> {
+                    return new Result(
+                            text.equals("echo")
+                                    ? parameters
+                                    : LongStream.rangeClosed(1, Long.parseLong(text.substring("count ".length())))
+                                            .boxed()
+                                            .toList());
+                }
+            }
+            return new Result(List.of());
+        }
+
+        @Override
+        public void finishImplicitTransaction() {
+            events.add("finish");
+        }
+
+        @Override
+        public void failTransaction() {
+            events.add("rollback");
+            status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
+        }
+
+        @Override
+        public TransactionStatus getTransactionStatus() {
+            return status;
+        }
+
+        @Override
+        public ZoneId getTimeZone() {
+            return ZoneOffset.UTC;
+        }
+
+        @Override
+        public void cancelStatement() {
+            events.add("cancel");
+        }
+
+        @Override
+        public void close() {}
+    }
+}
