@@ -30,7 +30,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
-    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
+    <errorprone.module.options/>
+    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* ${errorprone.module.options}</errorprone.options>
     <nullaway.options>-XepOpt:NullAway:AnnotatedPackages=io.wharf -XepOpt:NullAway:UnannotatedSubPackages=io.wharf.[a-z]+.proto</nullaway.options>
   </properties>
 

@@ -10,6 +10,11 @@
   <artifactId>wharf-table</artifactId>
   <description>Snapshots, data files, key indexes and transaction workspaces.</description>
 
+  <properties>
+    <!-- Persistent structures detect unchanged parts by identity. -->
+    <errorprone.module.options>-Xep:ReferenceEquality:OFF</errorprone.module.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.wharf</groupId>

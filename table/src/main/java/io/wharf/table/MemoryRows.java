@@ -11,6 +11,12 @@ public non-sealed interface MemoryRows extends SegmentData {
      */
     Object getBufferIdentity();
 
+    /** Returns whether no more rows will be appended, so that the chunk can be flushed. */
+    boolean isSealed();
+
+    /** Returns the approximate heap size of the rows. */
+    long getSizeBytes();
+
     /** Returns the values at all positions. A column that was added later yields its missing value. */
     ColumnVector getColumn(ColumnDefinition column);
 }

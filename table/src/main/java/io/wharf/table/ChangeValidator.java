@@ -1,0 +1,156 @@
+package io.wharf.table;
+
+import io.wharf.common.WharfException;
+import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.KeyLookup;
+import io.wharf.table.key.KeyRange;
+import io.wharf.table.proto.RelationPrecondition;
+import io.wharf.table.proto.Rewrite;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableRead;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.List;
+import java.util.Optional;
+
+/** The owner's check of a commit against the newest state. It needs no history and reads no file or key index. */
+final class ChangeValidator {
+    static final String CONCURRENT_SCHEMA_CHANGE = "concurrent schema change";
+    static final String CONCURRENT_UPDATE = "concurrent update";
+    static final String CONCURRENT_INSERT = "concurrent insert of the same key";
+    private static final String STALE_READ = "read/write dependencies among transactions";
+    private static final ChangeCheck VALID = new ChangeCheck.Valid();
+    private static final ChangeCheck REVALIDATE = new ChangeCheck.Revalidate();
+
+    private ChangeValidator() {}
+
+    static ChangeCheck checkChanges(DatabaseState state, TransactionChanges changes) {
+        Optional<String> violation = findViolatedPrecondition(state, changes);
+        if (violation.isPresent()) {
+            return new ChangeCheck.Conflict(violation.get());
+        }
+        DatabaseState altered;
+        try {
+            altered = ChangeApplier.applySchemaChanges(state, changes);
+        } catch (WharfException exception) {
+            return new ChangeCheck.Conflict(describeSchemaConflict(exception));
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            if (!areInputsPresent(altered.getTableState(rewrite.getTableId()), rewrite)) {
+                return new ChangeCheck.Conflict("concurrent rewrite of the same segments");
+            }
+        }
+        for (TableWrite write : changes.getWritesList()) {
+            TableState committed = state.findTableState(write.getTableId());
+            if (committed != null
+                    && committed.getChangeCount() != write.getValidated().getChangeCount()) {
+                ChangeCheck check = checkWrite(state.getStorage(), altered.getTableState(write.getTableId()), write);
+                if (!(check instanceof ChangeCheck.Valid)) {
+                    return check;
+                }
+            }
+        }
+        return VALID;
+    }
+
+    static String describeSchemaConflict(WharfException cause) {
+        return CONCURRENT_SCHEMA_CHANGE + ": " + cause.getMessage();
+    }
+
+    /** Returns the reason if a relation that {@code changes} rely on, or a table that they read, has changed. */
+    static Optional<String> findViolatedPrecondition(DatabaseState state, TransactionChanges changes) {
+        PersistentCatalog catalog = state.getPersistentCatalog();
+        for (RelationPrecondition precondition : changes.getPreconditionsList()) {
+            long relationId = precondition.getRelationId();
+            if (catalog.getDefinitionVersion(relationId) != precondition.getDefinitionVersion()
+                    || (precondition.hasKnownDependents()
+                            && !precondition
+                                    .getKnownDependents()
+                                    .getViewIdsList()
+                                    .containsAll(catalog.listDependentViewIds(relationId)))) {
+                return Optional.of(CONCURRENT_SCHEMA_CHANGE);
+            }
+        }
+        for (TableRead read : changes.getReadsList()) {
+            TableState table = state.findTableState(read.getTableId());
+            if (table == null || table.getChangeCount() != read.getChangeCount()) {
+                return Optional.of(STALE_READ);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean areInputsPresent(TableState table, Rewrite rewrite) {
+        for (Rewrite.Input input : rewrite.getInputsList()) {
+            TableSegment segment = table.getTree().findSegment(input.getFirstRowId());
+            if (segment == null || !SegmentRewriter.describeInput(segment).equals(input)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static ChangeCheck checkWrite(TableStorage storage, TableState table, TableWrite write) {
+        RowIdCounters validated = TableState.decodeCounters(write.getValidated());
+        if (write.getAddsConstraints()
+                && !table.listSegmentsAddedSince(validated).isEmpty()) {
+            return REVALIDATE;
+        }
+        if (table.hasPrimaryKey() && mayFilesOverlapNewRows(table, write, validated)) {
+            return REVALIDATE;
+        }
+        if (!write.getDeleteFilesList().stream().allMatch(storage::isDeleteFileLoaded)) {
+            return REVALIDATE;
+        }
+        for (RowIdSet ids : ChangeApplier.loadDeletedIds(storage, write)) {
+            if (!table.areAllLive(ids)) {
+                return new ChangeCheck.Conflict(CONCURRENT_UPDATE);
+            }
+        }
+        return table.hasPrimaryKey() && !write.getInlineRows().isEmpty()
+                ? checkInlineKeys(table, write, validated)
+                : VALID;
+    }
+
+    private static boolean mayFilesOverlapNewRows(TableState table, TableWrite write, RowIdCounters validated) {
+        for (SegmentRecord file : write.getFilesList()) {
+            KeyRange range = StoredFile.getKeyRange(file.getFile(), table.getKeyColumns());
+            if (!table.getTree()
+                            .listSegments(validated.nextInlineId(), RowIdSpace.INLINE.endId, range)
+                            .isEmpty()
+                    || !table.getTree()
+                            .listSegments(validated.nextBulkId(), RowIdSpace.BULK.endId, range)
+                            .isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static ChangeCheck checkInlineKeys(TableState table, TableWrite write, RowIdCounters validated) {
+        List<TableSegment> addedSegments = table.listSegmentsAddedSince(validated);
+        if (addedSegments.isEmpty()) {
+            return VALID;
+        }
+        KeyLookup lookup = new KeyLookup(
+                table.encodeKeys(RowBatchEncoding.decodeRows(write.getInlineRows(), table.getColumnTypes())));
+        for (TableSegment segment : addedSegments) {
+            KeyRange range = segment.getRows().getKeyRange();
+            int firstRank = lookup.findFirstRank(range, 0, lookup.getRankCount());
+            int endRank = lookup.findEndRank(range, firstRank, lookup.getRankCount());
+            if (segment.getRows() instanceof MemoryChunk chunk) {
+                int firstNewPosition = segment.findFirstPositionAddedSince(validated);
+                chunk.findKeys(
+                        lookup,
+                        firstRank,
+                        endRank,
+                        position ->
+                                position < firstNewPosition || segment.getMask().isDeleted(position));
+            } else if (firstRank < endRank) {
+                return REVALIDATE;
+            }
+        }
+        return lookup.findFirstFoundKey() >= 0 ? new ChangeCheck.Conflict(CONCURRENT_INSERT) : VALID;
+    }
+}

@@ -1,0 +1,80 @@
+package io.wharf.table;
+
+import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.Rewrite;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Creates the commits of maintenance, and inspects any commit. */
+public final class Changes {
+    private Changes() {}
+
+    /** Returns the commit that seals the table's open tail chunk, if it has one. It never conflicts. */
+    public static TransactionChanges createSealTail(long tableId) {
+        return createBuilder().addSealedTableIds(tableId).build();
+    }
+
+    /**
+     * Writes the live rows of {@code segments} to new files, and returns the commit that replaces them. It conflicts only
+     * if the table is altered, truncated or dropped, or another rewrite takes one of the segments.
+     *
+     * @param segments consecutive segments of the table in {@code state}, with the same {@link #isBulkSegment} result;
+     *     those in memory must be sealed
+     */
+    public static TransactionChanges rewriteSegments(DatabaseState state, long tableId, List<Segment> segments) {
+        TransactionChanges.Builder changes =
+                createBuilder().addRewrites(SegmentRewriter.rewriteSegments(state, tableId, segments));
+        changes.addPreconditionsBuilder()
+                .setRelationId(tableId)
+                .setDefinitionVersion(state.getPersistentCatalog().getDefinitionVersion(tableId));
+        return changes.build();
+    }
+
+    /** Returns whether the segment's rows were committed in files rather than inline. */
+    public static boolean isBulkSegment(Segment segment) {
+        return RowIdSpace.findSpace(segment.data().getFirstRowId()) == RowIdSpace.BULK;
+    }
+
+    /** Returns the uploads that {@code changes} refer to. No state refers to a delete file: only replay needs it. */
+    public static List<ObjectReference> listObjects(TransactionChanges changes) {
+        List<ObjectReference> objects = new ArrayList<>();
+        for (TableWrite write : changes.getWritesList()) {
+            write.getFilesList().forEach(file -> StoredFile.addObjects(file.getFile(), objects));
+            objects.addAll(write.getDeleteFilesList());
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            rewrite.getOutputsList().forEach(file -> StoredFile.addObjects(file.getFile(), objects));
+        }
+        return objects;
+    }
+
+    /** Returns the tables in which {@code changes} insert, delete or check rows. */
+    public static List<Long> listWrittenTableIds(TransactionChanges changes) {
+        return changes.getWritesList().stream().map(TableWrite::getTableId).toList();
+    }
+
+    /** Returns the part of {@code changes} that nodes need in order to prefetch its files. It cannot be applied. */
+    public static TransactionChanges createAnnouncement(TransactionChanges changes) {
+        TransactionChanges.Builder announcement = TransactionChanges.newBuilder();
+        for (TableWrite write : changes.getWritesList()) {
+            announcement
+                    .addWritesBuilder()
+                    .setTableId(write.getTableId())
+                    .addAllFiles(write.getFilesList())
+                    .addAllDeleteFiles(write.getDeleteFilesList());
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            Rewrite.Builder announced = announcement.addRewritesBuilder().setTableId(rewrite.getTableId());
+            rewrite.getOutputsList()
+                    .forEach(output -> announced.addOutputsBuilder().setFile(output.getFile()));
+        }
+        return announcement.build();
+    }
+
+    static TransactionChanges.Builder createBuilder() {
+        return TransactionChanges.newBuilder().setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
+    }
+}

@@ -1,0 +1,143 @@
+package io.wharf.table;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.key.DuplicateKeySearch;
+import io.wharf.table.key.DuplicateKeySearch.Duplicate;
+import io.wharf.table.key.KeyRange;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Checks NOT NULL and the primary key on rows and on whole segments. */
+final class ConstraintChecks {
+    private ConstraintChecks() {}
+
+    /** Throws 23502 for the first of {@code rows} that has a NULL in a column that allows none. */
+    static void checkNotNull(TableDefinition table, RowBatch rows) {
+        int failingRow = rows.rowCount();
+        ColumnDefinition failingColumn = null;
+        for (int columnIndex = 0; columnIndex < table.columns().size(); columnIndex++) {
+            ColumnVector vector = rows.getColumn(columnIndex);
+            int nullIndex = vector.getNulls() != null && isRequired(table, columnIndex) ? findFirstNull(vector) : -1;
+            if (nullIndex >= 0 && nullIndex < failingRow) {
+                failingRow = nullIndex;
+                failingColumn = table.columns().get(columnIndex);
+            }
+        }
+        if (failingColumn != null) {
+            throw TableErrors.createNotNullViolation(table, failingColumn, rows, failingRow);
+        }
+    }
+
+    /** Returns whether rows that are valid for {@code previous} may be invalid for {@code altered}. */
+    static boolean addsConstraints(TableDefinition previous, TableDefinition altered) {
+        return addsPrimaryKey(previous, altered)
+                || !listNewlyRequiredColumns(previous, altered).isEmpty();
+    }
+
+    /** Checks the live rows of {@code segments} against the constraints that {@code table} has and {@code previous} lacks. */
+    static void checkAddedConstraints(
+            TableStorage storage, TableDefinition previous, TableState table, List<TableSegment> segments) {
+        TableDefinition altered = table.getDefinition();
+        for (ColumnDefinition column : listNewlyRequiredColumns(previous, altered)) {
+            if (segments.stream().anyMatch(segment -> hasLiveNull(segment, column))) {
+                throw TableErrors.createExistingNullError(altered, column);
+            }
+        }
+        if (addsPrimaryKey(previous, altered)) {
+            findDuplicateKey(storage, table, segments).ifPresent(duplicate -> {
+                throw TableErrors.createExistingDuplicateError(table, duplicate.address());
+            });
+        }
+    }
+
+    /** Searches for a live row of {@code unchecked}, segments of {@code table}, whose key another live row has. */
+    static Optional<Duplicate> findDuplicateKey(TableStorage storage, TableState table, List<TableSegment> unchecked) {
+        KeyRange range = unchecked.stream()
+                .map(segment -> segment.getRows().getKeyRange())
+                .reduce(KeyRange.EMPTY, KeyRange::union);
+        List<TableSegment> others = table.getTree().listSegments(0, Long.MAX_VALUE, range);
+        others.removeAll(new HashSet<>(unchecked));
+        return findDuplicateKey(storage, unchecked, others);
+    }
+
+    /** Searches for a live row of {@code unchecked} whose key another live row of either list has. */
+    static Optional<Duplicate> findDuplicateKey(
+            TableStorage storage, List<TableSegment> unchecked, List<TableSegment> others) {
+        List<TableSegment> overlapping = others.stream()
+                .filter(other -> unchecked.stream()
+                        .anyMatch(segment -> segment.getRows()
+                                .getKeyRange()
+                                .overlaps(other.getRows().getKeyRange())))
+                .toList();
+        DuplicateKeySearch search =
+                new DuplicateKeySearch(loadSources(storage, unchecked), loadSources(storage, overlapping));
+        return storage
+                .getComputeWorkers()
+                .mapInParallel(
+                        IntStream.range(0, search.getPartitionCount()).boxed().toList(), search::searchPartition)
+                .stream()
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    private static List<DuplicateKeySearch.Source> loadSources(TableStorage storage, List<TableSegment> segments) {
+        return storage.getTransferWorkers()
+                .mapInParallel(
+                        segments.stream()
+                                .filter(segment -> segment.getLiveRowCount() > 0)
+                                .toList(),
+                        segment -> new DuplicateKeySearch.Source(
+                                segment.getRows().loadKeyIndex(),
+                                segment.getMask()::isDeleted,
+                                segment.getFirstRowId()));
+    }
+
+    private static boolean addsPrimaryKey(TableDefinition previous, TableDefinition altered) {
+        return !altered.primaryKey().isEmpty()
+                && !ColumnLists.listColumnIds(ColumnLists.listKeyColumns(altered))
+                        .equals(ColumnLists.listColumnIds(ColumnLists.listKeyColumns(previous)));
+    }
+
+    private static List<ColumnDefinition> listNewlyRequiredColumns(TableDefinition previous, TableDefinition altered) {
+        List<Integer> previousIds = ColumnLists.listColumnIds(listRequiredColumns(previous));
+        return listRequiredColumns(altered).stream()
+                .filter(column -> !previousIds.contains(column.id()))
+                .filter(column -> column.id() < previous.nextColumnId() || column.missingValueText() == null)
+                .toList();
+    }
+
+    private static List<ColumnDefinition> listRequiredColumns(TableDefinition table) {
+        return IntStream.range(0, table.columns().size())
+                .filter(index -> isRequired(table, index))
+                .mapToObj(table.columns()::get)
+                .toList();
+    }
+
+    private static boolean isRequired(TableDefinition table, int columnIndex) {
+        return table.columns().get(columnIndex).notNull() || table.primaryKey().contains(columnIndex);
+    }
+
+    private static boolean hasLiveNull(TableSegment segment, ColumnDefinition column) {
+        if (segment.getRows() instanceof StoredFile file) {
+            ColumnStatistics statistics = file.findStatistics(column.id());
+            if (statistics == null ? column.missingValueText() != null : statistics.nullCount() == 0) {
+                return false;
+            }
+        }
+        return findFirstNull(segment.loadLiveRows(List.of(column), 0).getColumn(0)) >= 0;
+    }
+
+    private static int findFirstNull(ColumnVector vector) {
+        for (int index = 0; index < vector.size(); index++) {
+            if (vector.isNull(index)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,147 @@
+package io.wharf.table;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.key.KeyIndexEncoder;
+import io.wharf.table.key.KeyRange;
+import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.KeyIndexDescriptor;
+import io.wharf.table.proto.ObjectReference;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Cuts a sequence of rows into data files, which workers encode, index and upload while more rows arrive. */
+final class DataFileWriter implements AutoCloseable {
+    private static final long MAX_FILE_MEMORY_BYTES = 192L << 20;
+
+    private final UploadScope scope;
+    private final TableStorage storage;
+    private final TableDefinition table;
+    private final List<CompletableFuture<DataFileDescriptor>> files = new ArrayList<>();
+    private List<RowBatch> bufferedBatches = new ArrayList<>();
+    private int bufferedRowCount;
+    private long bufferedBytes;
+    private volatile boolean closed;
+
+    DataFileWriter(UploadScope scope, TableDefinition table) {
+        this.scope = scope;
+        this.storage = scope.storage();
+        this.table = table;
+    }
+
+    /** Buffers {@code rows}, and ends the file if it is full. It blocks while the node's write buffer is full. */
+    void appendRows(RowBatch rows) {
+        if (rows.rowCount() == 0) {
+            return;
+        }
+        bufferedBatches.add(rows);
+        bufferedRowCount += rows.rowCount();
+        bufferedBytes += rows.getSizeBytes();
+        if (bufferedRowCount >= storage.getOptions().fileRowCount() || bufferedBytes >= MAX_FILE_MEMORY_BYTES) {
+            endFile();
+        }
+    }
+
+    boolean hasRows() {
+        return bufferedRowCount > 0 || !files.isEmpty();
+    }
+
+    int getFileCount() {
+        return files.size();
+    }
+
+    List<RowBatch> getBufferedBatches() {
+        return bufferedBatches;
+    }
+
+    int getBufferedRowCount() {
+        return bufferedRowCount;
+    }
+
+    long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    /** Writes the buffered rows too, and returns all files in order once they are uploaded. */
+    List<DataFileDescriptor> finishFiles() {
+        if (bufferedRowCount > 0) {
+            endFile();
+        }
+        return files.stream().map(WorkerPool::awaitResult).toList();
+    }
+
+    /** Abandons the files that no worker has started. Garbage collection deletes those that were uploaded. */
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void endFile() {
+        files.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(WorkerPool::awaitResult);
+        List<RowBatch> batches = bufferedBatches;
+        Runnable releaseBuffer = storage.reserveWriteBuffer(bufferedBytes);
+        files.add(submitStep(() -> writeParquetFile(batches))
+                .thenCombine(
+                        submitStep(() -> describeRows(batches)),
+                        (object, descriptor) -> descriptor.setObject(object).build())
+                .whenComplete((_, _) -> releaseBuffer.run()));
+        bufferedBatches = new ArrayList<>();
+        bufferedRowCount = 0;
+        bufferedBytes = 0;
+    }
+
+    private <T> CompletableFuture<T> submitStep(Supplier<T> step) {
+        return storage.getComputeWorkers().submitTask(() -> {
+            if (closed) {
+                throw new WharfException(
+                        SqlState.QUERY_CANCELED, "the write to table " + table.name() + " was abandoned");
+            }
+            return step.get();
+        });
+    }
+
+    private ObjectReference writeParquetFile(List<RowBatch> batches) {
+        return storage.createObject(
+                scope.createDataKey("parquet"),
+                path -> storage.getParquetFiles()
+                        .writeFile(
+                                path,
+                                ParquetFileCache.listColumnNames(table.columns()),
+                                table.getColumnTypes(),
+                                RowStream.of(batches)));
+    }
+
+    private DataFileDescriptor.Builder describeRows(List<RowBatch> batches) {
+        DataFileDescriptor.Builder descriptor = DataFileDescriptor.newBuilder()
+                .setRowCount(batches.stream().mapToInt(RowBatch::rowCount).sum())
+                .setStatistics(FileStatisticsEncoding.computeStatistics(table.columns(), batches));
+        return table.primaryKey().isEmpty() ? descriptor : descriptor.setKeyIndex(writeKeyIndex(batches));
+    }
+
+    private KeyIndexDescriptor writeKeyIndex(List<RowBatch> batches) {
+        List<ColumnDefinition> keyColumns = ColumnLists.listKeyColumns(table);
+        KeyBatch keys = KeyBatch.encodeKeys(RowBatch.concatenate(
+                ColumnLists.listColumnTypes(keyColumns),
+                batches.stream()
+                        .map(batch -> batch.selectColumns(table.primaryKey()))
+                        .toList()));
+        KeyRange range = keys.computeRange();
+        return KeyIndexDescriptor.newBuilder()
+                .setObject(storage.createObject(
+                        scope.createDataKey("keys"), path -> Files.write(path, KeyIndexEncoder.encodeIndex(keys))))
+                .addAllColumnIds(ColumnLists.listColumnIds(keyColumns))
+                .setLowerHigh(range.lowerHigh())
+                .setLowerLow(range.lowerLow())
+                .setUpperHigh(range.upperHigh())
+                .setUpperLow(range.upperLow())
+                .build();
+    }
+}

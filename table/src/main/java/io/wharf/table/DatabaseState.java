@@ -1,0 +1,206 @@
+package io.wharf.table;
+
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.Rewrite;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+
+/**
+ * The content of one database. Immutable and thread-safe. Successive states share structure, so applying a commit takes
+ * time in the size of the commit. Any number of successors may be derived from one state.
+ */
+public final class DatabaseState implements DatabaseSnapshot {
+    private static final String DEFAULT_SCHEMA_NAME = "public";
+
+    private final UploadScope scope;
+    private final PersistentCatalog catalog;
+    private final PMap<Long, TableState> tables;
+    private final long tailBytes;
+
+    private DatabaseState(UploadScope scope, PersistentCatalog catalog, PMap<Long, TableState> tables, long tailBytes) {
+        this.scope = scope;
+        this.catalog = catalog;
+        this.tables = tables;
+        this.tailBytes = tailBytes;
+    }
+
+    /**
+     * Returns version 0, which has only the schema {@code public}.
+     *
+     * @param databasePrefix begins the key of every object of the database, and ends with a slash
+     */
+    public static DatabaseState createEmpty(TableStorage storage, String databasePrefix) {
+        return new DatabaseState(
+                new UploadScope(storage, databasePrefix, 0),
+                PersistentCatalog.EMPTY.createSchema(DEFAULT_SCHEMA_NAME),
+                HashTreePMap.empty(),
+                0);
+    }
+
+    @Override
+    public long getVersion() {
+        return scope.version();
+    }
+
+    @Override
+    public SchemaCatalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public TableSnapshot getTable(long tableId) {
+        return getTableState(tableId);
+    }
+
+    /** Returns the heap size of all tables' unflushed rows. */
+    public long getTailBytes() {
+        return tailBytes;
+    }
+
+    public DatabaseState withVersion(long version) {
+        return new DatabaseState(
+                new UploadScope(scope.storage(), scope.databasePrefix(), version), catalog, tables, tailBytes);
+    }
+
+    /** Decides, without I/O, whether {@code changes} may be applied. They come from an ancestor of this state. */
+    public ChangeCheck checkChanges(TransactionChanges changes) {
+        return ChangeValidator.checkChanges(this, changes);
+    }
+
+    /**
+     * Applies valid {@code changes}, with the same result on every node, and keeps the version. It reads the delete files
+     * unless {@link TableStorage#prefetchDeleteFiles} has.
+     */
+    public DatabaseState applyChanges(TransactionChanges changes) {
+        return ChangeApplier.applyChanges(this, changes);
+    }
+
+    /** Returns the data files and key indexes that this state refers to. */
+    public List<ObjectReference> listObjects() {
+        List<ObjectReference> objects = new ArrayList<>();
+        for (TableState table : tables.values()) {
+            for (Segment segment : table.getSegments()) {
+                if (segment.data() instanceof StoredFile file) {
+                    StoredFile.addObjects(file.getDescriptor(), objects);
+                }
+            }
+        }
+        return objects;
+    }
+
+    /** Returns the files that {@code changes} add to the tables that this state has. */
+    public List<NewFiles> listNewFiles(TransactionChanges changes) {
+        List<NewFiles> newFiles = new ArrayList<>();
+        for (TableWrite write : changes.getWritesList()) {
+            addNewFiles(write.getTableId(), write.getFilesList(), newFiles);
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            addNewFiles(rewrite.getTableId(), rewrite.getOutputsList(), newFiles);
+        }
+        return newFiles;
+    }
+
+    /**
+     * Returns the distinct primary keys of the rows that were inserted, updated or deleted since {@code older}, an
+     * ancestor of this state. A table that was altered, truncated or dropped in between is error 40001.
+     */
+    public RowBatch findChangedKeys(DatabaseState older, long tableId) {
+        if (catalog.getDefinitionVersion(tableId) != older.catalog.getDefinitionVersion(tableId)) {
+            throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_SCHEMA_CHANGE);
+        }
+        return ChangedKeys.findChangedKeys(older.getTableState(tableId), getTableState(tableId));
+    }
+
+    private void addNewFiles(long tableId, List<SegmentRecord> records, List<NewFiles> newFiles) {
+        TableState table = tables.get(tableId);
+        if (table != null && !records.isEmpty()) {
+            List<DataFile> files = new ArrayList<>();
+            for (SegmentRecord segment : records) {
+                RowIdSet rowIds = RowIdSet.createRange(
+                        RowIdSpace.STAGED.firstId, segment.getFile().getRowCount());
+                files.add(new StoredFile(getStorage(), segment.getFile(), rowIds, table.getKeyColumns()));
+            }
+            newFiles.add(new NewFiles(table.getDefinition(), files));
+        }
+    }
+
+    TableStorage getStorage() {
+        return scope.storage();
+    }
+
+    UploadScope getUploadScope() {
+        return scope;
+    }
+
+    PersistentCatalog getPersistentCatalog() {
+        return catalog;
+    }
+
+    @Nullable
+    TableState findTableState(long tableId) {
+        return tables.get(tableId);
+    }
+
+    TableState getTableState(long tableId) {
+        TableState table = tables.get(tableId);
+        if (table == null) {
+            throw PersistentCatalog.createUndefinedError(tableId);
+        }
+        return table;
+    }
+
+    DatabaseState withCatalog(PersistentCatalog newCatalog) {
+        return new DatabaseState(scope, newCatalog, tables, tailBytes);
+    }
+
+    DatabaseState withTable(TableState table) {
+        long tableId = table.getDefinition().id();
+        return new DatabaseState(
+                scope,
+                catalog,
+                tables.plus(tableId, table),
+                tailBytes - getTailBytes(tableId) + table.getTree().getMemoryBytes());
+    }
+
+    /** Applies {@code changes} without looking at rows, or throws the error that PostgreSQL reports for them. */
+    DatabaseState applySchemaChanges(List<SchemaChange> changes) {
+        DatabaseState state = this;
+        for (SchemaChange change : changes) {
+            state = state.withCatalog(state.catalog.applyChange(change)).applyToTables(change);
+        }
+        if (changes.stream().anyMatch(SchemaChange.DropRelation.class::isInstance)) {
+            state.catalog.checkViewDependencies();
+        }
+        return state;
+    }
+
+    private DatabaseState applyToTables(SchemaChange change) {
+        return switch (change) {
+            case SchemaChange.CreateRelation(TableDefinition definition) ->
+                withTable(TableState.createEmpty(definition));
+            case SchemaChange.AlterRelation(TableDefinition definition) ->
+                withTable(getTableState(definition.id()).alterDefinition(definition));
+            case SchemaChange.TruncateTable(long tableId) ->
+                withTable(getTableState(tableId).withTree(SegmentTree.EMPTY).countChange());
+            case SchemaChange.DropRelation(long relationId) ->
+                new DatabaseState(scope, catalog, tables.minus(relationId), tailBytes - getTailBytes(relationId));
+            default -> this;
+        };
+    }
+
+    private long getTailBytes(long tableId) {
+        TableState table = tables.get(tableId);
+        return table == null ? 0 : table.getTree().getMemoryBytes();
+    }
+}

@@ -1,0 +1,217 @@
+package io.wharf.table;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.table.key.KeyIndex;
+import java.io.IOException;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Immutable objects on local disk, by key. Above its capacity the cache evicts unpinned objects in CLOCK order, so that
+ * using a mapped key index takes no lock. Pinned objects may exceed the capacity. It starts empty.
+ */
+final class LocalObjectCache {
+    /** Keeps the number of memory mappings well below Linux's default limit of 65,530 for a process. */
+    private static final int MAX_ENTRY_COUNT = 30_000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalObjectCache.class);
+
+    /** Creates the file of an object that is not cached. */
+    interface Loader {
+        void writeFile(Path path) throws IOException;
+    }
+
+    private final Path directory;
+    private final long capacityBytes;
+
+    // Guarded by this.
+    private final Map<String, Entry> entries = new HashMap<>();
+    private final ArrayDeque<Entry> evictionQueue = new ArrayDeque<>();
+    private long sizeBytes;
+
+    LocalObjectCache(Path directory, long capacityBytes) {
+        this.directory = directory;
+        this.capacityBytes = capacityBytes;
+        try (Stream<Path> staleFiles = Files.list(Files.createDirectories(directory))) {
+            staleFiles.forEach(LocalObjectCache::deleteFile);
+        } catch (IOException exception) {
+            throw createIoError(directory, exception);
+        }
+    }
+
+    /** Pins the object, after one of the concurrent callers has loaded it if necessary. */
+    Pin openObject(String key, Loader loader) {
+        Pin pin = new Pin(pinEntry(key));
+        try {
+            loadEntry(pin.entry, loader);
+            return pin;
+        } catch (RuntimeException exception) {
+            pin.close();
+            throw exception;
+        }
+    }
+
+    synchronized long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    private synchronized Entry pinEntry(String key) {
+        Entry entry = entries.get(key);
+        if (entry == null) {
+            // A new name for each load: an evicted copy is deleted outside the lock, perhaps after the next load.
+            entry = new Entry(key, directory.resolve(UUID.randomUUID().toString()));
+            entries.put(key, entry);
+            evictionQueue.addLast(entry);
+        }
+        entry.pinCount++;
+        entry.referenced = true;
+        return entry;
+    }
+
+    private void loadEntry(Entry entry, Loader loader) {
+        if (entry.loaded) {
+            return;
+        }
+        entry.lock.lock();
+        try {
+            if (!entry.loaded) {
+                loader.writeFile(entry.path);
+                accountEntry(entry, Files.size(entry.path));
+                entry.loaded = true;
+            }
+        } catch (IOException exception) {
+            throw createIoError(entry.path, exception);
+        } finally {
+            if (!entry.loaded) {
+                deleteFile(entry.path);
+            }
+            entry.lock.unlock();
+        }
+        removeExcessEntries().forEach(LocalObjectCache::deleteFile);
+    }
+
+    private synchronized void accountEntry(Entry entry, long fileSizeBytes) {
+        entry.sizeBytes = fileSizeBytes;
+        sizeBytes += fileSizeBytes;
+    }
+
+    /** Returns the files of the removed entries. */
+    private synchronized List<Path> removeExcessEntries() {
+        List<Path> evictedFiles = new ArrayList<>();
+        for (int stepsLeft = 2 * evictionQueue.size();
+                stepsLeft > 0 && (sizeBytes > capacityBytes || entries.size() > MAX_ENTRY_COUNT);
+                stepsLeft--) {
+            Entry entry = evictionQueue.removeFirst();
+            if (entry.pinCount > 0 || entry.referenced) {
+                entry.referenced = false;
+                evictionQueue.addLast(entry);
+            } else {
+                entries.remove(entry.key);
+                sizeBytes -= entry.sizeBytes;
+                entry.mappedIndex = null;
+                evictedFiles.add(entry.path);
+            }
+        }
+        return evictedFiles;
+    }
+
+    private static void deleteFile(Path path) {
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot delete cached file {}", path, exception);
+        }
+    }
+
+    private static WharfException createIoError(Path path, IOException cause) {
+        return new WharfException(
+                SqlState.IO_ERROR, "cannot access cache file %s: %s".formatted(path, cause.getMessage()), cause);
+    }
+
+    /** One object. It may be held after its eviction. */
+    static final class Entry {
+        private final String key;
+        private final Path path;
+        private final ReentrantLock lock = new ReentrantLock();
+        private int pinCount;
+        private long sizeBytes;
+        private volatile boolean loaded;
+        private volatile boolean referenced;
+        private volatile @Nullable KeyIndex mappedIndex;
+
+        private Entry(String key, Path path) {
+            this.key = key;
+            this.path = path;
+        }
+
+        /** Returns the result of {@link #mapIndex}, or null after eviction. */
+        @Nullable
+        KeyIndex findMappedIndex() {
+            if (!referenced) {
+                referenced = true;
+            }
+            return mappedIndex;
+        }
+
+        /** Maps the pinned object as a key index. The mapping outlives eviction for as long as it is reachable. */
+        KeyIndex mapIndex() {
+            lock.lock();
+            try {
+                KeyIndex index = mappedIndex;
+                if (index == null) {
+                    try (FileChannel channel = FileChannel.open(path)) {
+                        MappedByteBuffer mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
+                        index = new KeyIndex(mapping.load());
+                    }
+                    mappedIndex = index;
+                }
+                return index;
+            } catch (IOException exception) {
+                throw createIoError(path, exception);
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    /** Keeps an object's file until it is closed. */
+    final class Pin implements DataFileCache.LocalFile {
+        private final Entry entry;
+        private boolean closed;
+
+        private Pin(Entry entry) {
+            this.entry = entry;
+        }
+
+        Entry getEntry() {
+            return entry;
+        }
+
+        @Override
+        public Path getPath() {
+            return entry.path;
+        }
+
+        @Override
+        public void close() {
+            synchronized (LocalObjectCache.this) {
+                entry.pinCount -= closed ? 0 : 1;
+                closed = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package io.wharf.table;
+
+import com.google.protobuf.ByteString;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.proto.ObjectReference;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+
+/** Uploads and downloads with checksums. An absent object is error 72000, and an unavailable store is 57P03. */
+final class ObjectTransfers {
+    private static final int READ_BUFFER_BYTES = 1 << 18;
+
+    private final ObjectStore store;
+
+    ObjectTransfers(ObjectStore store) {
+        this.store = store;
+    }
+
+    ObjectReference uploadBytes(String key, ByteString content) {
+        callStore(key, () -> store.putObject(key, content));
+        return describeBytes(key, content);
+    }
+
+    ObjectReference uploadFile(String key, Path path) {
+        return callStore(key, () -> {
+            store.putFile(key, path);
+            return describeFile(key, path);
+        });
+    }
+
+    ByteString downloadBytes(ObjectReference object) {
+        String key = object.getKey();
+        ByteString content = callStore(key, () -> store.getObject(key))
+                .orElseThrow(() -> createAbsentError(key))
+                .content();
+        verifyObject(object, describeBytes(key, content));
+        return content;
+    }
+
+    void downloadFile(ObjectReference object, Path path) {
+        String key = object.getKey();
+        if (!callStore(key, () -> store.getFile(key, path))) {
+            throw createAbsentError(key);
+        }
+        verifyObject(object, describeFile(key, path));
+    }
+
+    private static ObjectReference describeBytes(String key, ByteString content) {
+        CRC32C checksum = new CRC32C();
+        content.asReadOnlyByteBufferList().forEach(checksum::update);
+        return createReference(key, content.size(), checksum);
+    }
+
+    private static ObjectReference describeFile(String key, Path path) {
+        CRC32C checksum = new CRC32C();
+        try (FileChannel channel = FileChannel.open(path)) {
+            ByteBuffer buffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
+            while (channel.read(buffer.clear()) >= 0) {
+                checksum.update(buffer.flip());
+            }
+            return createReference(key, channel.size(), checksum);
+        } catch (IOException exception) {
+            throw new WharfException(SqlState.IO_ERROR, "cannot read the local copy of object " + key, exception);
+        }
+    }
+
+    private static ObjectReference createReference(String key, long sizeBytes, CRC32C checksum) {
+        return ObjectReference.newBuilder()
+                .setKey(key)
+                .setSizeBytes(sizeBytes)
+                .setCrc32C((int) checksum.getValue())
+                .build();
+    }
+
+    private static void verifyObject(ObjectReference expected, ObjectReference actual) {
+        if (expected.getSizeBytes() != actual.getSizeBytes() || expected.getCrc32C() != actual.getCrc32C()) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED,
+                    "object %s has %d bytes and checksum %08x, but %d bytes and checksum %08x were expected"
+                            .formatted(
+                                    expected.getKey(),
+                                    actual.getSizeBytes(),
+                                    actual.getCrc32C(),
+                                    expected.getSizeBytes(),
+                                    expected.getCrc32C()));
+        }
+    }
+
+    private static WharfException createAbsentError(String key) {
+        return new WharfException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old")
+                .withDetail("Object " + key + " is no longer in storage.");
+    }
+
+    private static <T> T callStore(String key, Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (StoreUnavailableException exception) {
+            throw new WharfException(
+                    SqlState.CANNOT_CONNECT_NOW, "storage is unavailable for object " + key, exception);
+        }
+    }
+}

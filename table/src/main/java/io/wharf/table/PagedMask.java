@@ -1,0 +1,145 @@
+package io.wharf.table;
+
+import io.wharf.table.encoding.RowIdSet;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/** A deletion mask in copy-on-write pages, so that a change copies the page table and only the pages that it touches. */
+final class PagedMask implements DeletionMask {
+    static final PagedMask EMPTY = new PagedMask(new long[0][], 0);
+
+    private static final int WORDS_PER_PAGE = 64;
+    private static final long[] ZERO_PAGE = new long[WORDS_PER_PAGE];
+
+    private final long[][] pages;
+    private final int deletedCount;
+
+    private PagedMask(long[][] pages, int deletedCount) {
+        this.pages = pages;
+        this.deletedCount = deletedCount;
+    }
+
+    static PagedMask createFromPositions(RowIdSet positions) {
+        Editor editor = EMPTY.createEditor();
+        for (int slot = 0; slot < positions.getSlotCount(); slot++) {
+            editor.setBits((int) positions.getWordIndex(slot) * Long.SIZE, positions.getWord(slot));
+        }
+        return editor.build();
+    }
+
+    RowIdSet toPositions() {
+        RowIdSet.Builder builder = new RowIdSet.Builder();
+        for (int wordIndex = 0; wordIndex < pages.length * WORDS_PER_PAGE; wordIndex++) {
+            builder.addWord(wordIndex, getWord(wordIndex));
+        }
+        return builder.build();
+    }
+
+    @Override
+    public int getDeletedCount() {
+        return deletedCount;
+    }
+
+    @Override
+    public boolean isDeleted(int position) {
+        return (getWord(position >>> 6) >>> position & 1) != 0;
+    }
+
+    @Override
+    public long getWord(int wordIndex) {
+        return getPage(pages, wordIndex / WORDS_PER_PAGE)[wordIndex % WORDS_PER_PAGE];
+    }
+
+    /** Returns the flags of the 64 positions from {@code position}, lowest bit first. */
+    long getBits(int position) {
+        long bits = getWord(position >>> 6) >>> position;
+        return position % Long.SIZE == 0 ? bits : bits | getWord((position >>> 6) + 1) << -position;
+    }
+
+    @Override
+    public int[] subtractMask(DeletionMask other) {
+        long[][] otherPages = ((PagedMask) other).pages;
+        IntArrayList positions = new IntArrayList(Math.max(0, deletedCount - other.getDeletedCount()));
+        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+            long[] page = pages[pageIndex];
+            long[] otherPage = getPage(otherPages, pageIndex);
+            for (int offset = 0; page != otherPage && offset < WORDS_PER_PAGE; offset++) {
+                int firstPosition = (pageIndex * WORDS_PER_PAGE + offset) * Long.SIZE;
+                for (long bits = page[offset] & ~otherPage[offset]; bits != 0; bits &= bits - 1) {
+                    positions.add(firstPosition + Long.numberOfTrailingZeros(bits));
+                }
+            }
+        }
+        return positions.toIntArray();
+    }
+
+    Editor createEditor() {
+        return new Editor(this);
+    }
+
+    private static long[] getPage(long[][] pages, int pageIndex) {
+        return pageIndex < pages.length ? pages[pageIndex] : ZERO_PAGE;
+    }
+
+    /** Derives one mask from another. It must not be used after {@link #build}. */
+    static final class Editor {
+        private final PagedMask original;
+        private long[][] pages;
+        private int deletedCount;
+
+        private Editor(PagedMask original) {
+            this.original = original;
+            pages = original.pages;
+            deletedCount = original.deletedCount;
+        }
+
+        /** Marks {@code position}, and returns false if it was marked already. */
+        boolean setPosition(int position) {
+            int previousCount = deletedCount;
+            setWordBits(position >>> 6, 1L << position);
+            return deletedCount != previousCount;
+        }
+
+        void clearPosition(int position) {
+            long[] page = getWritablePage(position / Long.SIZE / WORDS_PER_PAGE);
+            int offset = position / Long.SIZE % WORDS_PER_PAGE;
+            deletedCount -= (int) (page[offset] >>> position & 1);
+            page[offset] &= ~(1L << position);
+        }
+
+        /** Marks {@code position + b} for each set bit {@code b} of {@code bits}. */
+        void setBits(int position, long bits) {
+            setWordBits(position >>> 6, bits << position);
+            if (position % Long.SIZE != 0) {
+                setWordBits((position >>> 6) + 1, bits >>> -position);
+            }
+        }
+
+        PagedMask build() {
+            return pages == original.pages ? original : new PagedMask(pages, deletedCount);
+        }
+
+        private void setWordBits(int wordIndex, long bits) {
+            if (bits != 0) {
+                long[] page = getWritablePage(wordIndex / WORDS_PER_PAGE);
+                deletedCount += Long.bitCount(bits & ~page[wordIndex % WORDS_PER_PAGE]);
+                page[wordIndex % WORDS_PER_PAGE] |= bits;
+            }
+        }
+
+        private long[] getWritablePage(int pageIndex) {
+            int pageCount = pages.length;
+            if (pageIndex >= pageCount) {
+                pages = Arrays.copyOf(pages, HashCommon.nextPowerOfTwo(pageIndex + 1));
+                Arrays.fill(pages, pageCount, pages.length, ZERO_PAGE);
+            } else if (pages == original.pages) {
+                pages = pages.clone();
+            }
+            if (pages[pageIndex] == getPage(original.pages, pageIndex)) {
+                pages[pageIndex] = pages[pageIndex].clone();
+            }
+            return pages[pageIndex];
+        }
+    }
+}

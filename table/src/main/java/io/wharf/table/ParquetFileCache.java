@@ -1,0 +1,78 @@
+package io.wharf.table;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads data files from a node's object cache. */
+final class ParquetFileCache implements DataFileCache {
+    private final TableStorage storage;
+
+    ParquetFileCache(TableStorage storage) {
+        this.storage = storage;
+    }
+
+    static List<String> listColumnNames(List<ColumnDefinition> columns) {
+        return columns.stream().map(column -> "c" + column.id()).toList();
+    }
+
+    @Override
+    public LocalFile openFile(DataFile file) {
+        return storage.openObject(((StoredFile) file).getDescriptor().getObject());
+    }
+
+    @Override
+    public RowStream readColumns(DataFile file, List<ColumnDefinition> columns) {
+        List<ColumnDefinition> storedColumns = columns.stream()
+                .filter(column -> file.findStatistics(column.id()) != null)
+                .distinct()
+                .toList();
+        if (storedColumns.isEmpty()) {
+            return RowStream.of(
+                    List.of(addMissingColumns(new RowBatch(List.of(), file.getRowCount()), storedColumns, columns)));
+        }
+        LocalFile localFile = openFile(file);
+        RowStream source;
+        try {
+            source = storage.getParquetFiles()
+                    .readColumns(
+                            localFile.getPath(),
+                            listColumnNames(storedColumns),
+                            ColumnLists.listColumnTypes(storedColumns));
+        } catch (RuntimeException exception) {
+            localFile.close();
+            throw exception;
+        }
+        return new RowStream() {
+            @Override
+            public @Nullable RowBatch readBatch() {
+                RowBatch batch = source.readBatch();
+                return batch == null ? null : addMissingColumns(batch, storedColumns, columns);
+            }
+
+            @Override
+            public void close() {
+                try (localFile) {
+                    source.close();
+                }
+            }
+        };
+    }
+
+    private static RowBatch addMissingColumns(
+            RowBatch batch, List<ColumnDefinition> storedColumns, List<ColumnDefinition> columns) {
+        List<ColumnVector> vectors = new ArrayList<>(columns.size());
+        for (ColumnDefinition column : columns) {
+            int storedIndex = storedColumns.indexOf(column);
+            vectors.add(
+                    storedIndex < 0
+                            ? MissingValues.createVector(column, batch.rowCount())
+                            : batch.getColumn(storedIndex));
+        }
+        return new RowBatch(vectors, batch.rowCount());
+    }
+}

@@ -1,0 +1,171 @@
+package io.wharf.table;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import org.pcollections.PSet;
+import org.pcollections.TreePSet;
+
+/** A schema catalog whose versions share structure. */
+final class PersistentCatalog implements SchemaCatalog {
+    static final PersistentCatalog EMPTY =
+            new PersistentCatalog(TreePSet.empty(), HashTreePMap.empty(), HashTreePMap.empty(), HashTreePMap.empty());
+
+    private record QualifiedName(String schemaName, String relationName) {
+        QualifiedName(RelationDefinition relation) {
+            this(relation.schemaName(), relation.name());
+        }
+    }
+
+    private final PSet<String> schemaNames;
+    private final PMap<QualifiedName, RelationDefinition> relationsByName;
+    private final PMap<Long, RelationDefinition> relationsById;
+
+    /** For each relation, how often it has been altered or truncated. */
+    private final PMap<Long, Long> definitionVersions;
+
+    private PersistentCatalog(
+            PSet<String> schemaNames,
+            PMap<QualifiedName, RelationDefinition> relationsByName,
+            PMap<Long, RelationDefinition> relationsById,
+            PMap<Long, Long> definitionVersions) {
+        this.schemaNames = schemaNames;
+        this.relationsByName = relationsByName;
+        this.relationsById = relationsById;
+        this.definitionVersions = definitionVersions;
+    }
+
+    @Override
+    public Set<String> getSchemaNames() {
+        return schemaNames;
+    }
+
+    @Override
+    public Collection<RelationDefinition> getRelations() {
+        return relationsById.values();
+    }
+
+    @Override
+    public Optional<RelationDefinition> findRelation(String schemaName, String relationName) {
+        return Optional.ofNullable(relationsByName.get(new QualifiedName(schemaName, relationName)));
+    }
+
+    /** Returns -1 if the relation does not exist. */
+    long getDefinitionVersion(long relationId) {
+        return definitionVersions.getOrDefault(relationId, -1L);
+    }
+
+    List<Long> listDependentViewIds(long relationId) {
+        return relationsById.values().stream()
+                .filter(relation -> relation instanceof ViewDefinition view
+                        && view.dependencyIds().contains(relationId))
+                .map(RelationDefinition::id)
+                .toList();
+    }
+
+    /** Returns the catalog after {@code change}, or throws the error that PostgreSQL reports for it. */
+    PersistentCatalog applyChange(SchemaChange change) {
+        return switch (change) {
+            case SchemaChange.CreateSchema create -> createSchema(create.schemaName());
+            case SchemaChange.DropSchema drop -> dropSchema(drop.schemaName());
+            case SchemaChange.CreateRelation create -> addRelation(create.definition(), 0);
+            case SchemaChange.AlterRelation alter -> replaceRelation(alter.definition());
+            case SchemaChange.DropRelation drop -> removeRelation(drop.relationId());
+            case SchemaChange.TruncateTable truncate -> replaceRelation(getRelation(truncate.tableId()));
+        };
+    }
+
+    /** Throws if a view depends on a relation that does not exist. One statement may drop both in any order. */
+    void checkViewDependencies() {
+        for (RelationDefinition relation : relationsById.values()) {
+            if (relation instanceof ViewDefinition view
+                    && !relationsById.keySet().containsAll(view.dependencyIds())) {
+                throw new WharfException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop a relation because view \"%s\" depends on it".formatted(view.name()));
+            }
+        }
+    }
+
+    PersistentCatalog addRelation(RelationDefinition relation, long definitionVersion) {
+        checkSchemaExists(relation.schemaName());
+        QualifiedName name = new QualifiedName(relation);
+        if (relationsByName.containsKey(name) || relationsById.containsKey(relation.id())) {
+            throw new WharfException(
+                    SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
+        }
+        return new PersistentCatalog(
+                schemaNames,
+                relationsByName.plus(name, relation),
+                relationsById.plus(relation.id(), relation),
+                definitionVersions.plus(relation.id(), definitionVersion));
+    }
+
+    PersistentCatalog createSchema(String schemaName) {
+        if (schemaNames.contains(schemaName)) {
+            throw new WharfException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(schemaName));
+        }
+        return new PersistentCatalog(schemaNames.plus(schemaName), relationsByName, relationsById, definitionVersions);
+    }
+
+    private PersistentCatalog dropSchema(String schemaName) {
+        checkSchemaExists(schemaName);
+        if (relationsById.values().stream()
+                .anyMatch(relation -> relation.schemaName().equals(schemaName))) {
+            throw new WharfException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop schema %s because other objects depend on it".formatted(schemaName));
+        }
+        return new PersistentCatalog(schemaNames.minus(schemaName), relationsByName, relationsById, definitionVersions);
+    }
+
+    private PersistentCatalog replaceRelation(RelationDefinition relation) {
+        for (ColumnDefinition previous : getRelation(relation.id()).columns()) {
+            if (relation instanceof TableDefinition
+                    && relation.columns().stream()
+                            .anyMatch(column -> column.id() == previous.id()
+                                    && !column.type().equals(previous.type()))) {
+                throw WharfException.createUnsupported("changing the type of column \"" + previous.name() + "\"");
+            }
+        }
+        return removeRelation(relation.id()).addRelation(relation, getDefinitionVersion(relation.id()) + 1);
+    }
+
+    private PersistentCatalog removeRelation(long relationId) {
+        return new PersistentCatalog(
+                schemaNames,
+                relationsByName.minus(new QualifiedName(getRelation(relationId))),
+                relationsById.minus(relationId),
+                definitionVersions.minus(relationId));
+    }
+
+    private RelationDefinition getRelation(long relationId) {
+        RelationDefinition relation = relationsById.get(relationId);
+        if (relation == null) {
+            throw createUndefinedError(relationId);
+        }
+        return relation;
+    }
+
+    static WharfException createUndefinedError(long relationId) {
+        return new WharfException(SqlState.UNDEFINED_TABLE, "relation with id " + relationId + " does not exist");
+    }
+
+    private void checkSchemaExists(String schemaName) {
+        if (!schemaNames.contains(schemaName)) {
+            throw new WharfException(
+                    SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(schemaName));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.wharf.table;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.Rewrite;
+import java.util.List;
+
+/** Flush and compaction: copies the live rows of consecutive segments, in order and with their ids, to new files. */
+final class SegmentRewriter {
+    private SegmentRewriter() {}
+
+    static Rewrite rewriteSegments(DatabaseState state, long tableId, List<Segment> segments) {
+        TableState table = state.getTableState(tableId);
+        Rewrite.Builder rewrite = Rewrite.newBuilder().setTableId(tableId);
+        RowIdSet.Builder liveIdBuilder = new RowIdSet.Builder();
+        try (DataFileWriter writer = new DataFileWriter(state.getUploadScope(), table.getDefinition())) {
+            for (TableSegment input : resolveInputs(table, segments)) {
+                rewrite.addInputs(describeInput(input));
+                input.collectLiveIds(liveIdBuilder);
+                copyLiveRows(input, table.getDefinition(), writer);
+            }
+            RowIdSet liveIds = liveIdBuilder.build();
+            int writtenRowCount = 0;
+            for (DataFileDescriptor file : writer.finishFiles()) {
+                rewrite.addOutputsBuilder()
+                        .setFile(file)
+                        .setRowIds(liveIds.sliceByRank(writtenRowCount, file.getRowCount())
+                                .encodeSet());
+                writtenRowCount += file.getRowCount();
+            }
+            if (writtenRowCount != liveIds.size()) {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "rewrite of table %s read %d rows, but %d were expected"
+                                .formatted(table.getDefinition().name(), writtenRowCount, liveIds.size()));
+            }
+        }
+        return rewrite.build();
+    }
+
+    static Rewrite.Input describeInput(TableSegment segment) {
+        return Rewrite.Input.newBuilder()
+                .setFirstRowId(segment.getFirstRowId())
+                .setRowCount(segment.getRowCount())
+                .setObjectKey(segment.getRows() instanceof StoredFile file ? file.getObjectKey() : "")
+                .build();
+    }
+
+    private static void copyLiveRows(TableSegment input, TableDefinition table, DataFileWriter writer) {
+        if (input.getLiveRowCount() > 0) {
+            try (RowStream rows = input.readLiveRows(table.columns())) {
+                for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                    writer.appendRows(batch);
+                }
+            }
+        }
+    }
+
+    private static List<TableSegment> resolveInputs(TableState table, List<Segment> segments) {
+        long firstRowId = segments.getFirst().data().getFirstRowId();
+        long endRowId = Math.min(segments.getLast().data().getFirstRowId() + 1, RowIdSpace.findSpace(firstRowId).endId);
+        List<TableSegment> inputs = table.getTree().listSegments(firstRowId, endRowId);
+        if (!inputs.stream().map(TableSegment::asSegment).toList().equals(segments)
+                || segments.stream()
+                        .anyMatch(segment -> segment.data() instanceof MemoryRows rows && !rows.isSealed())) {
+            throw new IllegalArgumentException(
+                    "segments must be sealed, consecutive in table %s, and in one row id space"
+                            .formatted(table.getDefinition().name()));
+        }
+        return inputs;
+    }
+}

@@ -1,0 +1,292 @@
+package io.wharf.table;
+
+import io.wharf.table.key.KeyLookup;
+import io.wharf.table.key.KeyRange;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A persistent treap of a table's segments, ordered by first row id. A node's priority is a hash of that id, so the shape
+ * depends only on the content, and two versions share every subtree in which nothing changed. Each node summarizes the
+ * key range of its subtree, which lets a lookup skip whole subtrees.
+ */
+final class SegmentTree {
+    static final SegmentTree EMPTY = new SegmentTree(null);
+
+    private final @Nullable Node root;
+
+    private SegmentTree(@Nullable Node root) {
+        this.root = root;
+    }
+
+    int size() {
+        return getSize(root);
+    }
+
+    /** Returns the size of the segments that are in memory. */
+    long getMemoryBytes() {
+        return getMemoryBytes(root);
+    }
+
+    TableSegment getSegmentAt(int index) {
+        Node node = Objects.requireNonNull(root);
+        int remainingIndex = Objects.checkIndex(index, size());
+        while (remainingIndex != getSize(node.left)) {
+            boolean goesLeft = remainingIndex < getSize(node.left);
+            remainingIndex -= goesLeft ? 0 : getSize(node.left) + 1;
+            node = Objects.requireNonNull(goesLeft ? node.left : node.right);
+        }
+        return node.segment;
+    }
+
+    /** Returns the last segment whose first row id is at most {@code rowId}. */
+    @Nullable
+    TableSegment findFloor(long rowId) {
+        TableSegment floor = null;
+        for (Node node = root; node != null; node = node.firstRowId <= rowId ? node.right : node.left) {
+            floor = node.firstRowId <= rowId ? node.segment : floor;
+        }
+        return floor;
+    }
+
+    /** Returns the first segment whose end row id is above {@code rowId}. */
+    @Nullable
+    TableSegment findFirstEndingAfter(long rowId) {
+        TableSegment first = null;
+        Node node = root;
+        while (node != null) {
+            boolean endsAfter = node.firstRowId > rowId || node.segment.getEndRowId() > rowId;
+            first = endsAfter ? node.segment : first;
+            node = endsAfter ? node.left : node.right;
+        }
+        return first;
+    }
+
+    @Nullable
+    TableSegment findSegment(long firstRowId) {
+        Node node = findNode(firstRowId);
+        return node == null ? null : node.segment;
+    }
+
+    /** Adds {@code segment}, or replaces the one with the same first row id. */
+    SegmentTree putSegment(TableSegment segment) {
+        return new SegmentTree(insertSegment(root, segment));
+    }
+
+    /** Replaces the segments that have the first row ids of {@code segments}, which are in order. */
+    SegmentTree replaceSegments(List<TableSegment> segments) {
+        return new SegmentTree(replaceSegments(root, segments, 0, segments.size()));
+    }
+
+    SegmentTree removeSegment(TableSegment segment) {
+        return new SegmentTree(removeNode(root, segment.getFirstRowId()));
+    }
+
+    List<TableSegment> listSegments() {
+        return listSegments(0, Long.MAX_VALUE);
+    }
+
+    /** Returns, in order, the segments whose ids overlap {@code [fromRowId, toRowId)}. */
+    List<TableSegment> listSegments(long fromRowId, long toRowId) {
+        List<TableSegment> segments = new ArrayList<>();
+        collectSegments(root, fromRowId, toRowId, _ -> true, segments);
+        return segments;
+    }
+
+    /** Returns, in order, the segments whose ids overlap {@code [fromRowId, toRowId)} and keys overlap {@code range}. */
+    List<TableSegment> listSegments(long fromRowId, long toRowId, KeyRange range) {
+        List<TableSegment> segments = new ArrayList<>();
+        collectSegments(root, fromRowId, toRowId, node -> node.keyRange.overlaps(range), segments);
+        segments.removeIf(segment -> !segment.getRows().getKeyRange().overlaps(range));
+        return segments;
+    }
+
+    /** Returns, in order, the segments that {@code other} does not have, in time that depends on their number. */
+    List<TableSegment> subtractTree(SegmentTree other) {
+        List<TableSegment> segments = new ArrayList<>();
+        collectSegments(root, 0, Long.MAX_VALUE, node -> other.findNode(node.firstRowId) != node, segments);
+        segments.removeIf(segment -> other.findSegment(segment.getFirstRowId()) == segment);
+        return segments;
+    }
+
+    /** Iterates over the segments in order without copying them. */
+    Iterator<Segment> iterateSegments() {
+        ArrayDeque<Node> ancestors = new ArrayDeque<>();
+        pushLeftSpine(root, ancestors);
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return !ancestors.isEmpty();
+            }
+
+            @Override
+            public Segment next() {
+                Node node = ancestors.pop();
+                pushLeftSpine(node.right, ancestors);
+                return node.segment.asSegment();
+            }
+        };
+    }
+
+    /** Searches, newest first, the segments whose ids overlap {@code [fromRowId, toRowId)}. */
+    void findKeys(KeyLookup lookup, long fromRowId, long toRowId) {
+        findKeys(root, lookup, 0, lookup.getRankCount(), fromRowId, toRowId);
+    }
+
+    private static void findKeys(
+            @Nullable Node node, KeyLookup lookup, int fromRank, int toRank, long fromRowId, long toRowId) {
+        if (node == null) {
+            return;
+        }
+        int firstRank = lookup.findFirstRank(node.keyRange, fromRank, toRank);
+        int endRank = lookup.findEndRank(node.keyRange, firstRank, toRank);
+        if (!lookup.hasPendingKey(firstRank, endRank)) {
+            return;
+        }
+        if (node.firstRowId < toRowId) {
+            findKeys(node.right, lookup, firstRank, endRank, fromRowId, toRowId);
+            SegmentRows rows = node.segment.getRows();
+            int firstOwnRank = lookup.findFirstRank(rows.getKeyRange(), firstRank, endRank);
+            int endOwnRank = lookup.findEndRank(rows.getKeyRange(), firstOwnRank, endRank);
+            if (lookup.hasPendingKey(firstOwnRank, endOwnRank)
+                    && node.segment.getEndRowId() > fromRowId
+                    && node.segment.getLiveRowCount() > 0) {
+                rows.findKeys(lookup, firstOwnRank, endOwnRank, node.segment.getMask()::isDeleted);
+            }
+        }
+        if (node.firstRowId > fromRowId) {
+            findKeys(node.left, lookup, firstRank, endRank, fromRowId, toRowId);
+        }
+    }
+
+    private @Nullable Node findNode(long firstRowId) {
+        Node node = root;
+        while (node != null && node.firstRowId != firstRowId) {
+            node = firstRowId < node.firstRowId ? node.left : node.right;
+        }
+        return node;
+    }
+
+    private static void collectSegments(
+            @Nullable Node node,
+            long fromRowId,
+            long toRowId,
+            Predicate<Node> entersSubtree,
+            List<TableSegment> output) {
+        if (node == null || !entersSubtree.test(node)) {
+            return;
+        }
+        if (node.firstRowId > fromRowId) {
+            collectSegments(node.left, fromRowId, toRowId, entersSubtree, output);
+        }
+        if (node.firstRowId < toRowId) {
+            if (node.segment.getEndRowId() > fromRowId) {
+                output.add(node.segment);
+            }
+            collectSegments(node.right, fromRowId, toRowId, entersSubtree, output);
+        }
+    }
+
+    private static void pushLeftSpine(@Nullable Node subtree, ArrayDeque<Node> ancestors) {
+        for (Node node = subtree; node != null; node = node.left) {
+            ancestors.push(node);
+        }
+    }
+
+    private static Node insertSegment(@Nullable Node node, TableSegment segment) {
+        if (node == null) {
+            return new Node(segment, null, null);
+        }
+        if (segment.getFirstRowId() == node.firstRowId) {
+            return new Node(segment, node.left, node.right);
+        }
+        if (segment.getFirstRowId() < node.firstRowId) {
+            Node left = insertSegment(node.left, segment);
+            return left.outranks(node)
+                    ? new Node(left.segment, left.left, new Node(node.segment, left.right, node.right))
+                    : new Node(node.segment, left, node.right);
+        }
+        Node right = insertSegment(node.right, segment);
+        return right.outranks(node)
+                ? new Node(right.segment, new Node(node.segment, node.left, right.left), right.right)
+                : new Node(node.segment, node.left, right);
+    }
+
+    private static @Nullable Node replaceSegments(
+            @Nullable Node node, List<TableSegment> segments, int fromIndex, int toIndex) {
+        if (node == null || fromIndex == toIndex) {
+            return node;
+        }
+        int splitIndex = fromIndex;
+        while (splitIndex < toIndex && segments.get(splitIndex).getFirstRowId() < node.firstRowId) {
+            splitIndex++;
+        }
+        boolean replaced = splitIndex < toIndex && segments.get(splitIndex).getFirstRowId() == node.firstRowId;
+        return new Node(
+                replaced ? segments.get(splitIndex) : node.segment,
+                replaceSegments(node.left, segments, fromIndex, splitIndex),
+                replaceSegments(node.right, segments, replaced ? splitIndex + 1 : splitIndex, toIndex));
+    }
+
+    private static @Nullable Node removeNode(@Nullable Node node, long firstRowId) {
+        if (node == null) {
+            return null;
+        }
+        if (firstRowId == node.firstRowId) {
+            return joinSubtrees(node.left, node.right);
+        }
+        return firstRowId < node.firstRowId
+                ? new Node(node.segment, removeNode(node.left, firstRowId), node.right)
+                : new Node(node.segment, node.left, removeNode(node.right, firstRowId));
+    }
+
+    private static @Nullable Node joinSubtrees(@Nullable Node left, @Nullable Node right) {
+        if (left == null || right == null) {
+            return left == null ? right : left;
+        }
+        return left.outranks(right)
+                ? new Node(left.segment, left.left, joinSubtrees(left.right, right))
+                : new Node(right.segment, joinSubtrees(left, right.left), right.right);
+    }
+
+    private static int getSize(@Nullable Node node) {
+        return node == null ? 0 : node.size;
+    }
+
+    private static long getMemoryBytes(@Nullable Node node) {
+        return node == null ? 0 : node.memoryBytes;
+    }
+
+    private static final class Node {
+        final TableSegment segment;
+        final long firstRowId;
+        final @Nullable Node left;
+        final @Nullable Node right;
+        final int size;
+        final long memoryBytes;
+        final KeyRange keyRange;
+
+        Node(TableSegment segment, @Nullable Node left, @Nullable Node right) {
+            this.segment = segment;
+            this.firstRowId = segment.getFirstRowId();
+            this.left = left;
+            this.right = right;
+            size = getSize(left) + 1 + getSize(right);
+            long ownBytes = segment.getRows() instanceof MemoryChunk chunk ? chunk.getSizeBytes() : 0;
+            memoryBytes = getMemoryBytes(left) + ownBytes + getMemoryBytes(right);
+            KeyRange range = segment.getRows().getKeyRange();
+            range = left == null ? range : range.union(left.keyRange);
+            keyRange = right == null ? range : range.union(right.keyRange);
+        }
+
+        boolean outranks(Node other) {
+            return HashCommon.murmurHash3(firstRowId) > HashCommon.murmurHash3(other.firstRowId);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.wharf.table;
+
+import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.proto.TableWrite;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a workspace knows about a table that it changed, besides the table's view.
+ *
+ * @param replacesRows whether the transaction created or truncated the table, so that no committed row matters
+ */
+record StagedTable(StagedDeletes deletes, boolean replacesRows) {
+    static final StagedTable UNCHANGED = new StagedTable(StagedDeletes.EMPTY, false);
+    static final StagedTable REPLACED = new StagedTable(StagedDeletes.EMPTY, true);
+
+    StagedTable withDeletes(StagedDeletes newDeletes) {
+        return new StagedTable(newDeletes, replacesRows);
+    }
+
+    boolean hasUploads(TableState view) {
+        return !deletes.files().isEmpty()
+                || view.listSegments(RowIdSpace.STAGED).stream()
+                        .anyMatch(segment -> segment.getRows() instanceof StoredFile);
+    }
+
+    /**
+     * Returns the write that turns {@code committed} into {@code view}, or empty if there is nothing to apply or check.
+     *
+     * @param committed null if the transaction created the table
+     */
+    Optional<TableWrite> encodeWrite(@Nullable TableState committed, TableState view) {
+        TableWrite.Builder write =
+                TableWrite.newBuilder().setTableId(view.getDefinition().id());
+        if (committed != null) {
+            write.setValidated(committed.encodeCounters())
+                    .setAddsConstraints(!replacesRows
+                            && ConstraintChecks.addsConstraints(committed.getDefinition(), view.getDefinition()));
+        }
+        deletes.encodeInto(write);
+        for (TableSegment segment : view.listSegments(RowIdSpace.STAGED)) {
+            if (segment.getLiveRowCount() == 0) {
+                continue;
+            }
+            if (segment.getRows() instanceof StoredFile file) {
+                write.addFilesBuilder()
+                        .setFile(file.getDescriptor())
+                        .setDeletedPositions(segment.getMask().toPositions().encodeSet());
+            } else {
+                write.setInlineRows(RowBatchEncoding.encodeRows(
+                        segment.loadLiveRows(view.getDefinition().columns(), 0)));
+            }
+        }
+        boolean hasEffect = write.getAddsConstraints()
+                || !deletes.isEmpty()
+                || write.getFilesCount() > 0
+                || !write.getInlineRows().isEmpty();
+        return hasEffect ? Optional.of(write.build()) : Optional.empty();
+    }
+}

@@ -1,0 +1,158 @@
+package io.wharf.table;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.key.KeyIndex;
+import io.wharf.table.key.KeyIndexEncoder;
+import io.wharf.table.key.KeyLookup;
+import io.wharf.table.key.KeyRange;
+import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.KeyIndexDescriptor;
+import io.wharf.table.proto.ObjectReference;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A data file with its row ids, as part of a table that has the given key columns. */
+final class StoredFile implements DataFile, SegmentRows {
+    private final TableStorage storage;
+    private final DataFileDescriptor descriptor;
+    private final RowIdSet rowIds;
+    private final List<ColumnDefinition> keyColumns;
+
+    private final KeyRange keyRange;
+    private volatile @Nullable Map<Integer, ColumnStatistics> statistics;
+    private volatile LocalObjectCache.@Nullable Entry keyIndexEntry;
+
+    StoredFile(
+            TableStorage storage, DataFileDescriptor descriptor, RowIdSet rowIds, List<ColumnDefinition> keyColumns) {
+        this.storage = storage;
+        this.descriptor = descriptor;
+        this.rowIds = rowIds;
+        this.keyColumns = keyColumns;
+        keyRange = getKeyRange(descriptor, keyColumns);
+    }
+
+    static KeyRange getKeyRange(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
+        if (!hasStoredKeyIndex(descriptor, keyColumns)) {
+            return keyColumns.isEmpty() ? KeyRange.EMPTY : KeyRange.FULL;
+        }
+        KeyIndexDescriptor index = descriptor.getKeyIndex();
+        return new KeyRange(index.getLowerHigh(), index.getLowerLow(), index.getUpperHigh(), index.getUpperLow());
+    }
+
+    /** Returns false if the primary key was added after the file was written. Each node then builds the index itself. */
+    private static boolean hasStoredKeyIndex(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
+        return descriptor.hasKeyIndex()
+                && descriptor.getKeyIndex().getColumnIdsList().equals(ColumnLists.listColumnIds(keyColumns));
+    }
+
+    static void addObjects(DataFileDescriptor descriptor, List<ObjectReference> objects) {
+        objects.add(descriptor.getObject());
+        if (descriptor.hasKeyIndex()) {
+            objects.add(descriptor.getKeyIndex().getObject());
+        }
+    }
+
+    DataFileDescriptor getDescriptor() {
+        return descriptor;
+    }
+
+    boolean hasKeyColumns() {
+        return !keyColumns.isEmpty();
+    }
+
+    @Override
+    public long getFirstRowId() {
+        return rowIds.getFirstId();
+    }
+
+    @Override
+    public int getRowCount() {
+        return rowIds.size();
+    }
+
+    @Override
+    public String getObjectKey() {
+        return descriptor.getObject().getKey();
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return descriptor.getObject().getSizeBytes();
+    }
+
+    @Override
+    public @Nullable ColumnStatistics findStatistics(int columnId) {
+        Map<Integer, ColumnStatistics> decoded = statistics;
+        if (decoded == null) {
+            decoded = FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics());
+            statistics = decoded;
+        }
+        return decoded.get(columnId);
+    }
+
+    @Override
+    public SegmentData asSegmentData() {
+        return this;
+    }
+
+    @Override
+    public RowIdSet getRowIds() {
+        return rowIds;
+    }
+
+    @Override
+    public KeyRange getKeyRange() {
+        return keyRange;
+    }
+
+    @Override
+    public void findKeys(KeyLookup lookup, int fromRank, int toRank, IntPredicate isDeleted) {
+        loadKeyIndex().findKeys(lookup, fromRank, toRank, isDeleted, getFirstRowId());
+    }
+
+    @Override
+    public KeyIndex loadKeyIndex() {
+        LocalObjectCache.Entry entry = keyIndexEntry;
+        KeyIndex index = entry == null ? null : entry.findMappedIndex();
+        if (index != null) {
+            return index;
+        }
+        try (LocalObjectCache.Pin pin = hasStoredKeyIndex(descriptor, keyColumns)
+                ? storage.openObject(descriptor.getKeyIndex().getObject())
+                : openLocalKeyIndex()) {
+            keyIndexEntry = pin.getEntry();
+            return pin.getEntry().mapIndex();
+        }
+    }
+
+    private LocalObjectCache.Pin openLocalKeyIndex() {
+        return storage.getObjectCache().openObject(getObjectKey() + ColumnLists.listColumnIds(keyColumns), path -> {
+            RowBatch keys = RowBatch.concatenate(
+                    ColumnLists.listColumnTypes(keyColumns),
+                    readColumns(keyColumns).readAllBatches());
+            Files.write(path, KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(keys)));
+        });
+    }
+
+    @Override
+    public RowStream readColumns(List<ColumnDefinition> columns) {
+        return storage.getFileCache().readColumns(this, columns);
+    }
+
+    @Override
+    public SegmentRows withKeyColumns(List<ColumnDefinition> newKeyColumns) {
+        return new StoredFile(storage, descriptor, rowIds, newKeyColumns);
+    }
+
+    @Override
+    public boolean hasSamePositions(SegmentRows other) {
+        return other instanceof StoredFile file && file.getObjectKey().equals(getObjectKey());
+    }
+}

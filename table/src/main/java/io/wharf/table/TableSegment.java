@@ -1,0 +1,161 @@
+package io.wharf.table;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.SegmentRecord;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The rows and the deletion mask of a {@link Segment}, with operations on row ids. Immutable; compared by identity. */
+final class TableSegment {
+    private final SegmentRows rows;
+    private final PagedMask mask;
+    private final Segment segment;
+    private final long firstRowId;
+
+    TableSegment(SegmentRows rows, PagedMask mask) {
+        this.rows = rows;
+        this.mask = mask;
+        this.segment = new Segment(rows.asSegmentData(), mask);
+        this.firstRowId = rows.getRowIds().getFirstId();
+    }
+
+    /** Returns the deletion mask that {@code segment} stores. */
+    static PagedMask decodeMask(SegmentRecord segment) {
+        return PagedMask.createFromPositions(RowIdSet.decodeSet(segment.getDeletedPositions()));
+    }
+
+    SegmentRows getRows() {
+        return rows;
+    }
+
+    PagedMask getMask() {
+        return mask;
+    }
+
+    Segment asSegment() {
+        return segment;
+    }
+
+    long getFirstRowId() {
+        return firstRowId;
+    }
+
+    long getEndRowId() {
+        return rows.getRowIds().getEndId();
+    }
+
+    int getRowCount() {
+        return rows.getRowIds().size();
+    }
+
+    int getLiveRowCount() {
+        return getRowCount() - mask.getDeletedCount();
+    }
+
+    /** Returns the first position whose id had not been assigned at {@code earlier}. */
+    int findFirstPositionAddedSince(RowIdCounters earlier) {
+        return rows.getRowIds().getRank(earlier.getNextId(RowIdSpace.findSpace(firstRowId)));
+    }
+
+    TableSegment withMask(PagedMask newMask) {
+        return new TableSegment(rows, newMask);
+    }
+
+    TableSegment withRows(SegmentRows newRows) {
+        return new TableSegment(newRows, mask);
+    }
+
+    /** Adds the ids of the live rows to {@code output}. */
+    void collectLiveIds(RowIdSet.Builder output) {
+        RowIdSet rowIds = rows.getRowIds();
+        for (int slot = 0; slot < rowIds.getSlotCount(); slot++) {
+            output.addWord(
+                    rowIds.getWordIndex(slot),
+                    Long.expand(~mask.getBits(rowIds.getSlotRank(slot)), rowIds.getWord(slot)));
+        }
+    }
+
+    /** Adds to {@code output} the ids of the rows that are deleted here and not in {@code earlierMask}. */
+    void collectIdsDeletedSince(PagedMask earlierMask, RowIdSet.Builder output) {
+        rows.getRowIds().selectIds(mask.subtractMask(earlierMask), output);
+    }
+
+    /** Returns how many of {@code ids} are live rows of this segment, and marks them in {@code editor} if there is one. */
+    int matchLiveIds(RowIdSet ids, PagedMask.@Nullable Editor editor) {
+        RowIdSet rowIds = rows.getRowIds();
+        int endSlot = ids.findSlot(((getEndRowId() - 1) >>> 6) + 1);
+        int ownSlot = 0;
+        int liveCount = 0;
+        for (int slot = ids.findSlot(firstRowId >>> 6); slot < endSlot; slot++) {
+            long wordIndex = ids.getWordIndex(slot);
+            if (rowIds.getWordIndex(ownSlot) < wordIndex) {
+                ownSlot = rowIds.getWordIndex(ownSlot + 1) >= wordIndex ? ownSlot + 1 : rowIds.findSlot(wordIndex);
+            }
+            if (rowIds.getWordIndex(ownSlot) == wordIndex) {
+                int position = rowIds.getSlotRank(ownSlot);
+                long liveBits = Long.compress(ids.getWord(slot), rowIds.getWord(ownSlot)) & ~mask.getBits(position);
+                liveCount += Long.bitCount(liveBits);
+                if (editor != null) {
+                    editor.setBits(position, liveBits);
+                }
+            }
+        }
+        return liveCount;
+    }
+
+    /** Returns this segment with the rows among {@code ids} deleted. */
+    TableSegment deleteIds(RowIdSet ids) {
+        PagedMask.Editor editor = mask.createEditor();
+        return matchLiveIds(ids, editor) == 0 ? this : withMask(editor.build());
+    }
+
+    /** Reads {@code columns} of the live rows, in order. */
+    RowStream readLiveRows(List<ColumnDefinition> columns) {
+        return readRows(columns, 0, position -> !mask.isDeleted(position));
+    }
+
+    /** Returns {@code columns} of the live rows from {@code startPosition}. */
+    RowBatch loadLiveRows(List<ColumnDefinition> columns, int startPosition) {
+        return loadRows(columns, startPosition, position -> !mask.isDeleted(position));
+    }
+
+    /** Returns {@code columns} at the positions from {@code startPosition} that {@code isSelected} accepts. */
+    RowBatch loadRows(List<ColumnDefinition> columns, int startPosition, IntPredicate isSelected) {
+        return RowBatch.concatenate(
+                ColumnLists.listColumnTypes(columns),
+                readRows(columns, startPosition, isSelected).readAllBatches());
+    }
+
+    private RowStream readRows(List<ColumnDefinition> columns, int startPosition, IntPredicate isSelected) {
+        RowStream source = rows.readColumns(columns);
+        return new RowStream() {
+            private int batchPosition;
+
+            @Override
+            public @Nullable RowBatch readBatch() {
+                RowBatch batch = source.readBatch();
+                if (batch == null) {
+                    return null;
+                }
+                int startIndex = Math.clamp((long) startPosition - batchPosition, 0, batch.rowCount());
+                int[] selectedIndexes = new int[batch.rowCount() - startIndex];
+                int selectedCount = 0;
+                for (int index = startIndex; index < batch.rowCount(); index++) {
+                    selectedIndexes[selectedCount] = index;
+                    selectedCount += isSelected.test(batchPosition + index) ? 1 : 0;
+                }
+                batchPosition += batch.rowCount();
+                return selectedCount == batch.rowCount() ? batch : batch.gather(selectedIndexes, selectedCount);
+            }
+
+            @Override
+            public void close() {
+                source.close();
+            }
+        };
+    }
+}

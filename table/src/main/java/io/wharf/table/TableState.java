@@ -1,0 +1,247 @@
+package io.wharf.table;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.key.KeyLookup;
+import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.TableCounters;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One table at one version, with the operations that derive the next. Immutable. */
+final class TableState implements TableSnapshot {
+    private final Schema schema;
+    private final SegmentTree segments;
+    private final RowIdCounters counters;
+
+    /** Grows with every commit that may change what a query reads; a rewrite leaves it as it is. */
+    private final long changeCount;
+
+    private record Schema(TableDefinition definition, List<SqlType> columnTypes, List<ColumnDefinition> keyColumns) {
+        Schema(TableDefinition definition) {
+            this(definition, definition.getColumnTypes(), ColumnLists.listKeyColumns(definition));
+        }
+    }
+
+    private TableState(Schema schema, SegmentTree segments, RowIdCounters counters, long changeCount) {
+        this.schema = schema;
+        this.segments = segments;
+        this.counters = counters;
+        this.changeCount = changeCount;
+    }
+
+    static TableState createEmpty(TableDefinition definition) {
+        return new TableState(new Schema(definition), SegmentTree.EMPTY, RowIdCounters.INITIAL, 0);
+    }
+
+    static RowIdCounters decodeCounters(TableCounters stored) {
+        return new RowIdCounters(stored.getNextInlineRowId(), stored.getNextBulkRowId());
+    }
+
+    TableCounters encodeCounters() {
+        return TableCounters.newBuilder()
+                .setChangeCount(changeCount)
+                .setNextInlineRowId(counters.nextInlineId())
+                .setNextBulkRowId(counters.nextBulkId())
+                .build();
+    }
+
+    @Override
+    public TableDefinition getDefinition() {
+        return schema.definition;
+    }
+
+    @Override
+    public List<Segment> getSegments() {
+        return new AbstractList<>() {
+            @Override
+            public Segment get(int index) {
+                return segments.getSegmentAt(index).asSegment();
+            }
+
+            @Override
+            public int size() {
+                return segments.size();
+            }
+
+            @Override
+            public Iterator<Segment> iterator() {
+                return segments.iterateSegments();
+            }
+        };
+    }
+
+    @Override
+    public Segment getSegment(long rowAddress) {
+        return getSegmentOfAddress(rowAddress).asSegment();
+    }
+
+    @Override
+    public long[] findKeys(RowBatch keys) {
+        return findKeys(KeyBatch.encodeKeys(keys));
+    }
+
+    long[] findKeys(KeyBatch keys) {
+        KeyLookup lookup = new KeyLookup(keys);
+        // The spaces are searched from the most to the least recently written, where hot keys are.
+        if (counters.nextStagedId() != RowIdSpace.STAGED.firstId) {
+            segments.findKeys(lookup, RowIdSpace.STAGED.firstId, RowIdSpace.STAGED.endId);
+        }
+        segments.findKeys(lookup, RowIdSpace.INLINE.firstId, RowIdSpace.INLINE.endId);
+        lookup.removeFoundKeys();
+        segments.findKeys(lookup, RowIdSpace.BULK.firstId, RowIdSpace.BULK.endId);
+        return lookup.getAddresses();
+    }
+
+    TableSegment getSegmentOfAddress(long rowAddress) {
+        TableSegment segment = segments.findFloor(rowAddress);
+        if (segment == null || rowAddress - segment.getFirstRowId() >= segment.getRowCount()) {
+            throw new IllegalArgumentException("table %s has no row at address %d"
+                    .formatted(getDefinition().name(), rowAddress));
+        }
+        return segment;
+    }
+
+    List<SqlType> getColumnTypes() {
+        return schema.columnTypes;
+    }
+
+    List<ColumnDefinition> getKeyColumns() {
+        return schema.keyColumns;
+    }
+
+    boolean hasPrimaryKey() {
+        return !schema.keyColumns.isEmpty();
+    }
+
+    /** Returns the keys of {@code rows}, which has the table's columns. */
+    KeyBatch encodeKeys(RowBatch rows) {
+        return KeyBatch.encodeKeys(rows.selectColumns(getDefinition().primaryKey()));
+    }
+
+    SegmentTree getTree() {
+        return segments;
+    }
+
+    RowIdCounters getCounters() {
+        return counters;
+    }
+
+    long getChangeCount() {
+        return changeCount;
+    }
+
+    List<TableSegment> listSegments(RowIdSpace space) {
+        return segments.listSegments(space.firstId, space.endId);
+    }
+
+    /** Returns the segments with committed rows whose ids had not been assigned at {@code earlier}. */
+    List<TableSegment> listSegmentsAddedSince(RowIdCounters earlier) {
+        List<TableSegment> added = segments.listSegments(earlier.nextInlineId(), RowIdSpace.INLINE.endId);
+        added.addAll(segments.listSegments(earlier.nextBulkId(), RowIdSpace.BULK.endId));
+        return added;
+    }
+
+    /** Returns the last segment of {@code space} if it is in memory. */
+    @Nullable
+    TableSegment findLastChunk(RowIdSpace space) {
+        TableSegment last = segments.findFloor(space.endId - 1);
+        return last != null && last.getFirstRowId() >= space.firstId && last.getRows() instanceof MemoryChunk
+                ? last
+                : null;
+    }
+
+    TableState withTree(SegmentTree newSegments) {
+        return new TableState(schema, newSegments, counters, changeCount);
+    }
+
+    TableState withCounters(RowIdCounters newCounters, long newChangeCount) {
+        return new TableState(schema, segments, newCounters, newChangeCount);
+    }
+
+    TableState countChange() {
+        return withCounters(counters, changeCount + 1);
+    }
+
+    /** Appends {@code rows}, which has the table's columns, to the open chunk of {@code space} or to a new one. */
+    TableState appendRows(RowIdSpace space, RowBatch rows) {
+        if (rows.rowCount() == 0) {
+            return this;
+        }
+        TableSegment last = findLastChunk(space);
+        TableSegment appended = last != null && last.getRows() instanceof MemoryChunk chunk && !chunk.isSealed()
+                ? last.withRows(chunk.appendRows(rows))
+                : new TableSegment(
+                        MemoryChunk.createChunk(
+                                counters.getNextId(space), getDefinition().columns(), schema.keyColumns, rows),
+                        PagedMask.EMPTY);
+        return new TableState(
+                schema, segments.putSegment(appended), counters.advanceCounter(space, rows.rowCount()), changeCount);
+    }
+
+    /** Appends a file, whose rows get the next ids of {@code space}. */
+    TableState appendFile(RowIdSpace space, TableStorage storage, DataFileDescriptor file, PagedMask mask) {
+        RowIdSet rowIds = RowIdSet.createRange(counters.getNextId(space), file.getRowCount());
+        TableSegment appended = new TableSegment(new StoredFile(storage, file, rowIds, schema.keyColumns), mask);
+        return new TableState(
+                schema, segments.putSegment(appended), counters.advanceCounter(space, file.getRowCount()), changeCount);
+    }
+
+    boolean areAllLive(RowIdSet ids) {
+        long liveCount = 0;
+        for (TableSegment segment : listSegmentsWithIds(ids)) {
+            liveCount += segment.matchLiveIds(ids, null);
+        }
+        return liveCount == ids.size();
+    }
+
+    /** Deletes the live rows among {@code ids}. */
+    TableState deleteIds(RowIdSet ids) {
+        List<TableSegment> affected = listSegmentsWithIds(ids);
+        affected.replaceAll(segment -> segment.deleteIds(ids));
+        return affected.isEmpty() ? this : withTree(segments.replaceSegments(affected));
+    }
+
+    /** Returns, in order, the segments that share a 64-id word with {@code ids}. */
+    private List<TableSegment> listSegmentsWithIds(RowIdSet ids) {
+        List<TableSegment> found = new ArrayList<>();
+        long nextId = ids.getFirstId();
+        while (nextId < ids.getEndId()) {
+            nextId = Math.max(nextId, ids.getWordIndex(ids.findSlot(nextId >>> 6)) << 6);
+            TableSegment segment = segments.findFirstEndingAfter(nextId);
+            if (segment == null) {
+                break;
+            }
+            found.add(segment);
+            nextId = segment.getEndRowId();
+        }
+        return found;
+    }
+
+    /** Seals the open chunk of {@code space}, if there is one. */
+    TableState sealChunk(RowIdSpace space) {
+        TableSegment last = findLastChunk(space);
+        return last != null && last.getRows() instanceof MemoryChunk chunk && !chunk.isSealed()
+                ? withTree(segments.putSegment(last.withRows(chunk.sealChunk())))
+                : this;
+    }
+
+    /** Replaces the definition. No row is rewritten: columns are matched by id when they are read. */
+    TableState alterDefinition(TableDefinition definition) {
+        Schema altered = new Schema(definition);
+        SegmentTree tree = sealChunk(RowIdSpace.INLINE).sealChunk(RowIdSpace.STAGED).segments;
+        if (!ColumnLists.listColumnIds(altered.keyColumns).equals(ColumnLists.listColumnIds(schema.keyColumns))) {
+            List<TableSegment> reindexed = tree.listSegments();
+            reindexed.replaceAll(segment -> segment.withRows(segment.getRows().withKeyColumns(altered.keyColumns)));
+            tree = tree.replaceSegments(reindexed);
+        }
+        return new TableState(altered, tree, counters, changeCount + 1);
+    }
+}

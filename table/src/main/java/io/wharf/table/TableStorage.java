@@ -1,0 +1,171 @@
+package io.wharf.table;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.duckdb.ParquetFiles;
+import io.wharf.store.ObjectStore;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+
+/** One node's access to the objects of tables: the store, the local caches and the workers. Thread-safe. */
+public final class TableStorage implements AutoCloseable {
+    private static final int DELETE_CACHE_HEAP_DIVISOR = 16;
+    private static final int BYTES_PER_DELETE_SLOT = 20;
+    private static final Duration DELETE_CACHE_EXPIRY = Duration.ofMinutes(5);
+    private static final int TRANSFER_THREAD_COUNT = 8;
+
+    /**
+     * The limits of one node.
+     *
+     * @param directory holds the cached files, in a subdirectory that is emptied at start
+     * @param writeBufferBytes bounds the rows, of all writers together, that wait for or are being encoded to files
+     * @param inlineRowLimit the most new rows of one table that a commit carries inline
+     * @param inlineDeleteSlotLimit the most 64-id words of deleted ids of one table that a commit carries inline
+     * @param fileRowCount the number of rows at which a data file ends
+     */
+    public record Options(
+            Path directory,
+            long cacheCapacityBytes,
+            int workerThreadCount,
+            long writeBufferBytes,
+            int inlineRowLimit,
+            int inlineDeleteSlotLimit,
+            int fileRowCount) {
+        public static Options createDefault(Path directory, long cacheCapacityBytes) {
+            Runtime runtime = Runtime.getRuntime();
+            return new Options(
+                    directory,
+                    cacheCapacityBytes,
+                    runtime.availableProcessors(),
+                    runtime.maxMemory() / 4,
+                    8192,
+                    8192,
+                    1_000_000);
+        }
+    }
+
+    private final Options options;
+    private final ObjectTransfers transfers;
+    private final ParquetFiles parquetFiles;
+    private final LocalObjectCache objectCache;
+    private final DataFileCache fileCache = new ParquetFileCache(this);
+    private final WorkerPool computeWorkers;
+    private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
+    private final Semaphore writeBufferMebibytes;
+    private final Cache<String, RowIdSet> deleteFiles = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / DELETE_CACHE_HEAP_DIVISOR / BYTES_PER_DELETE_SLOT)
+            .weigher((String _, RowIdSet ids) -> ids.getSlotCount())
+            .expireAfterAccess(DELETE_CACHE_EXPIRY)
+            .build();
+
+    /** {@code duckDb} must allow access to the directory of {@code options}. The caller closes it and the store. */
+    public TableStorage(ObjectStore store, DuckDbInstance duckDb, Options options) {
+        this.options = options;
+        transfers = new ObjectTransfers(store);
+        parquetFiles = new ParquetFiles(duckDb);
+        objectCache = new LocalObjectCache(options.directory.resolve("objects"), options.cacheCapacityBytes);
+        computeWorkers = new WorkerPool("table-worker", options.workerThreadCount);
+        writeBufferMebibytes = new Semaphore(convertToPermits(options.writeBufferBytes), true);
+    }
+
+    public DataFileCache getFileCache() {
+        return fileCache;
+    }
+
+    /** Returns the size of the cached files and key indexes. */
+    public long getCacheSizeBytes() {
+        return objectCache.getSizeBytes();
+    }
+
+    /** Downloads and maps the key indexes of {@code files}, so that lookups in them do not wait. */
+    public void prefetchKeyIndexes(List<DataFile> files) {
+        transferWorkers.mapInParallel(
+                files.stream()
+                        .map(StoredFile.class::cast)
+                        .filter(StoredFile::hasKeyColumns)
+                        .toList(),
+                StoredFile::loadKeyIndex);
+    }
+
+    /** Loads the delete files of {@code changes}, so that checking and applying them needs no I/O. */
+    public void prefetchDeleteFiles(TransactionChanges changes) {
+        for (TableWrite write : changes.getWritesList()) {
+            write.getDeleteFilesList().forEach(this::loadDeleteFile);
+        }
+    }
+
+    @Override
+    public void close() {
+        computeWorkers.close();
+        transferWorkers.close();
+    }
+
+    Options getOptions() {
+        return options;
+    }
+
+    ObjectTransfers getTransfers() {
+        return transfers;
+    }
+
+    ParquetFiles getParquetFiles() {
+        return parquetFiles;
+    }
+
+    LocalObjectCache getObjectCache() {
+        return objectCache;
+    }
+
+    WorkerPool getComputeWorkers() {
+        return computeWorkers;
+    }
+
+    WorkerPool getTransferWorkers() {
+        return transferWorkers;
+    }
+
+    LocalObjectCache.Pin openObject(ObjectReference object) {
+        return objectCache.openObject(object.getKey(), path -> transfers.downloadFile(object, path));
+    }
+
+    /** Creates an object in the cache with {@code loader}, and uploads it. */
+    ObjectReference createObject(String key, LocalObjectCache.Loader loader) {
+        try (LocalObjectCache.Pin pin = objectCache.openObject(key, loader)) {
+            return transfers.uploadFile(key, pin.getPath());
+        }
+    }
+
+    /** Waits for room in the write buffer, and returns the action that releases it. */
+    Runnable reserveWriteBuffer(long sizeBytes) {
+        int permitCount = convertToPermits(Math.min(sizeBytes, options.writeBufferBytes));
+        writeBufferMebibytes.acquireUninterruptibly(permitCount);
+        return () -> writeBufferMebibytes.release(permitCount);
+    }
+
+    ObjectReference uploadDeleteFile(String key, RowIdSet ids) {
+        ObjectReference object = transfers.uploadBytes(key, ids.encodeSet());
+        deleteFiles.put(key, ids);
+        return object;
+    }
+
+    boolean isDeleteFileLoaded(ObjectReference object) {
+        return deleteFiles.getIfPresent(object.getKey()) != null;
+    }
+
+    @CanIgnoreReturnValue
+    RowIdSet loadDeleteFile(ObjectReference object) {
+        return deleteFiles.get(object.getKey(), _ -> RowIdSet.decodeSet(transfers.downloadBytes(object)));
+    }
+
+    private static int convertToPermits(long sizeBytes) {
+        return Math.toIntExact(Math.ceilDiv(sizeBytes, 1L << 20));
+    }
+}

@@ -1,0 +1,179 @@
+package io.wharf.table;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.proto.DataFileDescriptor;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The changes of one statement to one table. One thread uses it. Keys are checked at the end of the statement, after all
+ * its deletes. A small write stays in memory and is committed inline; a large one is uploaded as files.
+ */
+public final class TableWriter implements AutoCloseable {
+    private static final long INLINE_BYTE_LIMIT = 1 << 20;
+
+    /** What happens when the statement inserts one key twice. */
+    public enum RepeatedKeyPolicy {
+        /** Error 23505. */
+        UNIQUE_VIOLATION,
+        /** Error 21000. */
+        CARDINALITY_VIOLATION,
+        /** The later row is skipped, and so is a row whose key the table had before the statement. */
+        SKIP
+    }
+
+    private final Workspace workspace;
+    private final TableState original;
+    private final RepeatedKeyPolicy policy;
+    private final TableStorage storage;
+    private final MaskEdits deletes;
+    private final DataFileWriter fileWriter;
+
+    /** With {@link RepeatedKeyPolicy#SKIP}: a table of the rows that this statement has accepted. */
+    private TableState acceptedRows;
+
+    TableWriter(Workspace workspace, TableState original, RepeatedKeyPolicy policy) {
+        this.workspace = workspace;
+        this.original = original;
+        this.policy = policy;
+        storage = workspace.getBase().getStorage();
+        deletes = new MaskEdits(original);
+        fileWriter = new DataFileWriter(workspace.getUploadScope(), original.getDefinition());
+        acceptedRows = original.withTree(SegmentTree.EMPTY);
+    }
+
+    /**
+     * Deletes the rows at the first {@code count} of {@code addresses}, which come from the workspace's snapshot. Negative
+     * addresses are ignored.
+     *
+     * @return the indexes of the addresses that this statement had deleted already
+     */
+    @CanIgnoreReturnValue
+    public BitSet deleteRows(long[] addresses, int count) {
+        BitSet repeated = new BitSet();
+        for (int index = 0; index < count; index++) {
+            if (addresses[index] >= 0 && !deletes.deleteRow(addresses[index])) {
+                repeated.set(index);
+            }
+        }
+        return repeated;
+    }
+
+    /**
+     * Inserts {@code rows}, which has exactly the table's column types. A NULL in a NOT NULL column is error 23502.
+     *
+     * @return the indexes of the rows that {@link RepeatedKeyPolicy#SKIP} skipped
+     */
+    @CanIgnoreReturnValue
+    public BitSet appendRows(RowBatch rows) {
+        ConstraintChecks.checkNotNull(original.getDefinition(), rows);
+        if (policy == RepeatedKeyPolicy.SKIP && original.hasPrimaryKey()) {
+            return appendRowsWithNewKeys(rows);
+        }
+        fileWriter.appendRows(rows);
+        return new BitSet();
+    }
+
+    /** Checks the keys (23505 or 21000), waits for the uploads, and returns the workspace with the statement's changes. */
+    public Workspace finish() {
+        TableState masked = deletes.buildTable();
+        TableState table = masked;
+        // A workspace has at most one chunk for each table. A chunk that cannot grow is replaced with its live rows.
+        TableSegment chunk = table.findLastChunk(RowIdSpace.STAGED);
+        if (chunk != null && fileWriter.hasRows() && !canAppendTo((MemoryChunk) chunk.getRows())) {
+            fileWriter.appendRows(chunk.loadLiveRows(table.getDefinition().columns(), 0));
+            table = table.withTree(table.getTree().removeSegment(chunk));
+        }
+        table = fitsInline(0, 0) ? appendInlineRows(table) : appendFiles(table);
+        return workspace.withWrite(table, MaskEdits.findDeletedIds(masked, original));
+    }
+
+    /** Abandons the write if it is not finished. */
+    @Override
+    public void close() {
+        fileWriter.close();
+    }
+
+    private boolean canAppendTo(MemoryChunk chunk) {
+        return !chunk.isSealed() && fitsInline(chunk.getRowCount(), chunk.getSizeBytes());
+    }
+
+    private boolean fitsInline(int additionalRowCount, long additionalBytes) {
+        return fileWriter.getFileCount() == 0
+                && fileWriter.getBufferedRowCount() + additionalRowCount
+                        <= storage.getOptions().inlineRowLimit()
+                && fileWriter.getBufferedBytes() + additionalBytes <= INLINE_BYTE_LIMIT;
+    }
+
+    private BitSet appendRowsWithNewKeys(RowBatch rows) {
+        KeyBatch keys = original.encodeKeys(rows);
+        BitSet skipped = keys.findRepeatedKeys();
+        long[] existingAddresses = original.findKeys(keys);
+        long[] acceptedAddresses = acceptedRows.findKeys(keys);
+        int[] acceptedIndexes = new int[rows.rowCount()];
+        int acceptedCount = 0;
+        for (int index = 0; index < rows.rowCount(); index++) {
+            if (skipped.get(index) || existingAddresses[index] >= 0 || acceptedAddresses[index] >= 0) {
+                skipped.set(index);
+            } else {
+                acceptedIndexes[acceptedCount++] = index;
+            }
+        }
+        RowBatch accepted = skipped.isEmpty() ? rows : rows.gather(acceptedIndexes, acceptedCount);
+        int previousFileCount = fileWriter.getFileCount();
+        fileWriter.appendRows(accepted);
+        acceptedRows = fileWriter.getFileCount() == previousFileCount
+                ? acceptedRows.appendRows(RowIdSpace.STAGED, accepted)
+                : stageFiles(original.withTree(SegmentTree.EMPTY));
+        return skipped;
+    }
+
+    private TableState appendInlineRows(TableState table) {
+        if (!fileWriter.hasRows()) {
+            return table;
+        }
+        RowBatch rows = RowBatch.concatenate(table.getColumnTypes(), fileWriter.getBufferedBatches());
+        if (table.hasPrimaryKey() && policy != RepeatedKeyPolicy.SKIP) {
+            checkInlineKeys(table, rows.selectColumns(table.getDefinition().primaryKey()));
+        }
+        return table.appendRows(RowIdSpace.STAGED, rows);
+    }
+
+    private void checkInlineKeys(TableState table, RowBatch keyColumns) {
+        KeyBatch keys = KeyBatch.encodeKeys(keyColumns);
+        BitSet repeated = keys.findRepeatedKeys();
+        if (!repeated.isEmpty() && policy == RepeatedKeyPolicy.CARDINALITY_VIOLATION) {
+            throw TableErrors.createCardinalityViolation();
+        }
+        long[] addresses = table.findKeys(keys);
+        for (int index = 0; index < addresses.length; index++) {
+            if (addresses[index] != TableSnapshot.ABSENT || repeated.get(index)) {
+                throw TableErrors.createUniqueViolation(table, keyColumns, index);
+            }
+        }
+    }
+
+    private TableState appendFiles(TableState table) {
+        TableState staged = stageFiles(table);
+        if (staged.hasPrimaryKey() && policy != RepeatedKeyPolicy.SKIP) {
+            List<TableSegment> newFiles =
+                    staged.getTree().listSegments(table.getCounters().nextStagedId(), RowIdSpace.STAGED.endId);
+            ConstraintChecks.findDuplicateKey(storage, staged, newFiles).ifPresent(duplicate -> {
+                throw duplicate.bothUnchecked() && policy == RepeatedKeyPolicy.CARDINALITY_VIOLATION
+                        ? TableErrors.createCardinalityViolation()
+                        : TableErrors.createUniqueViolation(staged, duplicate.address());
+            });
+        }
+        return staged;
+    }
+
+    private TableState stageFiles(TableState table) {
+        TableState staged = table;
+        for (DataFileDescriptor file : fileWriter.finishFiles()) {
+            staged = staged.appendFile(RowIdSpace.STAGED, storage, file, PagedMask.EMPTY);
+        }
+        return staged;
+    }
+}

@@ -1,0 +1,23 @@
+package io.wharf.table;
+
+import java.util.Locale;
+import java.util.UUID;
+
+/**
+ * Where one writer uploads. Object keys contain the version that it started from, so that the garbage collector keeps
+ * them while that version is pinned.
+ */
+record UploadScope(TableStorage storage, String databasePrefix, long version) {
+    String createDataKey(String extension) {
+        return createKey("data", extension);
+    }
+
+    String createCheckpointKey() {
+        return createKey("checkpoints", "chunk");
+    }
+
+    private String createKey(String directoryName, String extension) {
+        return String.format(
+                Locale.ROOT, "%s%s/%020d-%s.%s", databasePrefix, directoryName, version, UUID.randomUUID(), extension);
+    }
+}

@@ -1,0 +1,57 @@
+package io.wharf.table;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A bounded pool of platform threads for encoding, transfers and key checks. A task never waits for another task. */
+final class WorkerPool implements AutoCloseable {
+    private static final long IDLE_TIMEOUT_SECONDS = 30;
+
+    private final ThreadPoolExecutor executor;
+
+    WorkerPool(String threadName, int threadCount) {
+        executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                IDLE_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(threadName + "-", 0).daemon().factory());
+        executor.allowCoreThreadTimeOut(true);
+    }
+
+    /** Waits for {@code future}, and throws its exception unwrapped. */
+    static <T> T awaitResult(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+        }
+    }
+
+    <T> CompletableFuture<T> submitTask(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, executor);
+    }
+
+    /** Applies {@code function} to each input in parallel. A single input is handled by the calling thread. */
+    <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> function) {
+        if (inputs.size() == 1) {
+            return List.of(function.apply(inputs.getFirst()));
+        }
+        List<CompletableFuture<R>> futures = inputs.stream()
+                .map(input -> submitTask(() -> function.apply(input)))
+                .toList();
+        return futures.stream().map(WorkerPool::awaitResult).toList();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdown();
+    }
+}

@@ -1,0 +1,289 @@
+package io.wharf.table;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.proto.RelationPrecondition;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PMap;
+import org.pcollections.PSet;
+import org.pcollections.PVector;
+import org.pcollections.TreePVector;
+
+/**
+ * A transaction's uncommitted changes on top of a committed state, its base. Immutable: each operation returns a new
+ * workspace, so a failed statement or a savepoint needs no undo. Rows that it has uploaded are protected from garbage
+ * collection for as long as the version passed to {@link #begin} is pinned.
+ */
+public final class Workspace {
+    /** {@code discardedKeyCount} is the number of distinct keys that had a staged change. */
+    public record Discard(Workspace workspace, int discardedKeyCount) {}
+
+    private final UploadScope scope;
+    private final DatabaseState base;
+
+    /** The base with the schema changes applied, the deleted rows masked, and the new rows in the staged id space. */
+    private final DatabaseState view;
+
+    private final PVector<SchemaChange> schemaChanges;
+    private final PMap<Long, StagedTable> stagedTables;
+    private final PSet<Long> readTableIds;
+
+    private Workspace(
+            UploadScope scope,
+            DatabaseState base,
+            DatabaseState view,
+            PVector<SchemaChange> schemaChanges,
+            PMap<Long, StagedTable> stagedTables,
+            PSet<Long> readTableIds) {
+        this.scope = scope;
+        this.base = base;
+        this.view = view;
+        this.schemaChanges = schemaChanges;
+        this.stagedTables = stagedTables;
+        this.readTableIds = readTableIds;
+    }
+
+    public static Workspace begin(DatabaseState state) {
+        return new Workspace(
+                state.getUploadScope(), state, state, TreePVector.empty(), HashTreePMap.empty(), HashTreePSet.empty());
+    }
+
+    /** Returns the state against which the changes were last validated. */
+    public DatabaseState getBase() {
+        return base;
+    }
+
+    /** Returns the base with this workspace's changes. */
+    public DatabaseSnapshot getSnapshot() {
+        return view;
+    }
+
+    public boolean hasChanges() {
+        return !schemaChanges.isEmpty() || !stagedTables.isEmpty();
+    }
+
+    /** Returns whether the changes refer to uploaded files. */
+    public boolean isBulk() {
+        for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
+            if (entry.getValue().hasUploads(view.getTableState(entry.getKey()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Applies one DDL statement. An added NOT NULL or primary key is checked against the rows: 23502 or 23505. */
+    public Workspace applySchemaChanges(List<SchemaChange> changes) {
+        DatabaseState newView = view.applySchemaChanges(changes);
+        PMap<Long, StagedTable> staged = stagedTables;
+        for (SchemaChange change : changes) {
+            staged = switch (change) {
+                case SchemaChange.CreateRelation(TableDefinition table) ->
+                    staged.plus(table.id(), StagedTable.REPLACED);
+                case SchemaChange.TruncateTable(long tableId) -> staged.plus(tableId, StagedTable.REPLACED);
+                case SchemaChange.DropRelation(long relationId) -> staged.minus(relationId);
+                case SchemaChange.AlterRelation(TableDefinition table) -> {
+                    checkAddedConstraints(view.findTableState(table.id()), newView.findTableState(table.id()));
+                    yield staged.plus(table.id(), staged.getOrDefault(table.id(), StagedTable.UNCHANGED));
+                }
+                default -> staged;
+            };
+        }
+        return new Workspace(scope, base, newView, schemaChanges.plusAll(changes), staged, readTableIds);
+    }
+
+    /** Makes the commit fail with 40001 if another transaction changes the table first, as SERIALIZABLE requires. */
+    public Workspace recordRead(long tableId) {
+        return base.findTableState(tableId) == null || readTableIds.contains(tableId)
+                ? this
+                : new Workspace(scope, base, view, schemaChanges, stagedTables, readTableIds.plus(tableId));
+    }
+
+    public TableWriter openWriter(long tableId, TableWriter.RepeatedKeyPolicy policy) {
+        return new TableWriter(this, view.getTableState(tableId), policy);
+    }
+
+    /** Returns the commit, in time that does not depend on the size of the uploaded files. */
+    public TransactionChanges toChanges() {
+        TransactionChanges.Builder changes = encodePreconditions();
+        schemaChanges.forEach(change -> changes.addSchemaChanges(DefinitionEncoding.encodeChange(change)));
+        stagedTables.forEach(
+                (tableId, staged) -> staged.encodeWrite(base.findTableState(tableId), view.getTableState(tableId))
+                        .ifPresent(changes::addWrites));
+        return changes.build();
+    }
+
+    /**
+     * Returns the same changes on top of {@code newer}, a descendant of the base, in time that depends on what changed in
+     * between. A conflict is error 40001; if another transaction inserted the same key, its cause is the 23505 error.
+     */
+    public Workspace rebase(DatabaseState newer) {
+        if (newer == base) {
+            return this;
+        }
+        ChangeValidator.findViolatedPrecondition(newer, encodePreconditions().build())
+                .ifPresent(reason -> {
+                    throw TableErrors.createSerializationFailure(reason);
+                });
+        DatabaseState newView;
+        try {
+            newView = newer.applySchemaChanges(schemaChanges);
+        } catch (WharfException exception) {
+            throw TableErrors.createSerializationFailure(ChangeValidator.describeSchemaConflict(exception), null);
+        }
+        for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
+            long tableId = entry.getKey();
+            TableState table = view.getTableState(tableId);
+            if (!entry.getValue().replacesRows()) {
+                table = new TableRebase(scope.storage(), base.getTableState(tableId), newer.getTableState(tableId))
+                        .rebaseView(table);
+            }
+            newView = newView.withTable(table);
+        }
+        return new Workspace(scope, newer, newView, schemaChanges, stagedTables, readTableIds);
+    }
+
+    /** Returns those of {@link DatabaseState#findChangedKeys} since the base that have a staged change too. */
+    public RowBatch findConflictingKeys(DatabaseState newer, long tableId) {
+        RowBatch keys = newer.findChangedKeys(base, tableId);
+        long[] committedAddresses = getUnalteredBaseTable(tableId).findKeys(keys);
+        long[] viewAddresses = view.getTable(tableId).findKeys(keys);
+        int[] keyIndexes = IntStream.range(0, keys.rowCount())
+                .filter(index -> committedAddresses[index] != viewAddresses[index])
+                .toArray();
+        return keys.gather(keyIndexes, keyIndexes.length);
+    }
+
+    /** Discards the staged inserts and deletes of the rows with {@code keys}, and then does {@link #rebase}. */
+    public Discard rebaseDiscardingKeys(DatabaseState newer, long tableId, RowBatch keys) {
+        TableState table = view.getTableState(tableId);
+        KeyBatch encodedKeys = KeyBatch.encodeKeys(keys);
+        BitSet repeated = encodedKeys.findRepeatedKeys();
+        long[] committedAddresses = getUnalteredBaseTable(tableId).findKeys(encodedKeys);
+        long[] viewAddresses = table.findKeys(encodedKeys);
+        MaskEdits edits = new MaskEdits(table);
+        int discardedKeyCount = 0;
+        for (int index = 0; index < keys.rowCount(); index++) {
+            if (committedAddresses[index] != viewAddresses[index] && !repeated.get(index)) {
+                discardedKeyCount++;
+                if (viewAddresses[index] != TableSnapshot.ABSENT) {
+                    edits.deleteRow(viewAddresses[index]);
+                }
+                if (committedAddresses[index] != TableSnapshot.ABSENT) {
+                    edits.restoreRow(committedAddresses[index]);
+                }
+            }
+        }
+        TableState edited = edits.buildTable();
+        Workspace remaining = discardedKeyCount == 0
+                ? this
+                : withTable(
+                        edited, getStagedTable(tableId).deletes().removeIds(MaskEdits.findDeletedIds(table, edited)));
+        return new Discard(remaining.rebase(newer), discardedKeyCount);
+    }
+
+    UploadScope getUploadScope() {
+        return scope;
+    }
+
+    /** Returns this workspace with {@code table} as its view, which deletes the committed rows {@code deletedIds} too. */
+    Workspace withWrite(TableState table, RowIdSet deletedIds) {
+        long tableId = table.getDefinition().id();
+        return table == view.getTableState(tableId)
+                ? this
+                : withTable(table, getStagedTable(tableId).deletes().addIds(deletedIds, scope));
+    }
+
+    private Workspace withTable(TableState table, StagedDeletes deletes) {
+        long tableId = table.getDefinition().id();
+        return new Workspace(
+                scope,
+                base,
+                view.withTable(table),
+                schemaChanges,
+                stagedTables.plus(tableId, getStagedTable(tableId).withDeletes(deletes)),
+                readTableIds);
+    }
+
+    private StagedTable getStagedTable(long tableId) {
+        return stagedTables.getOrDefault(tableId, StagedTable.UNCHANGED);
+    }
+
+    /** Returns the table in the base, whose addresses are those of the view unless DDL has changed it. */
+    private TableState getUnalteredBaseTable(long tableId) {
+        if (view.getPersistentCatalog().getDefinitionVersion(tableId)
+                != base.getPersistentCatalog().getDefinitionVersion(tableId)) {
+            throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE);
+        }
+        return base.getTableState(tableId);
+    }
+
+    private void checkAddedConstraints(@Nullable TableState previous, @Nullable TableState altered) {
+        if (previous != null
+                && altered != null
+                && ConstraintChecks.addsConstraints(previous.getDefinition(), altered.getDefinition())) {
+            ConstraintChecks.checkAddedConstraints(
+                    scope.storage(),
+                    previous.getDefinition(),
+                    altered,
+                    altered.getTree().listSegments());
+        }
+    }
+
+    /** Returns a commit with what must be as it is in the base: the relations that the changes use, and the reads. */
+    private TransactionChanges.Builder encodePreconditions() {
+        Set<Long> relationIds = new HashSet<>(stagedTables.keySet());
+        Set<Long> alteredIds = new HashSet<>();
+        for (SchemaChange change : schemaChanges) {
+            switch (change) {
+                case SchemaChange.CreateRelation create -> relationIds.addAll(listDependencyIds(create.definition()));
+                case SchemaChange.AlterRelation alter -> {
+                    relationIds.addAll(listDependencyIds(alter.definition()));
+                    alteredIds.add(alter.definition().id());
+                }
+                case SchemaChange.DropRelation drop -> relationIds.add(drop.relationId());
+                default -> {}
+            }
+        }
+        relationIds.addAll(alteredIds);
+        TransactionChanges.Builder changes = Changes.createBuilder();
+        PersistentCatalog catalog = base.getPersistentCatalog();
+        for (long relationId : relationIds) {
+            long definitionVersion = catalog.getDefinitionVersion(relationId);
+            if (definitionVersion >= 0) {
+                RelationPrecondition.Builder precondition = changes.addPreconditionsBuilder()
+                        .setRelationId(relationId)
+                        .setDefinitionVersion(definitionVersion);
+                if (alteredIds.contains(relationId)) {
+                    precondition.getKnownDependentsBuilder().addAllViewIds(catalog.listDependentViewIds(relationId));
+                }
+            }
+        }
+        for (long tableId : readTableIds) {
+            changes.addReadsBuilder()
+                    .setTableId(tableId)
+                    .setChangeCount(base.getTableState(tableId).getChangeCount());
+        }
+        return changes;
+    }
+
+    private static List<Long> listDependencyIds(RelationDefinition relation) {
+        return relation instanceof ViewDefinition definition ? definition.dependencyIds() : List.of();
+    }
+}

@@ -1,0 +1,50 @@
+package io.wharf.table.encoding;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** A growing little-endian output buffer. */
+final class ByteWriter {
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private ByteBuffer buffer;
+
+    ByteWriter(int expectedSizeBytes) {
+        buffer = ByteBuffer.allocate(expectedSizeBytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Returns the buffer, with at least {@code byteCount} bytes remaining. It is valid until the next call. */
+    ByteBuffer reserveBytes(int byteCount) {
+        if (buffer.remaining() < byteCount) {
+            int capacity = Math.max(Math.addExact(buffer.position(), byteCount), buffer.capacity() * 2);
+            buffer =
+                    ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
+        }
+        return buffer;
+    }
+
+    void writeByte(int value) {
+        reserveBytes(1).put((byte) value);
+    }
+
+    void writeVarint(long value) {
+        ByteBuffer output = reserveBytes(MAX_VARINT_BYTES);
+        long remainingBits = value;
+        while ((remainingBits & ~0x7FL) != 0) {
+            output.put((byte) (remainingBits | 0x80));
+            remainingBits >>>= 7;
+        }
+        output.put((byte) remainingBits);
+    }
+
+    void writeSignedVarint(long value) {
+        writeVarint((value << 1) ^ (value >> 63));
+    }
+
+    /** Returns the written bytes without a copy. The writer must not be used afterwards. */
+    ByteString finishBytes() {
+        return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, buffer.position());
+    }
+}

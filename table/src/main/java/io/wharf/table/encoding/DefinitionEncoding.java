@@ -1,0 +1,143 @@
+package io.wharf.table.encoding;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
+import io.wharf.data.ViewDefinition;
+import io.wharf.table.proto.ColumnRecord;
+import io.wharf.table.proto.RelationRecord;
+import io.wharf.table.proto.SchemaChangeRecord;
+import io.wharf.table.proto.TypeRecord;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Converts types, relation definitions and schema changes to and from their stored records. */
+public final class DefinitionEncoding {
+    private static final Map<Integer, TypeKind> KINDS_BY_OID =
+            Arrays.stream(TypeKind.values()).collect(Collectors.toUnmodifiableMap(TypeKind::getOid, kind -> kind));
+
+    private DefinitionEncoding() {}
+
+    public static TypeRecord encodeType(SqlType type) {
+        TypeRecord.Builder builder = TypeRecord.newBuilder()
+                .setKindOid(type.kind().getOid())
+                .setPrecision(type.precision())
+                .setScale(type.scale());
+        if (type.elementType() != null) {
+            builder.setElementType(encodeType(type.elementType()));
+        }
+        return builder.build();
+    }
+
+    public static SqlType decodeType(TypeRecord type) {
+        TypeKind kind = KINDS_BY_OID.get(type.getKindOid());
+        if (kind == null) {
+            throw new WharfException(SqlState.DATA_CORRUPTED, "stored type has unknown OID " + type.getKindOid());
+        }
+        return new SqlType(
+                kind,
+                type.getPrecision(),
+                type.getScale(),
+                type.hasElementType() ? decodeType(type.getElementType()) : null);
+    }
+
+    public static RelationRecord encodeRelation(RelationDefinition relation) {
+        RelationRecord.Builder builder = RelationRecord.newBuilder()
+                .setId(relation.id())
+                .setSchemaName(relation.schemaName())
+                .setName(relation.name());
+        relation.columns().forEach(column -> builder.addColumns(encodeColumn(column)));
+        switch (relation) {
+            case TableDefinition table ->
+                builder.getTableBuilder().addAllPrimaryKey(table.primaryKey()).setNextColumnId(table.nextColumnId());
+            case ViewDefinition view ->
+                builder.getViewBuilder()
+                        .setQuerySql(view.querySql())
+                        .addAllSearchPath(view.searchPath())
+                        .addAllDependencyIds(view.dependencyIds());
+        }
+        return builder.build();
+    }
+
+    public static RelationDefinition decodeRelation(RelationRecord relation) {
+        List<ColumnDefinition> columns = relation.getColumnsList().stream()
+                .map(DefinitionEncoding::decodeColumn)
+                .toList();
+        if (relation.hasTable()) {
+            return new TableDefinition(
+                    relation.getId(),
+                    relation.getSchemaName(),
+                    relation.getName(),
+                    columns,
+                    List.copyOf(relation.getTable().getPrimaryKeyList()),
+                    relation.getTable().getNextColumnId());
+        }
+        RelationRecord.View view = relation.getView();
+        return new ViewDefinition(
+                relation.getId(),
+                relation.getSchemaName(),
+                relation.getName(),
+                columns,
+                view.getQuerySql(),
+                List.copyOf(view.getSearchPathList()),
+                List.copyOf(view.getDependencyIdsList()));
+    }
+
+    public static SchemaChangeRecord encodeChange(SchemaChange change) {
+        SchemaChangeRecord.Builder builder = SchemaChangeRecord.newBuilder();
+        switch (change) {
+            case SchemaChange.CreateSchema create -> builder.setCreateSchema(create.schemaName());
+            case SchemaChange.DropSchema drop -> builder.setDropSchema(drop.schemaName());
+            case SchemaChange.CreateRelation create -> builder.setCreateRelation(encodeRelation(create.definition()));
+            case SchemaChange.AlterRelation alter -> builder.setAlterRelation(encodeRelation(alter.definition()));
+            case SchemaChange.DropRelation drop -> builder.setDropRelation(drop.relationId());
+            case SchemaChange.TruncateTable truncate -> builder.setTruncateTable(truncate.tableId());
+        }
+        return builder.build();
+    }
+
+    public static SchemaChange decodeChange(SchemaChangeRecord change) {
+        return switch (change.getChangeCase()) {
+            case CREATE_SCHEMA -> new SchemaChange.CreateSchema(change.getCreateSchema());
+            case DROP_SCHEMA -> new SchemaChange.DropSchema(change.getDropSchema());
+            case CREATE_RELATION -> new SchemaChange.CreateRelation(decodeRelation(change.getCreateRelation()));
+            case ALTER_RELATION -> new SchemaChange.AlterRelation(decodeRelation(change.getAlterRelation()));
+            case DROP_RELATION -> new SchemaChange.DropRelation(change.getDropRelation());
+            case TRUNCATE_TABLE -> new SchemaChange.TruncateTable(change.getTruncateTable());
+            case CHANGE_NOT_SET ->
+                throw new WharfException(SqlState.DATA_CORRUPTED, "schema change has an unknown kind");
+        };
+    }
+
+    private static ColumnRecord encodeColumn(ColumnDefinition column) {
+        ColumnRecord.Builder builder = ColumnRecord.newBuilder()
+                .setId(column.id())
+                .setName(column.name())
+                .setType(encodeType(column.type()))
+                .setNotNull(column.notNull());
+        if (column.defaultSql() != null) {
+            builder.setDefaultSql(column.defaultSql());
+        }
+        if (column.missingValueText() != null) {
+            builder.setMissingValueText(column.missingValueText());
+        }
+        return builder.build();
+    }
+
+    private static ColumnDefinition decodeColumn(ColumnRecord column) {
+        return new ColumnDefinition(
+                column.getId(),
+                column.getName(),
+                decodeType(column.getType()),
+                column.getNotNull(),
+                column.hasDefaultSql() ? column.getDefaultSql() : null,
+                column.hasMissingValueText() ? column.getMissingValueText() : null);
+    }
+}

@@ -1,0 +1,24 @@
+package io.wharf.table.encoding;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+
+/** The versions of this module's stored formats. A reader refuses a version that it does not know. */
+public final class FormatVersions {
+    public static final int TRANSACTION_CHANGES = 1;
+    public static final int CHECKPOINT = 1;
+    public static final int ROW_BATCH = 1;
+    public static final int ROW_ID_SET = 1;
+    public static final int KEY_INDEX = 1;
+
+    private FormatVersions() {}
+
+    public static void checkVersion(String formatName, int version, int supportedVersion) {
+        if (version != supportedVersion) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED,
+                    "%s has format version %d, but this node supports version %d"
+                            .formatted(formatName, version, supportedVersion));
+        }
+    }
+}

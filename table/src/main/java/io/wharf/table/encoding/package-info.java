@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.table.encoding;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,101 @@
+package io.wharf.table.key;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntPredicate;
+
+/**
+ * The primary keys of rows in memory, as a chained hash table. One thread at a time appends, while any number of threads
+ * search earlier {@link Snapshot}s without locks: a chain leads from newer to older positions, and a snapshot skips the
+ * positions past its size.
+ */
+public final class AppendableKeyIndex {
+    private static final int MINIMUM_CAPACITY = 16;
+
+    private final VectorBuilder codes = new VectorBuilder(SqlType.BIGINT, 0);
+    private final VectorBuilder strings = new VectorBuilder(SqlType.BYTEA, 0);
+    private KeyRange range = KeyRange.EMPTY;
+
+    /** For each bucket, the newest position plus one. */
+    private AtomicIntegerArray chainHeads = new AtomicIntegerArray(0);
+
+    /** For each position, the next older position in its bucket plus one. */
+    private int[] chainLinks = {};
+
+    /** Appends {@code keys} at the next positions, and returns the snapshot of all keys. */
+    public Snapshot appendKeys(KeyBatch keys) {
+        int firstUnlinkedPosition = codes.size();
+        codes.appendRange(new LongVector(SqlType.BIGINT, keys.size(), null, keys.getCodes()), 0, keys.size());
+        BytesVector newStrings = keys.getStrings();
+        if (newStrings != null) {
+            strings.appendRange(newStrings, 0, keys.size());
+        }
+        int size = codes.size();
+        if (size > chainLinks.length) {
+            chainLinks = new int[HashCommon.nextPowerOfTwo(Math.max(MINIMUM_CAPACITY, size))];
+            chainHeads = new AtomicIntegerArray(2 * chainLinks.length);
+            firstUnlinkedPosition = 0;
+        }
+        long[] allCodes = ((LongVector) codes.build()).getValues();
+        for (int position = firstUnlinkedPosition; position < size; position++) {
+            int bucket = computeBucket(allCodes[position], chainHeads);
+            chainLinks[position] = chainHeads.getPlain(bucket);
+            chainHeads.setRelease(bucket, position + 1);
+        }
+        range = range.union(keys.computeRange());
+        KeyBatch allKeys =
+                new KeyBatch(size, allCodes, newStrings == null ? null : (BytesVector) strings.build(), null);
+        return new Snapshot(allKeys, range, chainHeads, chainLinks);
+    }
+
+    private static int computeBucket(long code, AtomicIntegerArray chainHeads) {
+        return (int) HashCommon.mix(code) & (chainHeads.length() - 1);
+    }
+
+    /** The keys that had been appended at one time. Thread-safe. */
+    public static final class Snapshot {
+        private final KeyBatch keys;
+        private final KeyRange range;
+        private final AtomicIntegerArray chainHeads;
+        private final int[] chainLinks;
+
+        private Snapshot(KeyBatch keys, KeyRange range, AtomicIntegerArray chainHeads, int[] chainLinks) {
+            this.keys = keys;
+            this.range = range;
+            this.chainHeads = chainHeads;
+            this.chainLinks = chainLinks;
+        }
+
+        public KeyBatch getKeys() {
+            return keys;
+        }
+
+        public KeyRange getRange() {
+            return range;
+        }
+
+        /** See {@link KeyIndex#findKeys}. */
+        public void findKeys(KeyLookup lookup, int fromRank, int toRank, IntPredicate isDeleted, long firstAddress) {
+            KeyBatch searchedKeys = lookup.getKeys();
+            for (int rank = fromRank; rank < toRank; rank++) {
+                if (!lookup.isPending(rank)) {
+                    continue;
+                }
+                int keyIndex = lookup.getKeyIndex(rank);
+                int position = chainHeads.getAcquire(computeBucket(searchedKeys.getCodes()[keyIndex], chainHeads)) - 1;
+                for (; position >= 0; position = chainLinks[position] - 1) {
+                    if (position < keys.size()
+                            && keys.hasSameKey(position, searchedKeys, keyIndex)
+                            && !isDeleted.test(position)) {
+                        lookup.setAddress(rank, firstAddress + position);
+                        break;
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.wharf.table.key;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * The arithmetic of a key index's blocked Bloom filter. A key sets up to four bits in each of the two words of one block,
+ * so a probe reads one cache line, and its masks serve every file.
+ */
+final class BloomFilter {
+    static final int BLOCK_BYTES = 2 * Long.BYTES;
+    private static final int KEYS_PER_BLOCK = 8;
+    private static final long SECOND_MASK_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private BloomFilter() {}
+
+    static int computeBlockCount(int keyCount) {
+        return keyCount / KEYS_PER_BLOCK + 1;
+    }
+
+    static long computeHash(long code) {
+        return HashCommon.murmurHash3(code);
+    }
+
+    static int computeBlockIndex(long hash, int blockCount) {
+        return (int) (((hash >>> 32) * blockCount) >>> 32);
+    }
+
+    static long computeFirstMask(long hash) {
+        return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
+    }
+
+    static long computeSecondMask(long hash) {
+        return computeFirstMask((hash * SECOND_MASK_MULTIPLIER) >>> 40);
+    }
+}

@@ -1,0 +1,167 @@
+package io.wharf.table.key;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Finds two live rows with one key, of which at least one is in an unchecked source. The code space is cut into
+ * partitions whose unchecked keys fit a hash table in the CPU cache. As indexes are sorted by code, a partition is one
+ * sequential slice of each, so the time is linear in the number of keys however many files overlap.
+ */
+public final class DuplicateKeySearch {
+    private static final int FENCES_PER_PARTITION = 128;
+
+    /** A slice with this many times the partition's unchecked keys is probed instead of scanned. */
+    private static final int PROBE_RATIO = 4;
+
+    /** The keys of one segment. */
+    public record Source(KeyIndex index, IntPredicate isDeleted, long firstAddress) {}
+
+    /** {@code address} is the row in an unchecked source. */
+    public record Duplicate(long address, boolean bothUnchecked) {}
+
+    private final List<Source> uncheckedSources;
+    private final List<Source> checkedSources;
+
+    /** The least code of each partition but the first. */
+    private final long[] boundaries;
+
+    /** The live keys of {@code checkedSources} are known to be distinct. */
+    public DuplicateKeySearch(List<Source> uncheckedSources, List<Source> checkedSources) {
+        this.uncheckedSources = uncheckedSources;
+        this.checkedSources = checkedSources;
+        long[] fences = uncheckedSources.stream()
+                .flatMapToLong(source ->
+                        IntStream.range(0, source.index.getFenceCount()).mapToLong(source.index::getFence))
+                .sorted()
+                .toArray();
+        boundaries = new long[Math.max(0, fences.length - 1) / FENCES_PER_PARTITION];
+        Arrays.setAll(boundaries, index -> fences[(index + 1) * FENCES_PER_PARTITION]);
+    }
+
+    public int getPartitionCount() {
+        return boundaries.length + 1;
+    }
+
+    /** Searches one partition. Several threads may search different ones. */
+    public Optional<Duplicate> searchPartition(int partition) {
+        int[] startEntries = new int[uncheckedSources.size()];
+        int[] endEntries = new int[uncheckedSources.size()];
+        int keyCount = 0;
+        for (int sourceIndex = 0; sourceIndex < startEntries.length; sourceIndex++) {
+            KeyIndex index = uncheckedSources.get(sourceIndex).index;
+            startEntries[sourceIndex] = findPartitionStart(index, partition);
+            endEntries[sourceIndex] = findPartitionStart(index, partition + 1);
+            keyCount += endEntries[sourceIndex] - startEntries[sourceIndex];
+        }
+        PartitionTable table = new PartitionTable(keyCount);
+        for (int sourceIndex = 0; sourceIndex < startEntries.length; sourceIndex++) {
+            long address = table.insertSlice(sourceIndex, startEntries[sourceIndex], endEntries[sourceIndex]);
+            if (address >= 0) {
+                return Optional.of(new Duplicate(address, true));
+            }
+        }
+        for (Source source : checkedSources) {
+            int startEntry = findPartitionStart(source.index, partition);
+            int endEntry = findPartitionStart(source.index, partition + 1);
+            long address = (endEntry - startEntry) / PROBE_RATIO > keyCount
+                    ? table.probeSource(source)
+                    : table.scanSlice(source, startEntry, endEntry);
+            if (address >= 0) {
+                return Optional.of(new Duplicate(address, false));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private int findPartitionStart(KeyIndex index, int partition) {
+        if (partition == 0) {
+            return 0;
+        }
+        return partition == getPartitionCount() ? index.size() : index.findFirstEntry(boundaries[partition - 1]);
+    }
+
+    /** The live unchecked rows of one partition. Each method returns the address of a duplicate among them, or -1. */
+    private final class PartitionTable {
+        private final int[] slots;
+        private final long[] codes;
+        private final int[] sourceIndexes;
+        private final int[] positions;
+        private int rowCount;
+
+        PartitionTable(int capacity) {
+            slots = new int[HashCommon.nextPowerOfTwo(Math.max(2, 4 * capacity))];
+            codes = new long[capacity];
+            sourceIndexes = new int[capacity];
+            positions = new int[capacity];
+        }
+
+        long insertSlice(int sourceIndex, int startEntry, int endEntry) {
+            Source source = uncheckedSources.get(sourceIndex);
+            for (int entry = startEntry; entry < endEntry; entry++) {
+                int position = source.index.getPosition(entry);
+                if (source.isDeleted.test(position)) {
+                    continue;
+                }
+                long code = source.index.getCode(entry);
+                int slot = findSlot(code, source, position);
+                if (slots[slot] != 0) {
+                    return source.firstAddress + position;
+                }
+                codes[rowCount] = code;
+                sourceIndexes[rowCount] = sourceIndex;
+                positions[rowCount] = position;
+                slots[slot] = ++rowCount;
+            }
+            return -1;
+        }
+
+        long scanSlice(Source source, int startEntry, int endEntry) {
+            for (int entry = startEntry; entry < endEntry; entry++) {
+                int position = source.index.getPosition(entry);
+                int row = slots[findSlot(source.index.getCode(entry), source, position)] - 1;
+                if (row >= 0 && !source.isDeleted.test(position)) {
+                    return getAddress(row);
+                }
+            }
+            return -1;
+        }
+
+        long probeSource(Source source) {
+            KeyIndex index = source.index;
+            for (int row = 0; row < rowCount; row++) {
+                long code = codes[row];
+                int entry = index.mightContain(code) ? index.findFirstEntry(code) : index.size();
+                for (; entry < index.size() && index.getCode(entry) == code; entry++) {
+                    int position = index.getPosition(entry);
+                    if (!source.isDeleted.test(position) && hasSameKey(row, source, position)) {
+                        return getAddress(row);
+                    }
+                }
+            }
+            return -1;
+        }
+
+        /** Returns the slot of the row with the key at {@code position} of {@code source}, or the empty slot for it. */
+        private int findSlot(long code, Source source, int position) {
+            int slot = (int) HashCommon.mix(code) & (slots.length - 1);
+            while (slots[slot] != 0
+                    && !(codes[slots[slot] - 1] == code && hasSameKey(slots[slot] - 1, source, position))) {
+                slot = (slot + 1) & (slots.length - 1);
+            }
+            return slot;
+        }
+
+        private boolean hasSameKey(int row, Source source, int position) {
+            return source.index.hasSameKey(position, uncheckedSources.get(sourceIndexes[row]).index, positions[row]);
+        }
+
+        private long getAddress(int row) {
+            return uncheckedSources.get(sourceIndexes[row]).firstAddress + positions[row];
+        }
+    }
+}

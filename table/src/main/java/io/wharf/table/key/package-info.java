@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.table.key;
+
+import org.jspecify.annotations.NullMarked;
