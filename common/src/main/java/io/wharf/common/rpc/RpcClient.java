@@ -58,6 +58,7 @@ public final class RpcClient implements AutoCloseable {
     private final EventLoop eventLoop;
     private final InetSocketAddress address;
     private final Listener listener;
+    private final boolean isBulk;
     private final AtomicLong nextCallId = new AtomicLong();
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean closed;
@@ -66,7 +67,9 @@ public final class RpcClient implements AutoCloseable {
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private @Nullable Session session;
 
-    RpcClient(RpcTransport transport, EventLoop eventLoop, InetSocketAddress address, Listener listener) {
+    RpcClient(
+            RpcTransport transport, EventLoop eventLoop, InetSocketAddress address, Listener listener, boolean isBulk) {
+        this.isBulk = isBulk;
         this.transport = transport;
         this.eventLoop = eventLoop;
         this.address = address;
@@ -179,7 +182,7 @@ public final class RpcClient implements AutoCloseable {
 
         void openChannel() {
             ChannelFuture connecting =
-                    transport.createClientBootstrap(eventLoop, this).connect(address);
+                    transport.createClientBootstrap(eventLoop, isBulk, this).connect(address);
             channel = connecting.channel();
             var _ = connecting.addListener(future -> {
                 Throwable cause = future.cause();

@@ -24,10 +24,12 @@ public final class RpcServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
     private final RpcTransport transport;
+    private final RpcTransport bulkTransport;
     private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
-    RpcServer(RpcTransport transport) {
+    RpcServer(RpcTransport transport, RpcTransport bulkTransport) {
+        this.bulkTransport = bulkTransport;
         this.transport = transport;
     }
 
@@ -42,7 +44,7 @@ public final class RpcServer implements AutoCloseable {
     @CanIgnoreReturnValue
     public InetSocketAddress bindAddress(InetSocketAddress address) {
         ChannelFuture binding = transport
-                .createServerBootstrap(channel -> {
+                .createServerBootstrap(bulkTransport, channel -> {
                     channels.add(channel);
                     return new RequestDispatcher(new RpcConnection(transport, channel));
                 })

@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Event loop threads and credentials shared by servers and clients. Closing it closes all their connections. */
@@ -66,7 +67,17 @@ public final class RpcTransport implements AutoCloseable {
 
     /** Creates a server that accepts connections after {@link RpcServer#bindAddress}. */
     public RpcServer createServer() {
-        return new RpcServer(this);
+        return new RpcServer(this, this);
+    }
+
+    /** Creates a server that serves the connections of bulk clients on the threads of {@code bulkTransport}. */
+    public RpcServer createServer(RpcTransport bulkTransport) {
+        return new RpcServer(this, bulkTransport);
+    }
+
+    /** Creates a client whose traffic the server keeps off the threads of its other connections. */
+    public RpcClient createBulkClient(InetSocketAddress address) {
+        return new RpcClient(this, eventLoops.next(), address, (methodId, payload) -> {}, true);
     }
 
     /** Creates a client that connects on its first call. */
@@ -75,7 +86,7 @@ public final class RpcTransport implements AutoCloseable {
     }
 
     public RpcClient createClient(InetSocketAddress address, RpcClient.Listener listener) {
-        return new RpcClient(this, eventLoops.next(), address, listener);
+        return new RpcClient(this, eventLoops.next(), address, listener, false);
     }
 
     /** Returns the bytes received on all connections, including frame headers and excluding TLS overhead. */
@@ -91,23 +102,28 @@ public final class RpcTransport implements AutoCloseable {
         sentBytes.add(byteCount);
     }
 
-    Bootstrap createClientBootstrap(EventLoop eventLoop, ChannelHandler frameHandler) {
+    Bootstrap createClientBootstrap(EventLoop eventLoop, boolean isBulk, ChannelHandler frameHandler) {
         return new Bootstrap()
                 .group(eventLoop)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(createInitializer(false, channel -> frameHandler));
+                .handler(createInitializer(false, () -> new Handshake(hmac, isBulk), channel -> frameHandler));
     }
 
-    ServerBootstrap createServerBootstrap(Function<Channel, ChannelHandler> frameHandlerFactory) {
+    ServerBootstrap createServerBootstrap(
+            RpcTransport bulkTransport, Function<Channel, ChannelHandler> frameHandlerFactory) {
         return new ServerBootstrap()
                 .group(eventLoops)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(createInitializer(true, frameHandlerFactory));
+                .childHandler(createInitializer(
+                        true, () -> new Handshake(hmac, bulkTransport.eventLoops), frameHandlerFactory));
     }
 
-    private ChannelHandler createInitializer(boolean isServer, Function<Channel, ChannelHandler> frameHandlerFactory) {
+    private ChannelHandler createInitializer(
+            boolean isServer,
+            Supplier<Handshake> handshakeFactory,
+            Function<Channel, ChannelHandler> frameHandlerFactory) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -123,7 +139,7 @@ public final class RpcTransport implements AutoCloseable {
                 channel.pipeline()
                         .addLast(
                                 new FrameDecoder(receivedBytes),
-                                new Handshake(hmac, isServer),
+                                handshakeFactory.get(),
                                 frameHandlerFactory.apply(channel));
             }
         };

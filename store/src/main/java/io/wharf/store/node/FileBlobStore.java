@@ -1,0 +1,269 @@
+package io.wharf.store.node;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.store.FileChannels;
+import io.wharf.store.proto.BlobBlocks;
+import io.wharf.store.protocol.BlobFormat;
+import io.wharf.store.replica.BlobStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One file for each blob: a header that names the key, then the encoded blocks. A blob is written under {@code uploads},
+ * synced chunk by chunk so that no large sync delays a commit, and renamed into {@code blobs} once complete.
+ */
+final class FileBlobStore implements BlobStore {
+    private static final Logger LOG = LoggerFactory.getLogger(FileBlobStore.class);
+    private static final int MAGIC_AND_VERSION = 0x57424C01;
+    private static final int HEADER_BYTES = 4096;
+    private static final long UPLOAD_IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private static final class Upload {
+        final Path file;
+        final BitSet receivedChunks = new BitSet();
+        volatile long lastWriteNanos = System.nanoTime();
+
+        Upload(Path file) {
+            this.file = file;
+        }
+    }
+
+    private final NodeDirectory directory;
+    private final Path blobDirectory;
+    private final Path uploadDirectory;
+    private final Path trashDirectory;
+    private final Consumer<BlobBlocks> damageListener;
+    private final Map<ByteString, Upload> uploads = new ConcurrentHashMap<>();
+    /** Blobs whose files are corrupt, or not yet durable under their final name. */
+    private final Set<ByteString> unusableBlobIds = ConcurrentHashMap.newKeySet();
+
+    private final AtomicLong fileCounter = new AtomicLong();
+
+    /** {@code damageListener} learns of each blob that a read finds corrupt. */
+    FileBlobStore(NodeDirectory directory, Consumer<BlobBlocks> damageListener) throws IOException {
+        this.directory = directory;
+        this.damageListener = damageListener;
+        blobDirectory = directory.openSubdirectory("blobs");
+        uploadDirectory = directory.openSubdirectory("uploads");
+        trashDirectory = directory.openSubdirectory("trash");
+        deleteFiles(uploadDirectory);
+        deleteFiles(trashDirectory);
+    }
+
+    @Override
+    public boolean hasBlob(ByteString blobId) {
+        return !unusableBlobIds.contains(blobId) && Files.exists(getBlobFile(blobId));
+    }
+
+    @Override
+    public boolean writeChunk(BlobBlocks chunk) {
+        ByteString blobId = ByteString.copyFrom(chunk.getBlobId().toByteArray());
+        if (hasBlob(blobId)) {
+            return true;
+        }
+        Upload upload = uploads.computeIfAbsent(blobId, _ -> new Upload(uploadDirectory.resolve(createFileName())));
+        upload.lastWriteNanos = System.nanoTime();
+        try {
+            try (FileChannel file =
+                    FileChannel.open(upload.file, StandardOpenOption.WRITE, StandardOpenOption.CREATE)) {
+                if (chunk.getFirstBlock() == 0) {
+                    FileChannels.writeFully(file, 0, encodeHeader(chunk.getKey()));
+                }
+                FileChannels.writeFully(
+                        file, getFileOffset(chunk), chunk.getData().asReadOnlyByteBuffer());
+                file.force(false);
+            }
+            return recordChunk(blobId, upload, chunk);
+        } catch (IOException e) {
+            abandonUpload(blobId, upload);
+            throw new UncheckedIOException(e);
+        } catch (UncheckedIOException e) {
+            abandonUpload(blobId, upload);
+            throw e;
+        }
+    }
+
+    /** Notes a durable chunk, and seals the blob if it was the last one. */
+    private boolean recordChunk(ByteString blobId, Upload upload, BlobBlocks chunk) throws IOException {
+        synchronized (upload) {
+            if (!upload.equals(uploads.get(blobId))) {
+                // The upload was sealed or abandoned during this write, which may have created its file again.
+                Files.deleteIfExists(upload.file);
+                return hasBlob(blobId);
+            }
+            upload.receivedChunks.set((int) (chunk.getFirstBlock() / BlobFormat.CHUNK_BLOCK_COUNT));
+            long chunkCount = Math.ceilDiv(BlobFormat.countBlocks(chunk.getSizeBytes()), BlobFormat.CHUNK_BLOCK_COUNT);
+            if (upload.receivedChunks.cardinality() < chunkCount) {
+                return false;
+            }
+            // Until the directory is synced, a promise must not confirm the blob.
+            unusableBlobIds.add(blobId);
+            Files.move(upload.file, getBlobFile(blobId), StandardCopyOption.ATOMIC_MOVE);
+            NodeDirectory.syncPath(blobDirectory);
+            unusableBlobIds.remove(blobId);
+            uploads.remove(blobId);
+            return true;
+        }
+    }
+
+    private void abandonUpload(ByteString blobId, Upload upload) {
+        synchronized (upload) {
+            uploads.remove(blobId, upload);
+            moveToTrash(upload.file);
+        }
+    }
+
+    @Override
+    public @Nullable ByteString readBlocks(BlobBlocks blocks) {
+        ByteBuffer buffer = ByteBuffer.allocate(BlobFormat.getEncodedLength(blocks));
+        try (FileChannel file = FileChannel.open(getBlobFile(blocks.getBlobId()))) {
+            FileChannels.readFully(file, getFileOffset(blocks), buffer);
+            ByteString data = UnsafeByteOperations.unsafeWrap(buffer.array());
+            if (BlobFormat.verifyBlocks(blocks.toBuilder().setData(data).build())) {
+                return data;
+            }
+            reportDamage(blocks, "checksum mismatch");
+        } catch (NoSuchFileException e) {
+            return null;
+        } catch (IOException | UncheckedIOException e) {
+            if (!Thread.currentThread().isInterrupted()) {
+                reportDamage(blocks, e.toString());
+            }
+        }
+        return null;
+    }
+
+    /** The file stays until a good copy replaces it, since its other blocks may be the only readable ones. */
+    private void reportDamage(BlobBlocks blocks, String cause) {
+        if (unusableBlobIds.add(blocks.getBlobId())) {
+            LOG.error(
+                    "the blob of key {} is corrupt from block {}: {}",
+                    blocks.getKey().toStringUtf8(),
+                    blocks.getFirstBlock(),
+                    cause);
+            damageListener.accept(blocks);
+        }
+    }
+
+    @Override
+    public void removeBlob(ByteString blobId) {
+        moveToTrash(getBlobFile(blobId));
+        unusableBlobIds.remove(blobId);
+    }
+
+    @Override
+    public boolean hasSpace() {
+        return directory.hasSpaceForBlobs();
+    }
+
+    /** Deletes the files of removed blobs and of uploads that have stopped. */
+    void reclaimSpace() throws IOException {
+        uploads.forEach((blobId, upload) -> {
+            if (System.nanoTime() - upload.lastWriteNanos > UPLOAD_IDLE_TIMEOUT_NANOS) {
+                abandonUpload(blobId, upload);
+            }
+        });
+        deleteFiles(trashDirectory);
+    }
+
+    /** Visits the key and id of each blob that was written before {@code cutoffTime}. */
+    void visitBlobs(Instant cutoffTime, Consumer<BlobBlocks> visitor) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(blobDirectory)) {
+            for (Path path : files) {
+                try (FileChannel file = FileChannel.open(path)) {
+                    if (Files.getLastModifiedTime(path).toInstant().isBefore(cutoffTime)) {
+                        ByteString blobId =
+                                ByteString.fromHex(path.getFileName().toString());
+                        visitor.accept(BlobBlocks.newBuilder()
+                                .setKey(readKey(file))
+                                .setBlobId(blobId)
+                                .build());
+                    }
+                } catch (NoSuchFileException e) {
+                    // The blob was removed after the listing.
+                } catch (UncheckedIOException | NumberFormatException e) {
+                    LOG.warn("{} is not a readable blob: {}", path, e.toString());
+                }
+            }
+        }
+    }
+
+    private static ByteBuffer encodeHeader(ByteString key) {
+        return ByteBuffer.allocate(HEADER_BYTES)
+                .putInt(MAGIC_AND_VERSION)
+                .putInt(computeChecksum(key))
+                .putInt(key.size())
+                .put(key.toByteArray())
+                .clear();
+    }
+
+    /** The key decides whether a blob is unreferenced, so a corrupt one must not be returned. */
+    private static ByteString readKey(FileChannel file) {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        FileChannels.readFully(file, 0, header);
+        int magic = header.flip().getInt();
+        int checksum = header.getInt();
+        int keyLength = header.getInt();
+        ByteString key = ByteString.copyFrom(header, Math.clamp(keyLength, 0, header.remaining()));
+        if (magic != MAGIC_AND_VERSION || checksum != computeChecksum(key)) {
+            throw new UncheckedIOException(new IOException("invalid blob header"));
+        }
+        return key;
+    }
+
+    private static int computeChecksum(ByteString key) {
+        return Hashing.crc32c().hashBytes(key.toByteArray()).asInt();
+    }
+
+    private void moveToTrash(Path file) {
+        try {
+            Files.move(file, trashDirectory.resolve(createFileName()), StandardCopyOption.ATOMIC_MOVE);
+        } catch (NoSuchFileException e) {
+            // There is nothing to remove.
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void deleteFiles(Path parent) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(parent)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    private String createFileName() {
+        return Long.toString(fileCounter.incrementAndGet());
+    }
+
+    private Path getBlobFile(ByteString blobId) {
+        return blobDirectory.resolve(HexFormat.of().formatHex(blobId.toByteArray()));
+    }
+
+    private static long getFileOffset(BlobBlocks blocks) {
+        return HEADER_BYTES + blocks.getFirstBlock() * BlobFormat.ENCODED_BLOCK_BYTES;
+    }
+}

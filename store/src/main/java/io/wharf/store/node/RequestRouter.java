@@ -1,0 +1,105 @@
+package io.wharf.store.node;
+
+import com.google.protobuf.ByteString;
+import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.Request;
+import io.wharf.store.protocol.BlobFormat;
+import io.wharf.store.protocol.Messages;
+import io.wharf.store.replica.CorruptRecordException;
+import io.wharf.store.replica.NodeReplicas;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Passes each request to the threads of its class, so that votes never wait behind bulk traffic, and counts them. */
+final class RequestRouter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestRouter.class);
+
+    /** The cost of any request in the fair schedule, in addition to the bytes that it transfers. */
+    private static final int BASE_COST_BYTES = 64 << 10;
+
+    private final NodeReplicas replicas;
+    private final Consumer<Throwable> failureHandler;
+    private final WriteLoop writeLoop;
+    private final FairScheduler queries = new FairScheduler("store-query", 4);
+    private final FairScheduler bulkReads = new FairScheduler("store-bulk-read", 3);
+
+    /** Each thread has one chunk between its write and its sync, which bounds the data ahead of a commit's sync. */
+    private final FairScheduler bulkWrites = new FairScheduler("store-bulk-write", 2);
+
+    private final Map<Request.OperationCase, LongAdder> requestCounts = new EnumMap<>(Request.OperationCase.class);
+
+    RequestRouter(NodeReplicas replicas, Consumer<Throwable> failureHandler) {
+        this.replicas = replicas;
+        this.failureHandler = failureHandler;
+        this.writeLoop = new WriteLoop(replicas, failureHandler);
+        for (Request.OperationCase operation : Request.OperationCase.values()) {
+            requestCounts.put(operation, new LongAdder());
+        }
+    }
+
+    /** Processes a request without blocking. */
+    CompletableFuture<ByteString> routeRequest(ByteString payload) {
+        Request request = Messages.parseMessage(Request.parser(), payload);
+        Objects.requireNonNull(requestCounts.get(request.getOperationCase())).increment();
+        CompletableFuture<ByteString> response = new CompletableFuture<>();
+        Consumer<Reply> replyConsumer = reply -> response.complete(reply.toByteString());
+        boolean isQueued;
+        if (NodeReplicas.isWrite(request)) {
+            isQueued = writeLoop.submitRequest(request, payload.size(), replyConsumer);
+        } else {
+            FairScheduler scheduler =
+                    request.hasWriteBlocks() ? bulkWrites : request.hasBulkGroup() ? bulkReads : queries;
+            long cost = BASE_COST_BYTES
+                    + payload.size()
+                    + (long) request.getReadBlocks().getBlockCount() * BlobFormat.BLOCK_BYTES;
+            isQueued = scheduler.submitTask(
+                    request.getBulkGroup(), cost, () -> replyConsumer.accept(answerQuery(request)));
+        }
+        if (!isQueued) {
+            replyConsumer.accept(replicas.createFailureReply());
+        }
+        return response;
+    }
+
+    /** Returns the number of requests of each kind, and as {@code client_requests} the sum of the kinds that clients send. */
+    Map<String, Long> getCounters() {
+        Map<String, Long> counters = new TreeMap<>();
+        requestCounts.forEach((operation, count) -> {
+            counters.put(operation.name().toLowerCase(Locale.ROOT), count.sum());
+            switch (operation) {
+                case PREPARE, ACCEPT, ADVANCE_EPOCH, READ_KEY, LIST_KEYS, READ_BLOCKS, WRITE_BLOCKS, FETCH_RECORDS ->
+                    counters.merge("client_requests", count.sum(), Long::sum);
+                default -> {}
+            }
+        });
+        counters.values().removeIf(count -> count == 0);
+        return counters;
+    }
+
+    private Reply answerQuery(Request request) {
+        try {
+            return replicas.processQuery(request);
+        } catch (CorruptRecordException | Error e) {
+            failureHandler.accept(e);
+        } catch (RuntimeException e) {
+            LOG.error("{} failed", request.getOperationCase(), e);
+        }
+        return replicas.createFailureReply();
+    }
+
+    @Override
+    public void close() {
+        writeLoop.close();
+        queries.close();
+        bulkReads.close();
+        bulkWrites.close();
+    }
+}

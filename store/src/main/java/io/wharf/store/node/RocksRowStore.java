@@ -1,0 +1,203 @@
+package io.wharf.store.node;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.store.replica.CorruptRecordException;
+import io.wharf.store.replica.RowStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Rows in RocksDB. Content has a column family of its own with blob files, so that neither scans nor compactions of
+ * the small rows read it. A synced write enters the memtable only after the log is synced, so reads see durable rows.
+ */
+final class RocksRowStore implements RowStore, AutoCloseable {
+    private static final long MIB = 1 << 20;
+
+    private final NodeDirectory directory;
+    private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
+    private final RocksDB database;
+    private final ColumnFamilyHandle metadataFamily;
+    private final ColumnFamilyHandle contentFamily;
+    private final WriteOptions syncedWrite;
+
+    RocksRowStore(NodeDirectory directory) throws IOException {
+        this.directory = directory;
+        RocksDB.loadLibrary();
+        Path path = directory.openSubdirectory(
+                directory.getRecordsPath().getFileName().toString());
+        List<ColumnFamilyHandle> families = new ArrayList<>();
+        try {
+            database = registerResource(RocksDB.open(
+                    createDatabaseOptions(),
+                    path.toString(),
+                    List.of(
+                            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, createMetadataOptions()),
+                            new ColumnFamilyDescriptor(
+                                    "content".getBytes(StandardCharsets.UTF_8), createContentOptions())),
+                    families));
+        } catch (RocksDBException e) {
+            close();
+            throw convertException(e);
+        }
+        metadataFamily = registerResource(families.getFirst());
+        contentFamily = registerResource(families.getLast());
+        syncedWrite = registerResource(new WriteOptions()).setSync(true);
+    }
+
+    private DBOptions createDatabaseOptions() {
+        return registerResource(new DBOptions())
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(3)
+                .setMaxOpenFiles(2048)
+                .setMaxBackgroundJobs(3)
+                .setMaxTotalWalSize(64 * MIB)
+                // Overwriting a recycled log changes no file metadata, which makes its syncs cheaper.
+                .setRecycleLogFileNum(4)
+                // A flush that synced only at its end would hold up the log's syncs.
+                .setBytesPerSync(MIB / 2)
+                .setStrictBytesPerSync(true)
+                .setAvoidUnnecessaryBlockingIO(true);
+    }
+
+    private ColumnFamilyOptions createMetadataOptions() {
+        return registerResource(new ColumnFamilyOptions())
+                .setWriteBufferSize(8 * MIB)
+                .setMaxWriteBufferNumber(4)
+                // Early compaction removes the deletion markers of trimmed logs, which a listing has to skip.
+                .setLevel0FileNumCompactionTrigger(2)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(registerResource(new LRUCache(64 * MIB)))
+                        .setFilterPolicy(registerResource(new BloomFilter())));
+    }
+
+    private ColumnFamilyOptions createContentOptions() {
+        return registerResource(new ColumnFamilyOptions())
+                .setWriteBufferSize(16 * MIB)
+                .setMaxWriteBufferNumber(8)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(4096)
+                .setEnableBlobGarbageCollection(true)
+                .setBlobGarbageCollectionAgeCutoff(0.05);
+    }
+
+    @Override
+    public @Nullable ByteString getRow(ByteString key) {
+        try {
+            byte[] row = database.get(getFamily(key), key.toByteArray());
+            return row == null ? null : UnsafeByteOperations.unsafeWrap(row);
+        } catch (RocksDBException e) {
+            throw convertException(e);
+        }
+    }
+
+    @Override
+    public void scanRows(ByteString prefix, ByteString firstKey, BiPredicate<ByteString, ByteString> visitor) {
+        try (Slice upperBound = new Slice(getUpperBound(prefix));
+                ReadOptions options = new ReadOptions().setIterateUpperBound(upperBound);
+                RocksIterator iterator = database.newIterator(metadataFamily, options)) {
+            iterator.seek(firstKey.toByteArray());
+            while (iterator.isValid()
+                    && visitor.test(
+                            UnsafeByteOperations.unsafeWrap(iterator.key()),
+                            UnsafeByteOperations.unsafeWrap(iterator.value()))) {
+                iterator.next();
+            }
+            iterator.status();
+        } catch (RocksDBException e) {
+            throw convertException(e);
+        }
+    }
+
+    @Override
+    public void writeRows(Map<ByteString, Optional<ByteString>> changes) {
+        try (WriteBatch batch = new WriteBatch()) {
+            for (Map.Entry<ByteString, Optional<ByteString>> change : changes.entrySet()) {
+                ByteString key = change.getKey();
+                if (change.getValue().isPresent()) {
+                    batch.put(
+                            getFamily(key),
+                            key.toByteArray(),
+                            change.getValue().get().toByteArray());
+                } else {
+                    batch.delete(getFamily(key), key.toByteArray());
+                }
+            }
+            database.write(syncedWrite, batch);
+        } catch (RocksDBException e) {
+            throw convertException(e);
+        }
+    }
+
+    @Override
+    public boolean hasSpace() {
+        return directory.hasSpaceForRecords();
+    }
+
+    /** Closes the database. No other method may be running. */
+    @Override
+    public void close() {
+        while (!resources.isEmpty()) {
+            resources.pop().close();
+        }
+    }
+
+    private <T extends AbstractNativeReference> T registerResource(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    private ColumnFamilyHandle getFamily(ByteString key) {
+        return key.byteAt(0) == CONTENT_ROW_KIND ? contentFamily : metadataFamily;
+    }
+
+    /** Returns the lowest key above all keys with {@code prefix}, whose first byte is a letter. */
+    private static byte[] getUpperBound(ByteString prefix) {
+        int length = prefix.size();
+        while (prefix.byteAt(length - 1) == (byte) 0xFF) {
+            length--;
+        }
+        byte[] bound = prefix.substring(0, length).toByteArray();
+        bound[length - 1]++;
+        return bound;
+    }
+
+    private static RuntimeException convertException(RocksDBException exception) {
+        Status status = exception.getStatus();
+        return status != null && status.getCode() == Status.Code.Corruption
+                ? new CorruptRecordException(String.valueOf(exception.getMessage()), exception)
+                : new UncheckedIOException(new IOException(exception.getMessage(), exception));
+    }
+}

@@ -1,0 +1,160 @@
+package io.wharf.store.node;
+
+import io.wharf.common.rpc.RpcServer;
+import io.wharf.common.rpc.RpcTransport;
+import io.wharf.store.StorageNodeStatus;
+import io.wharf.store.protocol.RpcEnvironment;
+import io.wharf.store.replica.CorruptRecordException;
+import io.wharf.store.replica.NodeReplicas;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server of the replicated object store. It starts as recovering, and is up once it has caught up with its peers. If
+ * it finds its records corrupt, it discards them and rejoins; any other disk failure stops it.
+ */
+public final class StorageNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
+
+    private final StorageNodeConfig config;
+    private final NodeDirectory directory;
+    private final RpcEnvironment environment;
+    private final RpcTransport voteTransport;
+    private final RpcTransport bulkTransport;
+    private final CompletableFuture<Void> closeRequest = new CompletableFuture<>();
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private volatile NodeRuntime runtime;
+
+    private StorageNode(StorageNodeConfig config, RpcTransport transport) throws IOException {
+        this.config = config;
+        directory = new NodeDirectory(config);
+        environment = new RpcEnvironment(config.nodeAddresses(), transport);
+        voteTransport = transport.createSibling("store-server", 2);
+        bulkTransport = transport.createSibling("store-server-bulk", 2);
+        try {
+            runtime = openRuntime();
+        } catch (IOException | RuntimeException e) {
+            closeTransports();
+            throw e;
+        }
+    }
+
+    /**
+     * Initialises the directory of a node of a new cluster. A node that replaces a lost one must not be formatted: it
+     * starts with an empty directory and copies from its peers.
+     *
+     * @throws IllegalStateException if the directory already holds records
+     */
+    public static void formatDirectory(StorageNodeConfig config) {
+        try {
+            NodeDirectory directory = new NodeDirectory(config);
+            if (Files.exists(directory.getRecordsPath())) {
+                throw new IllegalStateException(
+                        "cannot format " + config.directory() + ": it already holds storage records");
+            }
+            try (RocksRowStore rows = new RocksRowStore(directory)) {
+                NodeReplicas.formatRows(config.getLayout(), config.nodeIndex(), rows);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns once the node listens. It uses only the credentials of {@code transport}. */
+    public static StorageNode startNode(StorageNodeConfig config, RpcTransport transport) {
+        StorageNode node;
+        try {
+            node = new StorageNode(config, transport);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Thread.ofPlatform().daemon().name("store-supervisor").start(node::superviseRuntime);
+        try {
+            node.listenForRequests();
+        } catch (RuntimeException e) {
+            node.close();
+            throw e;
+        }
+        return node;
+    }
+
+    public StorageNodeStatus getStatus() {
+        return StorageNodeStatus.convertMessage(runtime.getStatus());
+    }
+
+    /** Waits until the node is closed, or throws {@link CompletionException} with the failure that stopped it. */
+    public void awaitTermination() {
+        termination.join();
+    }
+
+    @Override
+    public void close() {
+        closeRequest.complete(null);
+        termination.exceptionally(_ -> null).join();
+    }
+
+    private void listenForRequests() {
+        RpcServer server = voteTransport.createServer(bulkTransport);
+        server.registerHandler(
+                RpcEnvironment.REQUEST_METHOD_ID,
+                (_, request) -> runtime.getRouter().routeRequest(request));
+        server.registerHandler(
+                RpcEnvironment.STATUS_METHOD_ID,
+                (_, _) -> CompletableFuture.completedFuture(runtime.getStatus().toByteString()));
+        server.bindAddress(config.nodeAddresses().get(config.nodeIndex()));
+    }
+
+    private NodeRuntime openRuntime() throws IOException {
+        try {
+            return new NodeRuntime(config, directory, environment);
+        } catch (CorruptRecordException e) {
+            return replaceCorruptRuntime(e);
+        }
+    }
+
+    private NodeRuntime replaceCorruptRuntime(CorruptRecordException corruption) throws IOException {
+        LOG.error("discarding the records in {} and rejoining: {}", config.directory(), corruption.getMessage());
+        directory.discardRecords();
+        return new NodeRuntime(config, directory, environment);
+    }
+
+    private void superviseRuntime() {
+        Throwable failure = null;
+        try {
+            while (!closeRequest.isDone()) {
+                try {
+                    CompletableFuture.anyOf(closeRequest, runtime.getTermination())
+                            .join();
+                } catch (CompletionException e) {
+                    if (!(e.getCause() instanceof CorruptRecordException corruption)) {
+                        throw e;
+                    }
+                    runtime.close();
+                    runtime = replaceCorruptRuntime(corruption);
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.error("storage node {} stops after a failure", config.nodeIndex(), e);
+            failure = e;
+        }
+        voteTransport.close();
+        runtime.close();
+        closeTransports();
+        if (failure == null) {
+            termination.complete(null);
+        } else {
+            termination.completeExceptionally(failure);
+        }
+    }
+
+    private void closeTransports() {
+        voteTransport.close();
+        bulkTransport.close();
+        environment.close();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.store.node;
+
+import org.jspecify.annotations.NullMarked;

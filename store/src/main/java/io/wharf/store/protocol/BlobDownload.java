@@ -1,0 +1,99 @@
+package io.wharf.store.protocol;
+
+import io.wharf.store.proto.BlobBlocks;
+import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.protocol.Environment.Exchange;
+import io.wharf.store.protocol.Environment.Response;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Reads a range of a blob with several chunks in flight, and asks another replica for a chunk that fails or is late. */
+public final class BlobDownload {
+    private static final int WINDOW_CHUNK_COUNT = 4;
+    private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final ShardClient shard;
+    private final String group;
+    private final BlobBlocks blob;
+    private final Exchange exchange;
+
+    /** The replicas that were asked in vain for each outstanding chunk, by its first block. */
+    private final Map<Long, Set<Integer>> failedNodes = new TreeMap<>();
+
+    private int sourceNode;
+
+    /** Prepares to read the blob of {@code record}, from {@code preferredNode} as long as it works. */
+    public BlobDownload(ShardClient shard, String group, KeyRecord record, int preferredNode) {
+        this.shard = shard;
+        this.group = group;
+        this.blob = BlobFormat.describeBlob(record.getKey(), record.getValue());
+        this.exchange = shard.getEnvironment().openExchange();
+        this.sourceNode = preferredNode;
+    }
+
+    /**
+     * Passes each verified chunk that overlaps the range to {@code sink} once, in any order. Returns false if every
+     * replica refused some chunk, as happens after the object is replaced or deleted.
+     */
+    public boolean readRange(long offset, long length, Consumer<BlobBlocks> sink) {
+        RetryTimer timer = shard.startTimer(blob.getKey());
+        long nextBlock = offset / BlobFormat.BLOCK_BYTES;
+        long endBlock = BlobFormat.countBlocks(offset + length);
+        while (nextBlock < endBlock || !failedNodes.isEmpty()) {
+            for (;
+                    nextBlock < endBlock && failedNodes.size() < WINDOW_CHUNK_COUNT;
+                    nextBlock += BlobFormat.CHUNK_BLOCK_COUNT) {
+                failedNodes.put(nextBlock, new HashSet<>());
+                requestChunk(nextBlock, endBlock);
+            }
+            Response response = exchange.takeResponse(shard.getEnvironment().getTimeNanos() + FAILOVER_TIMEOUT_NANOS);
+            if (response == null) {
+                timer.checkDeadline();
+                sourceNode = getNextNode(sourceNode);
+                failedNodes.keySet().forEach(block -> requestChunk(block, endBlock));
+                continue;
+            }
+            BlobBlocks chunk = BlobFormat.selectChunk(blob, response.tag(), endBlock).toBuilder()
+                    .setData(response.reply().getData())
+                    .build();
+            Set<Integer> chunkFailures = failedNodes.get(chunk.getFirstBlock());
+            if (chunkFailures == null) {
+                continue;
+            }
+            if (response.isOk() && BlobFormat.verifyBlocks(chunk)) {
+                failedNodes.remove(chunk.getFirstBlock());
+                sourceNode = response.node();
+                sink.accept(chunk);
+                timer.recordProgress();
+            } else if (chunkFailures.add(response.node())) {
+                if (chunkFailures.size() == ShardLayout.REPLICA_COUNT) {
+                    return false;
+                }
+                while (chunkFailures.contains(sourceNode)) {
+                    sourceNode = getNextNode(sourceNode);
+                }
+                requestChunk(chunk.getFirstBlock(), endBlock);
+            }
+        }
+        return true;
+    }
+
+    private int getNextNode(int node) {
+        return shard.getNodes().get((shard.getNodes().indexOf(node) + 1) % ShardLayout.REPLICA_COUNT);
+    }
+
+    private void requestChunk(long firstBlock, long endBlock) {
+        exchange.sendRequest(
+                List.of(sourceNode),
+                shard.createRequest()
+                        .setBulkGroup(group)
+                        .setReadBlocks(BlobFormat.selectChunk(blob, firstBlock, endBlock))
+                        .build(),
+                firstBlock);
+    }
+}

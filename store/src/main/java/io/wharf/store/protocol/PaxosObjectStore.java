@@ -1,0 +1,268 @@
+package io.wharf.store.protocol;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.store.ByteRanges;
+import io.wharf.store.FileChannels;
+import io.wharf.store.ObjectStore;
+import io.wharf.store.proto.BlobBlocks;
+import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.Value;
+import io.wharf.store.protocol.Proposer.Chosen;
+import io.wharf.store.protocol.Proposer.Write;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** {@link ObjectStore} over the replication protocol, in any {@link Environment}. */
+public class PaxosObjectStore implements ObjectStore {
+    /** Larger content is a blob, which travels as bulk traffic and outside consensus. */
+    public static final int MAX_INLINE_BYTES = 64 << 10;
+
+    /** The limit for log entries, whose writes must take one round. */
+    public static final int MAX_INLINE_LOG_BYTES = 16 << 20;
+
+    private static final int MAX_KEY_BYTES = 1024;
+
+    private record Shard(ShardClient client, Proposer proposer, ShardLister lister) {}
+
+    /** Reads a live record's content, or returns null if no replica served its blob. */
+    private interface ContentReader<T> {
+        @Nullable
+        T readContent(Shard shard, Chosen chosen);
+    }
+
+    private final Environment environment;
+    private final ShardLayout layout;
+    private final String group;
+    private final List<Shard> shards = new ArrayList<>();
+
+    // These limits keep the chunks in flight on a connection below its queue limit. Short reads have their own, so
+    // that they never wait for a whole file.
+    private final Semaphore uploadPermits = new Semaphore(6, true);
+    private final Semaphore downloadPermits = new Semaphore(6, true);
+    private final Semaphore shortReadPermits = new Semaphore(16, true);
+
+    /** Creates a client whose bulk traffic counts against the share of {@code group}. */
+    public PaxosObjectStore(Environment environment, ShardLayout layout, String group, Duration timeout) {
+        this.environment = environment;
+        this.layout = layout;
+        this.group = group;
+        for (int shard = 0; shard < layout.getShardCount(); shard++) {
+            ShardClient client = new ShardClient(environment, layout, shard, timeout);
+            Proposer proposer = new Proposer(client);
+            shards.add(new Shard(client, proposer, new ShardLister(client, proposer)));
+        }
+    }
+
+    @Override
+    public String putObject(String key, ByteString content) {
+        return writeContent(key, _ -> true, content).orElseThrow();
+    }
+
+    @Override
+    public Optional<String> putObjectIfAbsent(String key, ByteString content) {
+        return writeContent(key, current -> !Records.isLive(current), content);
+    }
+
+    @Override
+    public Optional<String> putObjectIfMatch(String key, String expectedEtag, ByteString content) {
+        return writeContent(
+                key, current -> Records.isLive(current) && getEtag(current).equals(expectedEtag), content);
+    }
+
+    @Override
+    public void putFile(String key, Path sourceFile) {
+        try (FileChannel file = FileChannel.open(sourceFile)) {
+            if (file.size() <= MAX_INLINE_BYTES) {
+                putObject(key, UnsafeByteOperations.unsafeWrap(Files.readAllBytes(sourceFile)));
+            } else {
+                writeBlob(
+                        encodeKey(key),
+                        _ -> true,
+                        file.size(),
+                        (offset, target) -> FileChannels.readFully(file, offset, target));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void deleteObject(String key) {
+        Value tombstone = Value.newBuilder().setDeleted(true).build();
+        writeValue(encodeKey(key), new Write(Records::isLive, tombstone, ByteString.EMPTY, () -> {}));
+    }
+
+    @Override
+    public Optional<StoredObject> getObject(String key) {
+        return readObject(key, (shard, chosen) -> {
+            ByteString content = readRange(
+                    shard, chosen, 0, Math.toIntExact(chosen.record().getValue().getSizeBytes()));
+            return content == null ? null : new StoredObject(content, getEtag(chosen.record()));
+        });
+    }
+
+    @Override
+    public Optional<ByteString> getRange(String key, long offset, int length) {
+        return readObject(key, (shard, chosen) -> readRange(shard, chosen, offset, length));
+    }
+
+    @Override
+    public boolean getFile(String key, Path targetFile) {
+        return readObject(key, (shard, chosen) -> copyToFile(shard, chosen, targetFile) ? targetFile : null)
+                .isPresent();
+    }
+
+    @Override
+    public ObjectPage listObjects(String prefix, String startAfterKey, int maxKeyCount) {
+        int pageSize = Math.min(maxKeyCount, Integer.MAX_VALUE - 1);
+        List<KeyRecord> records = new ArrayList<>();
+        for (Shard shard : shards) {
+            records.addAll(shard.lister()
+                    .listRecords(
+                            ByteString.copyFromUtf8(prefix), ByteString.copyFromUtf8(startAfterKey), pageSize + 1));
+        }
+        return new ObjectPage(
+                records.stream()
+                        .sorted(Comparator.comparing(KeyRecord::getKey, Records.KEY_ORDER))
+                        .limit(pageSize)
+                        .map(record -> new ObjectSummary(
+                                record.getKey().toStringUtf8(),
+                                record.getValue().getSizeBytes()))
+                        .toList(),
+                records.size() > pageSize);
+    }
+
+    private Optional<String> writeContent(String key, Predicate<KeyRecord> condition, ByteString content) {
+        ByteString keyBytes = encodeKey(key);
+        if (content.size() > (LogKeys.isLogKey(keyBytes) ? MAX_INLINE_LOG_BYTES : MAX_INLINE_BYTES)) {
+            return writeBlob(
+                    keyBytes,
+                    condition,
+                    content.size(),
+                    (offset, target) -> content.substring((int) offset, (int) offset + target.remaining())
+                            .copyTo(target));
+        }
+        Value value = Value.newBuilder().setSizeBytes(content.size()).build();
+        return writeValue(keyBytes, new Write(condition, value, content, () -> {}));
+    }
+
+    @CanIgnoreReturnValue
+    private Optional<String> writeBlob(
+            ByteString key, Predicate<KeyRecord> condition, long sizeBytes, BlobFormat.Source source) {
+        ByteBuffer blobId = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(environment.drawRandomLong())
+                .putLong(environment.drawRandomLong());
+        Value value = Value.newBuilder()
+                .setSizeBytes(sizeBytes)
+                .setBlobId(ByteString.copyFrom(blobId.flip()))
+                .build();
+        Runnable upload = () -> {
+            uploadPermits.acquireUninterruptibly();
+            try {
+                BlobUpload.uploadBlob(getShard(key).client(), group, BlobFormat.describeBlob(key, value), source);
+            } finally {
+                uploadPermits.release();
+            }
+        };
+        upload.run();
+        return writeValue(key, new Write(condition, value, ByteString.EMPTY, upload));
+    }
+
+    @CanIgnoreReturnValue
+    private Optional<String> writeValue(ByteString key, Write write) {
+        return getShard(key).proposer().writeValue(key, write).map(Records::formatEtag);
+    }
+
+    private <T> Optional<T> readObject(String key, ContentReader<T> reader) {
+        ByteString keyBytes = encodeKey(key);
+        Shard shard = getShard(keyBytes);
+        for (RetryTimer timer = shard.client().startTimer(keyBytes); ; timer.awaitRetry()) {
+            Chosen chosen = shard.proposer().readRecord(keyBytes, true);
+            if (!Records.isLive(chosen.record())) {
+                return Optional.empty();
+            }
+            T result = reader.readContent(shard, chosen);
+            if (result != null) {
+                return Optional.of(result);
+            }
+        }
+    }
+
+    private @Nullable ByteString readRange(Shard shard, Chosen chosen, long offset, int length) {
+        Value value = chosen.record().getValue();
+        int byteCount = ByteRanges.clampLength(value.getSizeBytes(), offset, length);
+        if (value.getBlobId().isEmpty() || byteCount == 0) {
+            return ByteRanges.sliceContent(chosen.record().getContent(), offset, byteCount);
+        }
+        ByteBuffer content = ByteBuffer.allocate(byteCount);
+        return downloadBlob(shard, chosen, offset, byteCount, chunk -> BlobFormat.decodeBlocks(chunk, offset, content))
+                ? UnsafeByteOperations.unsafeWrap(content.array())
+                : null;
+    }
+
+    private boolean copyToFile(Shard shard, Chosen chosen, Path targetFile) {
+        try (FileChannel file = FileChannel.open(
+                targetFile,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING)) {
+            Value value = chosen.record().getValue();
+            if (value.getBlobId().isEmpty()) {
+                FileChannels.writeFully(file, 0, chosen.record().getContent().asReadOnlyByteBuffer());
+                return true;
+            }
+            ByteBuffer buffer = ByteBuffer.allocate(BlobFormat.CHUNK_BLOCK_COUNT * BlobFormat.BLOCK_BYTES);
+            return downloadBlob(shard, chosen, 0, value.getSizeBytes(), chunk -> {
+                long offset = chunk.getFirstBlock() * BlobFormat.BLOCK_BYTES;
+                BlobFormat.decodeBlocks(chunk, offset, buffer.clear().limit(BlobFormat.getContentLength(chunk)));
+                FileChannels.writeFully(file, offset, buffer);
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private boolean downloadBlob(Shard shard, Chosen chosen, long offset, long length, Consumer<BlobBlocks> sink) {
+        Semaphore permits =
+                length <= BlobFormat.CHUNK_BLOCK_COUNT * BlobFormat.BLOCK_BYTES ? shortReadPermits : downloadPermits;
+        permits.acquireUninterruptibly();
+        try {
+            return new BlobDownload(shard.client(), group, chosen.record(), chosen.node())
+                    .readRange(offset, length, sink);
+        } finally {
+            permits.release();
+        }
+    }
+
+    private Shard getShard(ByteString key) {
+        return shards.get(layout.getShard(key));
+    }
+
+    private static String getEtag(KeyRecord record) {
+        return Records.formatEtag(record.getValue().getWriteId());
+    }
+
+    private static ByteString encodeKey(String key) {
+        ByteString bytes = ByteString.copyFromUtf8(key);
+        if (bytes.isEmpty() || bytes.size() > MAX_KEY_BYTES) {
+            throw new IllegalArgumentException("a key must have 1 to " + MAX_KEY_BYTES + " bytes, not " + bytes.size());
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,244 @@
+package io.wharf.store.protocol;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.wharf.store.StoreFullException;
+import io.wharf.store.proto.Accept;
+import io.wharf.store.proto.Ballot;
+import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.Prepare;
+import io.wharf.store.proto.RecordList;
+import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.Request;
+import io.wharf.store.proto.Value;
+import io.wharf.store.protocol.Environment.Response;
+import io.wharf.store.protocol.ShardClient.Round;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Linearizable reads and conditional writes of one shard's keys, each key being a Paxos register. Thread-safe. Every
+ * operation throws {@link StoreUnavailableException} when it cannot determine its outcome.
+ */
+public final class Proposer {
+    private static final int MAX_RESERVATION_COUNT = 10_000;
+
+    /** A read lets a concurrent write finish for this many attempts before it pre-empts the writer. */
+    private static final int PASSIVE_READ_COUNT = 5;
+
+    /**
+     * A write of {@code value}, whose ids the proposer fills in, if {@code condition} holds for the current record.
+     * {@code blobUpload} sends the value's blob again if too few replicas hold it.
+     */
+    public record Write(Predicate<KeyRecord> condition, Value value, ByteString content, Runnable blobUpload) {}
+
+    /** A chosen record, and the node that reported it first. */
+    public record Chosen(KeyRecord record, int node) {}
+
+    /** A quorum's promise. {@code current} is the highest record that it accepted, which {@code node} holds. */
+    private record Promise(Ballot ballot, KeyRecord current, int node, boolean isChosen, long purgedEpoch) {}
+
+    private final ShardClient shard;
+    private final long proposerId;
+    private final AtomicLong ballotCounter = new AtomicLong();
+
+    /** The highest epoch known to be stored by a quorum. No ballot may use a higher one. */
+    private final AtomicLong epoch = new AtomicLong();
+
+    /** Promises for the next keys of logs, obtained along with the accept of their predecessors. */
+    private final Cache<ByteString, Ballot> reservations = Caffeine.newBuilder()
+            .maximumSize(MAX_RESERVATION_COUNT)
+            .executor(Runnable::run)
+            .build();
+
+    public Proposer(ShardClient shard) {
+        this.shard = shard;
+        this.proposerId = shard.getEnvironment().drawRandomLong();
+    }
+
+    /** Returns the write id, or empty if the condition did not hold. */
+    public Optional<Ballot> writeValue(ByteString key, Write write) {
+        List<Ballot> attempts = new ArrayList<>();
+        for (RetryTimer timer = shard.startTimer(key); ; timer.awaitRetry()) {
+            Promise promise = attempts.isEmpty() ? takeReservation(key, write) : null;
+            if (promise == null) {
+                promise = prepareKey(key, write.value().getBlobId(), write.blobUpload(), timer);
+            }
+            if (promise == null) {
+                continue;
+            }
+            Optional<Ballot> ownWrite = Lineage.findOwnWrite(promise.current(), attempts, promise.purgedEpoch());
+            if (ownWrite.isEmpty() && write.condition().test(promise.current())) {
+                attempts.add(promise.ballot());
+                KeyRecord record = KeyRecord.newBuilder()
+                        .setKey(key)
+                        .setBallot(promise.ballot())
+                        .setValue(Lineage.createSuccessor(promise.current(), write.value(), promise.ballot()))
+                        .setContent(write.content())
+                        .build();
+                if (acceptRecord(record, Records.isLive(record) ? LogKeys.getNextKey(key) : ByteString.EMPTY, timer)) {
+                    return Optional.of(promise.ballot());
+                }
+            } else {
+                // An earlier attempt may survive on the third replica, until a higher ballot is chosen.
+                boolean isFinal = promise.isChosen() && (attempts.isEmpty() || ownWrite.isPresent());
+                if (isFinal || acceptCurrentValue(promise, timer) != null) {
+                    return ownWrite;
+                }
+            }
+        }
+    }
+
+    /** Returns the chosen record. If two replicas agree on it, nothing is written and no writer is disturbed. */
+    public Chosen readRecord(ByteString key, boolean needsContent) {
+        int disagreementCount = 0;
+        for (RetryTimer timer = shard.startTimer(key); ; timer.awaitRetry()) {
+            Round round = shard.runRound(shard.createRequest().setReadKey(key), timer, Proposer::haveSameBallot);
+            Chosen chosen = null;
+            if (round.hasQuorum()) {
+                Response first = round.quorum().getFirst();
+                KeyRecord record = first.reply().getRecords(0);
+                record = needsContent ? fetchContent(record, first.node()) : record;
+                chosen = record == null ? null : new Chosen(record, first.node());
+            } else if (round.countReplies(Reply.Code.OK) >= 2 && ++disagreementCount >= PASSIVE_READ_COUNT) {
+                chosen = trySettleKey(key, timer);
+            }
+            if (chosen != null) {
+                return chosen;
+            }
+        }
+    }
+
+    /** Chooses the current value again under a new ballot, which supersedes every unfinished write of the key. */
+    @CanIgnoreReturnValue
+    public KeyRecord settleKey(ByteString key) {
+        for (RetryTimer timer = shard.startTimer(key); ; timer.awaitRetry()) {
+            Chosen chosen = trySettleKey(key, timer);
+            if (chosen != null) {
+                return chosen.record();
+            }
+        }
+    }
+
+    private @Nullable Chosen trySettleKey(ByteString key, RetryTimer timer) {
+        Promise promise = prepareKey(key, ByteString.EMPTY, () -> {}, timer);
+        return promise == null ? null : acceptCurrentValue(promise, timer);
+    }
+
+    /** A reservation says that the key was absent in the past, so only a write that proceeds to accept may use it. */
+    private @Nullable Promise takeReservation(ByteString key, Write write) {
+        Ballot ballot = reservations.asMap().remove(key);
+        KeyRecord absent = KeyRecord.getDefaultInstance();
+        boolean isUsable = ballot != null
+                && ballot.getEpoch() == epoch.get()
+                && write.value().getBlobId().isEmpty()
+                && write.condition().test(absent);
+        return ballot != null && isUsable ? new Promise(ballot, absent, 0, false, 0) : null;
+    }
+
+    private @Nullable Promise prepareKey(ByteString key, ByteString blobId, Runnable blobUpload, RetryTimer timer) {
+        Ballot ballot = Ballot.newBuilder()
+                .setEpoch(epoch.get())
+                .setCounter(ballotCounter.incrementAndGet())
+                .setProposerId(proposerId)
+                .build();
+        Prepare.Builder prepare =
+                Prepare.newBuilder().setKey(key).setBallot(ballot).setBlobId(blobId);
+        Round round = runVote(shard.createRequest().setPrepare(prepare), timer);
+        if (!round.hasQuorum()) {
+            if (round.countReplies(Reply.Code.NO_BLOB) > 0) {
+                blobUpload.run();
+            }
+            return null;
+        }
+        Reply first = round.quorum().getFirst().reply();
+        Reply second = round.quorum().getLast().reply();
+        Response highest = Records.isHigher(
+                        second.getRecords(0).getBallot(), first.getRecords(0).getBallot())
+                ? round.quorum().getLast()
+                : round.quorum().getFirst();
+        long purgedEpoch = Math.max(
+                first.getStatus().getState().getPurgedEpoch(),
+                second.getStatus().getState().getPurgedEpoch());
+        return new Promise(
+                ballot, highest.reply().getRecords(0), highest.node(), haveSameBallot(first, second), purgedEpoch);
+    }
+
+    private @Nullable Chosen acceptCurrentValue(Promise promise, RetryTimer timer) {
+        KeyRecord current = fetchContent(promise.current(), promise.node());
+        if (current == null) {
+            return null;
+        }
+        KeyRecord.Builder builder = current.toBuilder().setBallot(promise.ballot());
+        if (!current.hasValue()) {
+            builder.setValue(Value.newBuilder().setDeleted(true).setWriteId(promise.ballot()));
+        }
+        KeyRecord record = builder.build();
+        return acceptRecord(record, ByteString.EMPTY, timer) ? new Chosen(record, promise.node()) : null;
+    }
+
+    private boolean acceptRecord(KeyRecord record, ByteString nextKey, RetryTimer timer) {
+        Round round = runVote(
+                shard.createRequest()
+                        .setAccept(Accept.newBuilder().setRecord(record).setNextKey(nextKey)),
+                timer);
+        if (!round.hasQuorum()) {
+            if (round.countReplies(Reply.Code.NO_SPACE) >= 2) {
+                throw new StoreFullException(record.getKey().toStringUtf8());
+            }
+            return false;
+        }
+        if (round.quorum().getFirst().reply().getNextKeyPromised()
+                && round.quorum().getLast().reply().getNextKeyPromised()) {
+            reservations.put(nextKey, record.getBallot());
+        }
+        return true;
+    }
+
+    /** Runs a round and, if it fails, learns the ballots and the epoch that the next one must exceed. */
+    private Round runVote(Request.Builder request, RetryTimer timer) {
+        Round round = shard.runRound(request, timer);
+        long highestEpoch = 0;
+        for (Response response : round.responses()) {
+            Reply reply = response.reply();
+            if (reply.getCode() == Reply.Code.OLD_BALLOT) {
+                ballotCounter.accumulateAndGet(reply.getPromisedBallot().getCounter(), Math::max);
+            } else if (reply.getCode() == Reply.Code.OLD_EPOCH) {
+                highestEpoch =
+                        Math.max(highestEpoch, reply.getStatus().getState().getEpoch());
+            }
+        }
+        if (!round.hasQuorum()
+                && highestEpoch > epoch.get()
+                && shard.runRound(shard.createRequest().setAdvanceEpoch(highestEpoch), timer)
+                        .hasQuorum()) {
+            epoch.accumulateAndGet(highestEpoch, Math::max);
+        }
+        return round;
+    }
+
+    /** Adds inline content that was too large for the vote, or returns null if {@code node} no longer has it. */
+    private @Nullable KeyRecord fetchContent(KeyRecord record, int node) {
+        if (record.hasContent() || !Records.hasInlineContent(record.getValue())) {
+            return record;
+        }
+        Reply reply = shard.callNodeWithinRound(
+                node,
+                shard.createRequest().setFetchRecords(RecordList.newBuilder().addRecords(record)));
+        return reply.getRecordsCount() == 1 && reply.getRecords(0).getValue().equals(record.getValue())
+                ? record.toBuilder()
+                        .setContent(reply.getRecords(0).getContent())
+                        .build()
+                : null;
+    }
+
+    private static boolean haveSameBallot(Reply first, Reply second) {
+        return first.getRecords(0).getBallot().equals(second.getRecords(0).getBallot());
+    }
+}

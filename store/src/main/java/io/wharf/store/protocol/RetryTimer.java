@@ -1,0 +1,55 @@
+package io.wharf.store.protocol;
+
+import com.google.protobuf.ByteString;
+import io.wharf.store.StoreUnavailableException;
+import java.time.Duration;
+
+/** The deadline and the randomised exponential backoff of one operation. */
+final class RetryTimer {
+    /** The first retries follow at once: they usually only carry a newer epoch or ballot. */
+    private static final int IMMEDIATE_RETRY_COUNT = 2;
+
+    private static final int MAX_BACKOFF_EXPONENT = 6;
+
+    private final Environment environment;
+    private final Duration timeout;
+    private final ByteString key;
+    private long deadlineNanos;
+    private int retryCount;
+
+    RetryTimer(Environment environment, Duration timeout, ByteString key) {
+        this.environment = environment;
+        this.timeout = timeout;
+        this.key = key;
+        this.deadlineNanos = environment.getTimeNanos() + timeout.toNanos();
+    }
+
+    long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    /** Restarts the timeout, for an operation whose duration grows with its size. */
+    void recordProgress() {
+        deadlineNanos = environment.getTimeNanos() + timeout.toNanos();
+        retryCount = 0;
+    }
+
+    /** Waits before the next attempt, or throws {@link StoreUnavailableException} past the deadline. */
+    void awaitRetry() {
+        int exponent = Math.min(++retryCount - IMMEDIATE_RETRY_COUNT, MAX_BACKOFF_EXPONENT);
+        if (exponent > 0) {
+            environment.sleepNanos(
+                    environment.drawDuration(Duration.ofMillis(1L << exponent)).toNanos());
+        }
+        checkDeadline();
+    }
+
+    void checkDeadline() {
+        if (environment.getTimeNanos() - deadlineNanos >= 0) {
+            throw new StoreUnavailableException(
+                    "no storage majority completed the request for key " + key.toStringUtf8() + " within "
+                            + timeout.toMillis() + " ms",
+                    null);
+        }
+    }
+}

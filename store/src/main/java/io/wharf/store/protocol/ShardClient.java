@@ -1,0 +1,147 @@
+package io.wharf.store.protocol;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.Request;
+import io.wharf.store.protocol.Environment.Exchange;
+import io.wharf.store.protocol.Environment.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+
+/** Sends requests to the three replicas of one shard and forms quorums from their replies. Thread-safe. */
+public final class ShardClient {
+    private static final long ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** How long a round waits for the third replica when the first two disagree. It may be paused. */
+    private static final long THIRD_REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    /** The replies of one round. {@code quorum} holds two that agree, in order of arrival, or is empty. */
+    record Round(List<Response> quorum, List<Response> responses) {
+        boolean hasQuorum() {
+            return !quorum.isEmpty();
+        }
+
+        long countReplies(Reply.Code code) {
+            return responses.stream()
+                    .filter(response -> response.reply().getCode() == code)
+                    .count();
+        }
+    }
+
+    private final Environment environment;
+    private final int shard;
+    private final List<Integer> nodes;
+    private final Duration timeout;
+
+    /** Creates a client whose operations give up after {@code timeout}. */
+    public ShardClient(Environment environment, ShardLayout layout, int shard, Duration timeout) {
+        this.environment = environment;
+        this.shard = shard;
+        this.nodes = layout.getNodes(shard);
+        this.timeout = timeout;
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    public List<Integer> getNodes() {
+        return nodes;
+    }
+
+    public int getShard() {
+        return shard;
+    }
+
+    public Request.Builder createRequest() {
+        return Request.newBuilder().setShard(shard);
+    }
+
+    /** Returns the node's reply, which has the code UNREACHABLE after a timeout. */
+    public Reply callNode(int node, Request.Builder request) {
+        return callNode(node, request, timeout.toNanos());
+    }
+
+    /** Like {@link #callNode}, but gives up early enough for the operation to try another replica. */
+    Reply callNodeWithinRound(int node, Request.Builder request) {
+        return callNode(node, request, ROUND_TIMEOUT_NANOS / 2);
+    }
+
+    private Reply callNode(int node, Request.Builder request, long timeoutNanos) {
+        Exchange exchange = environment.openExchange();
+        exchange.sendRequest(List.of(node), request.build());
+        Response response = exchange.takeResponse(environment.getTimeNanos() + timeoutNanos);
+        return response == null ? Reply.getDefaultInstance() : response.reply();
+    }
+
+    /** Returns the node's reply, or throws {@link StoreUnavailableException} unless it is OK. */
+    @CanIgnoreReturnValue
+    public Reply requireReply(int node, Request.Builder request) {
+        Reply reply = callNode(node, request);
+        if (reply.getCode() != Reply.Code.OK) {
+            throw new StoreUnavailableException(
+                    request.getOperationCase() + " of shard " + shard + " on node " + node + ": " + reply.getCode(),
+                    null);
+        }
+        return reply;
+    }
+
+    RetryTimer startTimer(ByteString key) {
+        return new RetryTimer(environment, timeout, key);
+    }
+
+    Round runRound(Request.Builder request, RetryTimer timer) {
+        return runRound(request, timer, (first, second) -> true);
+    }
+
+    /** Sends the request to all replicas and returns as soon as two OK replies satisfy {@code agreement}. */
+    Round runRound(Request.Builder request, RetryTimer timer, BiPredicate<Reply, Reply> agreement) {
+        Exchange exchange = environment.openExchange();
+        exchange.sendRequest(nodes, request.build());
+        long startNanos = environment.getTimeNanos();
+        long deadlineNanos = startNanos + Math.min(ROUND_TIMEOUT_NANOS, timer.getDeadlineNanos() - startNanos);
+        List<Response> responses = new ArrayList<>(nodes.size());
+        int voteCount = 0;
+        while (responses.size() < nodes.size()) {
+            Response response = exchange.takeResponse(deadlineNanos);
+            if (response == null) {
+                break;
+            }
+            for (Response earlier : responses) {
+                if (supportsQuorum(earlier, response)
+                        && supportsQuorum(response, earlier)
+                        && agreement.test(earlier.reply(), response.reply())) {
+                    return new Round(List.of(earlier, response), responses);
+                }
+            }
+            responses.add(response);
+            if (isVote(response.reply()) && ++voteCount == 2 && !hasExclusion(responses)) {
+                deadlineNanos = environment.getTimeNanos() + THIRD_REPLY_TIMEOUT_NANOS;
+            }
+        }
+        return new Round(List.of(), responses);
+    }
+
+    private static boolean supportsQuorum(Response voter, Response partner) {
+        return voter.isOk() && !Records.excludesNode(voter.reply().getStatus().getState(), partner.node());
+    }
+
+    /** Returns whether one of the responses is from a node that another excludes, so the missing one is needed. */
+    private static boolean hasExclusion(List<Response> responses) {
+        return responses.stream()
+                .anyMatch(voter ->
+                        voter.isOk() && responses.stream().anyMatch(partner -> !supportsQuorum(voter, partner)));
+    }
+
+    private static boolean isVote(Reply reply) {
+        return switch (reply.getCode()) {
+            case OK, OLD_BALLOT, OLD_EPOCH -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.store.protocol;
+
+import org.jspecify.annotations.NullMarked;

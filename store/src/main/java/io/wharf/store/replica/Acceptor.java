@@ -1,0 +1,268 @@
+package io.wharf.store.replica;
+
+import static io.wharf.store.protocol.Messages.createReply;
+import static io.wharf.store.protocol.Records.excludesNode;
+
+import com.google.protobuf.ByteString;
+import io.wharf.store.proto.Accept;
+import io.wharf.store.proto.Ballot;
+import io.wharf.store.proto.Fence;
+import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.Prepare;
+import io.wharf.store.proto.Purge;
+import io.wharf.store.proto.ReplicaStatus;
+import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.Reply.Code;
+import io.wharf.store.proto.Request;
+import io.wharf.store.proto.ResolveBlob;
+import io.wharf.store.proto.ShardState;
+import io.wharf.store.protocol.Records;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state transitions of one replica of one shard. It is confined to one thread, and its replies may be sent only
+ * after its batch of row changes is durable.
+ */
+final class Acceptor {
+    private final RecordTable table;
+    private final RowStore rows;
+    private final BlobStore blobs;
+
+    /** Promises of the current epoch above the accepted ballot. A restart raises the epoch, so they need no disk write. */
+    private final Map<ByteString, Ballot> promises = new HashMap<>();
+
+    private ReplicaStatus status;
+
+    Acceptor(RecordTable table, RowStore rows, BlobStore blobs, long incarnation) {
+        this.table = table;
+        this.rows = rows;
+        this.blobs = blobs;
+        this.status = ReplicaStatus.newBuilder()
+                .setState(table.getState())
+                .setIncarnation(incarnation)
+                .build();
+    }
+
+    ReplicaStatus getStatus() {
+        return status;
+    }
+
+    Reply.Builder applyRequest(Request request) {
+        switch (request.getOperationCase()) {
+            case PREPARE -> {
+                return prepareKey(request.getPrepare());
+            }
+            case ACCEPT -> {
+                return acceptRecord(request.getAccept());
+            }
+            case INSTALL_RECORDS -> {
+                return installRecords(request.getInstallRecords().getRecordsList());
+            }
+            case PREPARE_PURGE -> {
+                return preparePurge(request.getPreparePurge());
+            }
+            case RESOLVE_BLOB -> {
+                return resolveBlob(request.getResolveBlob());
+            }
+            case ADVANCE_EPOCH -> raiseEpoch(request.getAdvanceEpoch());
+            case FENCE -> applyFence(request.getFence());
+            case DISCARD_RECORDS -> removeRecords(request.getDiscardRecords().getRecordsList());
+            case ADOPT_PURGED_EPOCH ->
+                setState(mergePurgeEpochs(request.getAdoptPurgedEpoch(), request.getAdoptPurgedEpoch())
+                        .setDamaged(true));
+            case START_VOTING -> startVoting(request.getStartVoting());
+            case MARK_COMPLETE -> setState(status.getState().toBuilder().setComplete(true));
+            case PURGE -> {
+                removeRecords(request.getPurge().getTombstonesList());
+                setState(mergePurgeEpochs(0, request.getPurge().getEpoch()));
+            }
+            default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a write");
+        }
+        return createReply(Code.OK);
+    }
+
+    private Reply.Builder prepareKey(Prepare prepare) {
+        KeyRecord current = table.getRecordWithContent(prepare.getKey(), ReplicaQueries.MAX_VOTE_CONTENT_BYTES);
+        Reply.Builder rejection = checkBallot(prepare.getBallot(), current);
+        if (rejection != null) {
+            return rejection;
+        }
+        if (!prepare.getBlobId().isEmpty() && !blobs.hasBlob(prepare.getBlobId())) {
+            return createReply(Code.NO_BLOB);
+        }
+        promiseBallot(current, prepare.getBallot());
+        return createReply(Code.OK).addRecords(current);
+    }
+
+    private Reply.Builder acceptRecord(Accept accept) {
+        KeyRecord record = accept.getRecord();
+        KeyRecord current = table.getRecord(record.getKey());
+        Reply.Builder rejection = checkBallot(record.getBallot(), current);
+        if (rejection != null) {
+            return rejection;
+        }
+        if (!hasSpaceFor(current, record)) {
+            return createReply(Code.NO_SPACE);
+        }
+        replaceRecord(current, record);
+        Reply.Builder reply = createReply(Code.OK);
+        if (!accept.getNextKey().isEmpty()) {
+            KeyRecord next = table.getRecord(accept.getNextKey());
+            if (!next.hasBallot() && checkBallot(record.getBallot(), next) == null) {
+                promiseBallot(next, record.getBallot());
+                reply.setNextKeyPromised(true);
+            }
+        }
+        return reply;
+    }
+
+    /** Returns the rejection of a vote for {@code ballot}, or null if the vote is allowed. */
+    private Reply.@Nullable Builder checkBallot(Ballot ballot, KeyRecord current) {
+        if (ballot.getEpoch() < status.getState().getEpoch()) {
+            return createReply(Code.OLD_EPOCH);
+        }
+        raiseEpoch(ballot.getEpoch());
+        Ballot promised = promises.getOrDefault(current.getKey(), current.getBallot());
+        return Records.isHigher(promised, ballot) ? createReply(Code.OLD_BALLOT).setPromisedBallot(promised) : null;
+    }
+
+    private void promiseBallot(KeyRecord current, Ballot ballot) {
+        if (Records.isHigher(ballot, current.getBallot())) {
+            // The copy keeps the map from retaining the whole request, whose memory the key shares.
+            promises.put(ByteString.copyFrom(current.getKey().toByteArray()), ballot);
+        }
+    }
+
+    private Reply.Builder installRecords(List<KeyRecord> records) {
+        for (KeyRecord record : records) {
+            KeyRecord current = table.getRecord(record.getKey());
+            if (Records.isHigher(record.getBallot(), current.getBallot())) {
+                if (!hasSpaceFor(current, record)) {
+                    return createReply(Code.NO_SPACE);
+                }
+                raiseEpoch(record.getBallot().getEpoch());
+                replaceRecord(current, record);
+            }
+        }
+        return createReply(Code.OK);
+    }
+
+    private boolean hasSpaceFor(KeyRecord current, KeyRecord record) {
+        return !Records.isLive(record) || record.getValue().equals(current.getValue()) || rows.hasSpace();
+    }
+
+    /** Removes each record that is still at the given ballot. */
+    private void removeRecords(List<KeyRecord> records) {
+        for (KeyRecord record : records) {
+            KeyRecord current = table.getRecord(record.getKey());
+            if (current.hasBallot() && current.getBallot().equals(record.getBallot())) {
+                replaceRecord(
+                        current, KeyRecord.newBuilder().setKey(record.getKey()).build());
+            }
+        }
+    }
+
+    private void replaceRecord(KeyRecord current, KeyRecord record) {
+        table.replaceRecord(current, record);
+        promises.computeIfPresent(
+                record.getKey(), (_, promised) -> Records.isHigher(promised, record.getBallot()) ? promised : null);
+        ByteString previousBlobId = current.getValue().getBlobId();
+        ByteString blobId = record.getValue().getBlobId();
+        if (!previousBlobId.isEmpty() && !previousBlobId.equals(blobId)) {
+            table.setBlobPending(record.getKey(), previousBlobId, true);
+        }
+        if (!blobId.isEmpty() && !blobs.hasBlob(blobId)) {
+            table.setBlobPending(record.getKey(), blobId, true);
+        }
+    }
+
+    /**
+     * Replies OK if nothing remains to be done for the blob, NO_BLOB with the record if it must be fetched, and
+     * CONDITION_FAILED if it is unreferenced but some writer may still rely on this copy.
+     */
+    private Reply.Builder resolveBlob(ResolveBlob request) {
+        KeyRecord current = table.getRecord(request.getKey());
+        boolean isHeld = blobs.hasBlob(request.getBlobId());
+        Code code;
+        if (current.getValue().getBlobId().equals(request.getBlobId())) {
+            code = isHeld ? Code.OK : Code.NO_BLOB;
+        } else if (!isHeld || supersedesAllPromises(request.getChosenBallot(), current)) {
+            blobs.removeBlob(request.getBlobId());
+            code = Code.OK;
+        } else {
+            code = Code.CONDITION_FAILED;
+        }
+        table.setBlobPending(request.getKey(), request.getBlobId(), code != Code.OK);
+        return createReply(code).addRecords(current);
+    }
+
+    /** A writer relies on a copy only under a promise, and a higher chosen ballot makes that promise void. */
+    private boolean supersedesAllPromises(Ballot chosenBallot, KeyRecord current) {
+        return current.getBallot().equals(chosenBallot)
+                && chosenBallot.getEpoch() == status.getState().getEpoch()
+                && !promises.containsKey(current.getKey());
+    }
+
+    /** Fences the ballots that the tombstones have superseded, and replies with the tombstones that this replica has. */
+    private Reply.Builder preparePurge(Purge purge) {
+        raiseEpoch(purge.getEpoch());
+        setState(mergePurgeEpochs(purge.getEpoch(), 0));
+        status = status.toBuilder().setGeneration(status.getGeneration() + 1).build();
+        Reply.Builder reply = createReply(Code.OK);
+        for (KeyRecord tombstone : purge.getTombstonesList()) {
+            if (table.getRecord(tombstone.getKey()).getBallot().equals(tombstone.getBallot())) {
+                reply.addRecords(tombstone);
+            }
+        }
+        return reply;
+    }
+
+    private void applyFence(Fence fence) {
+        raiseEpoch(fence.getEpoch());
+        ShardState.Builder state = status.getState().toBuilder();
+        if (!fence.hasExcludedNode()) {
+            state.clearExcludedNode().clearComplete();
+        } else if (!excludesNode(state.build(), fence.getExcludedNode())) {
+            state.setExcludedNode(fence.getExcludedNode()).clearComplete();
+        }
+        setState(state);
+        ReplicaStatus.Builder builder = status.toBuilder().setFenceCount(status.getFenceCount() + 1);
+        if (fence.getStopVoting()) {
+            builder.setVoting(false).setGeneration(status.getGeneration() + 1);
+        }
+        status = builder.build();
+    }
+
+    /** Ends a rejoin. {@code sources} is the merged state of the peers that the records were copied from. */
+    private void startVoting(ShardState sources) {
+        ShardState.Builder state = mergePurgeEpochs(sources.getPurgePreparedEpoch(), sources.getPurgedEpoch());
+        // A fence of the excluded node during the copy has cleared the exclusion, and with it the completeness.
+        setState(state.setDamaged(false).setComplete(sources.getComplete() && state.hasExcludedNode()));
+        status = status.toBuilder()
+                .setVoting(true)
+                .setGeneration(status.getGeneration() + 1)
+                .build();
+    }
+
+    private ShardState.Builder mergePurgeEpochs(long preparedEpoch, long purgedEpoch) {
+        ShardState state = status.getState();
+        return state.toBuilder()
+                .setPurgePreparedEpoch(Math.max(state.getPurgePreparedEpoch(), preparedEpoch))
+                .setPurgedEpoch(Math.max(state.getPurgedEpoch(), purgedEpoch));
+    }
+
+    private void raiseEpoch(long epoch) {
+        if (epoch > status.getState().getEpoch()) {
+            promises.clear();
+            setState(status.getState().toBuilder().setEpoch(epoch));
+        }
+    }
+
+    private void setState(ShardState.Builder state) {
+        status = status.toBuilder().setState(state).build();
+        table.putState(status.getState());
+    }
+}

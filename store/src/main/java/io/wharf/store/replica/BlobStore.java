@@ -1,0 +1,23 @@
+package io.wharf.store.replica;
+
+import com.google.protobuf.ByteString;
+import io.wharf.store.proto.BlobBlocks;
+import org.jspecify.annotations.Nullable;
+
+/** A node's blobs. Thread-safe. */
+public interface BlobStore {
+    /** Returns whether the blob is sealed and not known to be corrupt. */
+    boolean hasBlob(ByteString blobId);
+
+    /** Stores a chunk, and returns true if all chunks have arrived, in any order, and the blob is durable. */
+    boolean writeChunk(BlobBlocks chunk);
+
+    /** Returns the verified, encoded data of the blocks, or null if it is absent or corrupt. */
+    @Nullable
+    ByteString readBlocks(BlobBlocks blocks);
+
+    /** Removes the blob if it exists, without waiting for the disk. */
+    void removeBlob(ByteString blobId);
+
+    boolean hasSpace();
+}

@@ -1,0 +1,12 @@
+package io.wharf.store.replica;
+
+import org.jspecify.annotations.Nullable;
+
+/** A stored record is unreadable. It must never be taken as absent, so the node discards all records and rejoins. */
+public final class CorruptRecordException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public CorruptRecordException(String message, @Nullable Throwable cause) {
+        super(message, cause);
+    }
+}

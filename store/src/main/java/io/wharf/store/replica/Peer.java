@@ -1,0 +1,88 @@
+package io.wharf.store.replica;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.store.proto.Fence;
+import io.wharf.store.proto.Guard;
+import io.wharf.store.proto.ReplicaStatus;
+import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.Request;
+import io.wharf.store.proto.ShardState;
+import io.wharf.store.protocol.Environment.Exchange;
+import io.wharf.store.protocol.Environment.Response;
+import io.wharf.store.protocol.ShardClient;
+import io.wharf.store.protocol.ShardLayout;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A replica, possibly the local one, with the status that it last reported. Requests through it are conditional on that
+ * status, so that a delayed request or a restart cannot interleave with a procedure unnoticed. Each throws {@link
+ * io.wharf.store.StoreUnavailableException} unless the reply is OK.
+ */
+record Peer(ShardClient shard, int node, ReplicaStatus status) {
+    /** The group whose share of bulk bandwidth the traffic between storage nodes uses. */
+    static final String BULK_GROUP = "";
+
+    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+
+    /** Returns the replicas that answer promptly, by node index. */
+    static Map<Integer, Peer> pollReplicas(ShardClient shard) {
+        Exchange exchange = shard.getEnvironment().openExchange();
+        exchange.sendRequest(
+                shard.getNodes(), shard.createRequest().setGetStatus(true).build());
+        long deadlineNanos = shard.getEnvironment().getTimeNanos() + STATUS_TIMEOUT.toNanos();
+        Map<Integer, Peer> peers = new TreeMap<>();
+        for (int i = 0; i < ShardLayout.REPLICA_COUNT; i++) {
+            Response response = exchange.takeResponse(deadlineNanos);
+            if (response != null && response.isOk()) {
+                peers.put(
+                        response.node(),
+                        new Peer(shard, response.node(), response.reply().getStatus()));
+            }
+        }
+        return peers;
+    }
+
+    /** Returns an epoch above that of every one of {@code peers}. */
+    static long getNextEpoch(Collection<Peer> peers) {
+        return 1
+                + peers.stream()
+                        .mapToLong(peer -> peer.getState().getEpoch())
+                        .max()
+                        .orElseThrow();
+    }
+
+    ShardState getState() {
+        return status.getState();
+    }
+
+    /** Sends a query as bulk traffic, provided that the replica has not restarted. */
+    Reply queryReplica(Request.Builder request) {
+        return shard.requireReply(node, request.setGuard(createGuard()).setBulkGroup(BULK_GROUP));
+    }
+
+    /** Sends a request, provided that the replica has neither restarted nor been fenced. */
+    @CanIgnoreReturnValue
+    Reply callIfUnfenced(Request.Builder request) {
+        return shard.requireReply(node, request.setGuard(createGuard().setFenceCount(status.getFenceCount())));
+    }
+
+    /** Sends a change of records, provided that the replica is in the same generation. */
+    void callInGeneration(Request.Builder request) {
+        shard.requireReply(node, request.setGuard(createGuard().setGeneration(status.getGeneration())));
+    }
+
+    /** Fences the replica and returns it with its new status. */
+    Peer applyFence(Fence.Builder fence) {
+        return new Peer(
+                shard,
+                node,
+                callIfUnfenced(shard.createRequest().setFence(fence)).getStatus());
+    }
+
+    private Guard.Builder createGuard() {
+        return Guard.newBuilder().setIncarnation(status.getIncarnation());
+    }
+}

@@ -1,0 +1,69 @@
+package io.wharf.store.replica;
+
+import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.RecordList;
+import io.wharf.store.protocol.Proposer;
+import io.wharf.store.protocol.Records;
+import io.wharf.store.protocol.ShardClient;
+import io.wharf.store.replica.Differences.Difference;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/** Brings a voting replica up to date with the writes that it missed, so that every record has three copies. */
+final class RecordRepair {
+    /** Most differences are writes in flight, which finish within this time. */
+    private static final Duration SETTLE_DELAY = Duration.ofMillis(20);
+
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    private final ShardClient shard;
+    private final Proposer proposer;
+    private final int nodeIndex;
+
+    RecordRepair(ShardClient shard, Proposer proposer, int nodeIndex) {
+        this.shard = shard;
+        this.proposer = proposer;
+        this.nodeIndex = nodeIndex;
+    }
+
+    void repairRecords() {
+        Map<Integer, Peer> peers = Peer.pollReplicas(shard);
+        Peer self = peers.remove(nodeIndex);
+        if (self == null || !self.status().getVoting()) {
+            return;
+        }
+        for (Peer peer : peers.values()) {
+            if (peer.status().getVoting() && !Records.excludesNode(peer.getState(), nodeIndex)) {
+                Differences.findDifferences(self, peer, differences -> learnRecords(self, differences));
+            }
+        }
+    }
+
+    /** A voting replica has made promises, so it may install only records that are known to be chosen. */
+    private void learnRecords(Peer self, List<Difference> differences) {
+        List<Difference> missed =
+                differences.stream().filter(Difference::isRemoteHigher).toList();
+        if (missed.isEmpty()) {
+            return;
+        }
+        shard.getEnvironment().sleepNanos(SETTLE_DELAY.toNanos());
+        RecordList.Builder batch = RecordList.newBuilder();
+        int batchBytes = 0;
+        for (Iterator<Difference> iterator = missed.iterator(); iterator.hasNext(); ) {
+            Difference difference = iterator.next();
+            KeyRecord chosen = proposer.readRecord(difference.key(), true).record();
+            if (Records.isHigher(difference.remoteBallot(), chosen.getBallot())) {
+                chosen = proposer.settleKey(difference.key());
+            }
+            batch.addRecords(chosen);
+            batchBytes += chosen.getSerializedSize();
+            if (batchBytes >= MAX_BATCH_BYTES || !iterator.hasNext()) {
+                self.callInGeneration(shard.createRequest().setInstallRecords(batch));
+                batch.clear();
+                batchBytes = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package io.wharf.store.replica;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import com.google.common.primitives.Shorts;
+import com.google.protobuf.ByteString;
+import io.wharf.store.proto.Ballot;
+import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.ShardState;
+import io.wharf.store.proto.Value;
+import io.wharf.store.protocol.LogKeys;
+import io.wharf.store.protocol.Messages;
+import io.wharf.store.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one shard. A row key is a kind, the shard and a suffix; docs/storage.md lists them. Changes go to the
+ * caller's batch, where this table's point reads see them and its scans do not.
+ */
+final class RecordTable {
+    private static final int BUCKET_COUNT = 4096;
+
+    /** 1,000 consecutive log entries share a bucket, so that a missed stretch of a log touches few buckets. */
+    private static final int BUCKET_IGNORED_DIGIT_COUNT = 3;
+
+    private static final int PREFIX_BYTES = 3;
+    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
+    private final RowStore rows;
+    private final Map<ByteString, Optional<ByteString>> batch;
+    private final ByteString stateKey;
+    private final ByteString recordPrefix;
+    private final ByteString contentPrefix;
+    private final ByteString bucketPrefix;
+    private final ByteString digestPrefix;
+    private final ByteString tombstonePrefix;
+    private final ByteString pendingBlobPrefix;
+
+    RecordTable(RowStore rows, int shard, Map<ByteString, Optional<ByteString>> batch) {
+        this.rows = rows;
+        this.batch = batch;
+        stateKey = createPrefix('S', shard);
+        recordPrefix = createPrefix('R', shard);
+        contentPrefix = createPrefix(RowStore.CONTENT_ROW_KIND, shard);
+        bucketPrefix = createPrefix('B', shard);
+        digestPrefix = createPrefix('D', shard);
+        tombstonePrefix = createPrefix('T', shard);
+        pendingBlobPrefix = createPrefix('P', shard);
+    }
+
+    /** Returns the stored state. A disk without one is damaged, because only formatting creates it. */
+    ShardState getState() {
+        ByteString row = getRow(stateKey);
+        return row == null
+                ? ShardState.newBuilder().setDamaged(true).build()
+                : Messages.parseMessage(ShardState.parser(), row);
+    }
+
+    void putState(ShardState state) {
+        batch.put(stateKey, Optional.of(state.toByteString()));
+    }
+
+    /** Returns the record without its content. It has no ballot if nothing is accepted. */
+    KeyRecord getRecord(ByteString key) {
+        ByteString row = getRow(recordPrefix.concat(key));
+        return row == null ? KeyRecord.newBuilder().setKey(key).build() : decodeRecord(key, row);
+    }
+
+    /** Returns the record, with its inline content if that has at most {@code maxContentBytes}. */
+    KeyRecord getRecordWithContent(ByteString key, long maxContentBytes) {
+        KeyRecord record = getRecord(key);
+        while (Records.hasInlineContent(record.getValue()) && record.getValue().getSizeBytes() <= maxContentBytes) {
+            ByteString content = getRow(getContentKey(record));
+            if (content != null) {
+                return record.toBuilder().setContent(content).build();
+            }
+            KeyRecord replacement = getRecord(key);
+            if (replacement.equals(record)) {
+                throw new CorruptRecordException("the content of key " + key.toStringUtf8() + " is missing", null);
+            }
+            record = replacement;
+        }
+        return record;
+    }
+
+    /** Replaces {@code previous} with {@code record}, or removes it if {@code record} has no ballot. */
+    void replaceRecord(KeyRecord previous, KeyRecord record) {
+        ByteString key = record.getKey();
+        if (!previous.getValue().getWriteId().equals(record.getValue().getWriteId())) {
+            if (Records.hasInlineContent(previous.getValue())) {
+                batch.put(getContentKey(previous), Optional.empty());
+            }
+            if (Records.hasInlineContent(record.getValue())) {
+                batch.put(getContentKey(record), Optional.of(record.getContent()));
+            }
+        }
+        Optional<ByteString> ballot =
+                record.hasBallot() ? Optional.of(record.getBallot().toByteString()) : Optional.empty();
+        batch.put(
+                recordPrefix.concat(key),
+                ballot.map(_ ->
+                        record.toBuilder().clearKey().clearContent().build().toByteString()));
+        if (previous.getValue().getDeleted() || record.getValue().getDeleted()) {
+            batch.put(tombstonePrefix.concat(key), record.getValue().getDeleted() ? ballot : Optional.empty());
+        }
+
+        ByteString bucket = encodeShort(LogKeys.hashKey(key, BUCKET_IGNORED_DIGIT_COUNT, BUCKET_COUNT));
+        batch.put(bucketPrefix.concat(bucket).concat(key), ballot);
+        ByteString digestKey = digestPrefix.concat(bucket);
+        ByteString digestRow = getRow(digestKey);
+        long digest = (digestRow == null ? 0 : Longs.fromByteArray(digestRow.toByteArray()))
+                ^ hashRecord(previous)
+                ^ hashRecord(record);
+        batch.put(
+                digestKey,
+                digest == 0 ? Optional.empty() : Optional.of(ByteString.copyFrom(Longs.toByteArray(digest))));
+    }
+
+    /** Visits the records with {@code prefix} after {@code startAfterKey} while {@code visitor} returns true. */
+    void scanRecords(ByteString prefix, ByteString startAfterKey, Predicate<KeyRecord> visitor) {
+        ByteString firstKey =
+                Records.KEY_ORDER.compare(prefix, startAfterKey) > 0 ? prefix : startAfterKey.concat(ZERO_BYTE);
+        rows.scanRows(
+                recordPrefix.concat(prefix),
+                recordPrefix.concat(firstKey),
+                (rowKey, row) -> visitor.test(decodeRecord(rowKey.substring(PREFIX_BYTES), row)));
+    }
+
+    /** Returns, for each bucket that has records, the XOR of the hashes of their keys and ballots. */
+    Map<Integer, Long> getDigests() {
+        Map<Integer, Long> digests = new TreeMap<>();
+        rows.scanRows(digestPrefix, digestPrefix, (rowKey, row) -> {
+            digests.put(
+                    (int) Shorts.fromByteArray(rowKey.substring(PREFIX_BYTES).toByteArray()),
+                    Longs.fromByteArray(row.toByteArray()));
+            return true;
+        });
+        return digests;
+    }
+
+    /** Returns the keys and ballots of a bucket. */
+    List<KeyRecord> listBucket(int bucket) {
+        return listBallots(bucketPrefix.concat(encodeShort(bucket)), Integer.MAX_VALUE, _ -> true);
+    }
+
+    /** Returns the keys and ballots of tombstones from epochs before {@code endEpoch}. */
+    List<KeyRecord> listTombstones(long endEpoch, int maxCount) {
+        return listBallots(tombstonePrefix, maxCount, ballot -> ballot.getEpoch() < endEpoch);
+    }
+
+    /** Records whether the blob has to be fetched or removed. */
+    void setBlobPending(ByteString key, ByteString blobId, boolean isPending) {
+        ByteString rowKey = pendingBlobPrefix.concat(blobId);
+        if (isPending != (getRow(rowKey) != null)) {
+            batch.put(rowKey, isPending ? Optional.of(key) : Optional.empty());
+        }
+    }
+
+    /** Returns the keys and ids of pending blobs, in the order of the ids. */
+    List<KeyRecord> listPendingBlobs(ByteString startAfterBlobId, int maxCount) {
+        List<KeyRecord> records = new ArrayList<>();
+        rows.scanRows(
+                pendingBlobPrefix, pendingBlobPrefix.concat(startAfterBlobId).concat(ZERO_BYTE), (rowKey, row) -> {
+                    records.add(KeyRecord.newBuilder()
+                            .setKey(row)
+                            .setValue(Value.newBuilder().setBlobId(rowKey.substring(PREFIX_BYTES)))
+                            .build());
+                    return records.size() < maxCount;
+                });
+        return records;
+    }
+
+    private List<KeyRecord> listBallots(ByteString prefix, int maxCount, Predicate<Ballot> filter) {
+        List<KeyRecord> records = new ArrayList<>();
+        rows.scanRows(prefix, prefix, (rowKey, row) -> {
+            Ballot ballot = Messages.parseMessage(Ballot.parser(), row);
+            if (filter.test(ballot)) {
+                records.add(KeyRecord.newBuilder()
+                        .setKey(rowKey.substring(prefix.size()))
+                        .setBallot(ballot)
+                        .build());
+            }
+            return records.size() < maxCount;
+        });
+        return records;
+    }
+
+    private @Nullable ByteString getRow(ByteString rowKey) {
+        Optional<ByteString> change = batch.get(rowKey);
+        return change == null ? rows.getRow(rowKey) : change.orElse(null);
+    }
+
+    /** The write id in the key lets a reader detect that the record changed between its two reads. */
+    private ByteString getContentKey(KeyRecord record) {
+        return contentPrefix
+                .concat(record.getKey())
+                .concat(encodeBallot(record.getValue().getWriteId()));
+    }
+
+    private static KeyRecord decodeRecord(ByteString key, ByteString row) {
+        return Messages.parseMessage(KeyRecord.parser(), row).toBuilder()
+                .setKey(key)
+                .build();
+    }
+
+    private static long hashRecord(KeyRecord record) {
+        return record.hasBallot()
+                ? Hashing.murmur3_128()
+                        .hashBytes(record.getKey()
+                                .concat(encodeBallot(record.getBallot()))
+                                .toByteArray())
+                        .asLong()
+                : 0;
+    }
+
+    private static ByteString encodeBallot(Ballot ballot) {
+        return ByteString.copyFrom(ByteBuffer.allocate(3 * Long.BYTES)
+                .putLong(ballot.getEpoch())
+                .putLong(ballot.getCounter())
+                .putLong(ballot.getProposerId())
+                .array());
+    }
+
+    private static ByteString createPrefix(int kind, int shard) {
+        return ByteString.copyFrom(new byte[] {(byte) kind}).concat(encodeShort(shard));
+    }
+
+    private static ByteString encodeShort(int value) {
+        return ByteString.copyFrom(Shorts.toByteArray((short) value));
+    }
+}

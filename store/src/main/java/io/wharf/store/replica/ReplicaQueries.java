@@ -1,0 +1,93 @@
+package io.wharf.store.replica;
+
+import static io.wharf.store.protocol.Messages.createReply;
+
+import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.ListKeys;
+import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.Reply.Code;
+import io.wharf.store.proto.Request;
+import io.wharf.store.proto.Value;
+import io.wharf.store.protocol.BlobFormat;
+import java.util.List;
+import java.util.Optional;
+
+/** Answers the requests that change no row, from durable state and on any thread. */
+final class ReplicaQueries {
+    /** All three replicas send content up to this size with their votes. Larger content is fetched from one. */
+    static final int MAX_VOTE_CONTENT_BYTES = 16 << 10;
+
+    private static final int MAX_TOMBSTONE_COUNT = 200_000;
+
+    private static final int MAX_PAGE_RECORD_COUNT = 2048;
+    private static final int MAX_FETCH_BYTES = 1 << 20;
+
+    private final RecordTable table;
+    private final BlobStore blobs;
+
+    ReplicaQueries(RecordTable table, BlobStore blobs) {
+        this.table = table;
+        this.blobs = blobs;
+    }
+
+    Reply.Builder answerRequest(Request request) {
+        Reply.Builder reply = createReply(Code.OK);
+        return switch (request.getOperationCase()) {
+            case GET_STATUS -> reply;
+            case READ_KEY -> reply.addRecords(table.getRecordWithContent(request.getReadKey(), MAX_VOTE_CONTENT_BYTES));
+            case LIST_KEYS -> listKeys(request.getListKeys());
+            case GET_DIGESTS -> reply.putAllDigests(table.getDigests());
+            case SCAN_BUCKETS -> {
+                request.getScanBuckets()
+                        .getBucketsList()
+                        .forEach(bucket -> reply.addAllRecords(table.listBucket(bucket)));
+                yield reply;
+            }
+            case FETCH_RECORDS -> fetchRecords(request.getFetchRecords().getRecordsList());
+            case LIST_TOMBSTONES_BEFORE_EPOCH ->
+                reply.addAllRecords(table.listTombstones(request.getListTombstonesBeforeEpoch(), MAX_TOMBSTONE_COUNT));
+            case LIST_PENDING_BLOBS_AFTER ->
+                reply.addAllRecords(table.listPendingBlobs(request.getListPendingBlobsAfter(), MAX_PAGE_RECORD_COUNT));
+            case READ_BLOCKS ->
+                Optional.ofNullable(blobs.readBlocks(request.getReadBlocks()))
+                        .map(reply::setData)
+                        .orElseGet(() -> createReply(Code.NO_BLOB));
+            case WRITE_BLOCKS -> {
+                if (!BlobFormat.verifyBlocks(request.getWriteBlocks())) {
+                    yield createReply(Code.CONDITION_FAILED);
+                }
+                yield blobs.hasSpace()
+                        ? reply.setBlobSealed(blobs.writeChunk(request.getWriteBlocks()))
+                        : createReply(Code.NO_SPACE);
+            }
+            default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a query");
+        };
+    }
+
+    private Reply.Builder listKeys(ListKeys request) {
+        Reply.Builder reply = createReply(Code.OK);
+        int[] liveCount = {0};
+        table.scanRecords(request.getPrefix(), request.getStartAfterKey(), record -> {
+            Value value = record.getValue();
+            reply.addRecords(record.toBuilder()
+                    .setValue(Value.newBuilder().setDeleted(value.getDeleted()).setSizeBytes(value.getSizeBytes())));
+            liveCount[0] += value.getDeleted() ? 0 : 1;
+            reply.setTruncated(
+                    liveCount[0] >= request.getMaxLiveCount() || reply.getRecordsCount() >= MAX_PAGE_RECORD_COUNT);
+            return !reply.getTruncated();
+        });
+        return reply;
+    }
+
+    /** Returns the current records of a prefix of the requested keys, with content. */
+    private Reply.Builder fetchRecords(List<KeyRecord> requested) {
+        Reply.Builder reply = createReply(Code.OK);
+        int byteCount = 0;
+        for (int i = 0; i < requested.size() && byteCount < MAX_FETCH_BYTES; i++) {
+            KeyRecord record = table.getRecordWithContent(requested.get(i).getKey(), Long.MAX_VALUE);
+            reply.addRecords(record);
+            byteCount += record.getSerializedSize();
+        }
+        return reply;
+    }
+}

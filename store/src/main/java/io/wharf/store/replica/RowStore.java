@@ -1,0 +1,25 @@
+package io.wharf.store.replica;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A node's ordered, durable key-value storage. Reads may run concurrently with the one writer, and see only durable rows. */
+public interface RowStore {
+    /** The first key byte of rows that hold object content. They are large, and never scanned. */
+    byte CONTENT_ROW_KIND = 'C';
+
+    @Nullable
+    ByteString getRow(ByteString key);
+
+    /** Visits the rows with {@code prefix} from {@code firstKey} on, in unsigned order, while {@code visitor} returns true. */
+    void scanRows(ByteString prefix, ByteString firstKey, BiPredicate<ByteString, ByteString> visitor);
+
+    /** Applies the changes atomically and returns once they are durable. An empty value deletes the row. */
+    void writeRows(Map<ByteString, Optional<ByteString>> changes);
+
+    /** Returns whether the disk has room for new inline content. Deletes are always admitted. */
+    boolean hasSpace();
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.store.replica;
+
+import org.jspecify.annotations.NullMarked;
