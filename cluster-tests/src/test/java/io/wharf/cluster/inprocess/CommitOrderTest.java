@@ -1,0 +1,163 @@
+package io.wharf.cluster.inprocess;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.catalog.ClusterStatus;
+import io.wharf.catalog.Lease;
+import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.node.CommitOptions;
+import io.wharf.common.SqlState;
+import io.wharf.table.Workspace;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Commits from several groups, without failures. */
+class CommitOrderTest extends InProcessCluster {
+    private InProcessNode owner;
+    private InProcessNode etl;
+    private CounterTable atOwner;
+    private CounterTable atEtl;
+
+    @BeforeEach
+    void startNodes() {
+        owner = startNode("ingest-0");
+        etl = startNode("etl-0");
+        atOwner = owner.createCounters(DATABASE);
+        atEtl = etl.openCounters(DATABASE);
+    }
+
+    @Test
+    void commitsExactlyOneOfTwoConflictingUpdates() {
+        atEtl.putCounter(1, 10);
+        try (PinnedSnapshot first = atEtl.acquireSnapshot();
+                PinnedSnapshot second = atOwner.acquireSnapshot()) {
+            atEtl.commitWorkspace(CounterTable.stageRange(first, 1, 1, 11));
+            assertFailsWith(
+                    SqlState.SERIALIZATION_FAILURE,
+                    () -> atOwner.commitWorkspace(CounterTable.stageRange(second, 1, 1, 12)));
+        }
+        assertThat(readFromStorage(DATABASE)).isEqualTo(Map.of(1L, 11L));
+    }
+
+    @Test
+    void leavesOneRowWhenTwoBulkWritersInsertTheSameAbsentKey() {
+        int count = CounterTable.BULK_ROW_COUNT;
+        try (PinnedSnapshot first = atEtl.acquireSnapshot();
+                PinnedSnapshot second = atOwner.acquireSnapshot()) {
+            Workspace overlapping = CounterTable.stageRange(second, count - 1, count, 2);
+            atEtl.commitWorkspace(CounterTable.stageRange(first, 0, count, 1));
+            assertFailsWith(SqlState.SERIALIZATION_FAILURE, () -> atOwner.commitWorkspace(overlapping));
+        }
+        assertThat(atOwner.readCounters()).hasSize(count).containsEntry(count - 1L, 1L);
+    }
+
+    @Test
+    void losesNoUpdateOfHotKeysAndStarvesNoWriter() {
+        IncrementLoad load = new IncrementLoad(this, owner, etl, startNode("dev-0"));
+        load.awaitProgress(1000);
+        load.stopAndCheck(this);
+        assertThat(load.getRefusalCount()).isZero();
+    }
+
+    @Test
+    void groupsTheRequestsThatArriveDuringAPut() {
+        Gate put = owner.store.pauseBefore(Operation.WRITE, "/manifests/");
+        CompletableFuture<Long> first = runInBackground(() -> atOwner.putCounter(0, 0));
+        put.awaitArrival();
+        long requestBytes = owner.service.getCommitRequestBytes();
+        CompletableFuture<Long> second = runInBackground(() -> atEtl.putCounter(1, 1));
+        waitUntil(() -> owner.service.getCommitRequestBytes() > requestBytes);
+        assertThat(atEtl.readCounters())
+                .as("nothing is visible before it is durable")
+                .isEmpty();
+        assertThat(first).isNotDone();
+        put.openGate();
+        assertThat(getResult(second)).isEqualTo(getResult(first) + 1);
+    }
+
+    @Test
+    void sendsNoBulkRowToTheOwnerAndAnnouncesFilesBeforeTheCommit() {
+        InProcessNode dashboards = startNode("dashboards-0");
+        CounterTable atDashboards = dashboards.openCounters(DATABASE);
+        AtomicInteger visibleRowCountAtPrefetch = new AtomicInteger(-1);
+        dashboards.service.setPrefetchListener((table, files) ->
+                visibleRowCountAtPrefetch.set(atDashboards.readCounters().size()));
+        // This commit returns only after the owner has served the subscription, which was sent first.
+        atDashboards.putCounter(-1, 0);
+        long bytesBefore = owner.service.getCommitRequestBytes();
+
+        atEtl.putRange(0, CounterTable.BULK_ROW_COUNT, 1);
+        assertThat(visibleRowCountAtPrefetch).hasValue(1);
+        atEtl.putRange(0, CounterTable.BULK_ROW_COUNT, 2);
+
+        assertThat(owner.service.getCommitRequestBytes() - bytesBefore).isLessThan(10_000);
+        assertThat(readFromStorage(DATABASE))
+                .hasSize(CounterTable.BULK_ROW_COUNT + 1)
+                .containsEntry(5L, 2L);
+    }
+
+    @Test
+    void commitsABulkWriteWhileOthersWriteInsideItsKeyRange() {
+        IncrementLoad load = new IncrementLoad(this, owner);
+        load.awaitProgress(10);
+        try (PinnedSnapshot snapshot = atEtl.acquireSnapshot()) {
+            Workspace below =
+                    CounterTable.stageRange(snapshot, -CounterTable.BULK_ROW_COUNT, CounterTable.BULK_ROW_COUNT, 1);
+            atEtl.commitWorkspace(
+                    CounterTable.stageRange(below, IncrementLoad.COUNTER_COUNT, CounterTable.BULK_ROW_COUNT, 1));
+        }
+        load.awaitProgress(10);
+        load.stopAndCheck(this);
+        assertThat(atOwner.readCounters()).hasSize(2 * CounterTable.BULK_ROW_COUNT + IncrementLoad.COUNTER_COUNT);
+    }
+
+    @Test
+    void refusesTheGroupThatFillsTheTailUntilItIsFlushed() {
+        CommitOptions base = MANUAL_FAILOVER;
+        setOptions(new CommitOptions(
+                base.heartbeatInterval(),
+                base.failureTimeout(),
+                base.stabilityPeriod(),
+                base.responseTimeout(),
+                base.resolutionTimeout(),
+                base.announcementTimeout(),
+                base.checkpointInterval(),
+                1 << 20));
+        CounterTable flooding = startNode("dev-0").createCounters("small");
+        CounterTable modest = etl.openCounters("small");
+        assertFailsWith(
+                SqlState.INSUFFICIENT_RESOURCES,
+                () -> LongStream.range(0, 1000).forEach(batch -> flooding.putRange(batch * 500, 500, 1)));
+        modest.putCounter(-1, 1);
+        modest.compactTable();
+        flooding.putCounter(-2, 1);
+    }
+
+    @Test
+    void managesDatabaseNames() {
+        assertFailsWith(SqlState.DUPLICATE_DATABASE, () -> etl.service.createDatabase(DATABASE));
+        assertFailsWith(SqlState.UNDEFINED_OBJECT, () -> etl.service.setOwnerGroup(DATABASE, "absent"));
+        assertThat(etl.service.dropDatabase(DATABASE)).isTrue();
+        assertThat(owner.service.dropDatabase(DATABASE)).isFalse();
+        assertFailsWith(SqlState.INVALID_CATALOG_NAME, () -> owner.service.openDatabase(DATABASE));
+        assertFailsWith(SqlState.DATABASE_DROPPED, () -> atOwner.putCounter(1, 1));
+        assertFailsWith(SqlState.DATABASE_DROPPED, () -> atOwner.readCounters());
+    }
+
+    @Test
+    void reportsVersionsAndOwnersThroughTheCatalog() {
+        long version = atEtl.putCounter(1, 1);
+        waitUntilAsserted(() -> assertThat(etl.service.readLatestVersions()).isEqualTo(Map.of(DATABASE, version)));
+        assertThat(ClusterStatus.readStatus(catalog).databases())
+                .singleElement()
+                .satisfies(status -> {
+                    assertThat(status.writable()).isTrue();
+                    assertThat(status.database().lease()).isEqualTo(new Lease("ingest", "ingest-0", 1, 1));
+                });
+    }
+}

@@ -1,0 +1,200 @@
+package io.wharf.cluster.inprocess;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.Changes;
+import io.wharf.table.DataFile;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.MemoryRows;
+import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableStorage;
+import io.wharf.table.TableWriter;
+import io.wharf.table.Workspace;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+
+/** One node's client of a table {@code (id bigint PRIMARY KEY, value bigint)}. */
+final class CounterTable {
+    /** Enough rows that a writer uploads them as files. */
+    static final int BULK_ROW_COUNT = 300_000;
+
+    private static final long TABLE_ID = 7;
+    private static final TableDefinition DEFINITION = new TableDefinition(
+            TABLE_ID,
+            "public",
+            "counters",
+            List.of(
+                    new ColumnDefinition(1, "id", SqlType.BIGINT, true),
+                    new ColumnDefinition(2, "value", SqlType.BIGINT, true)),
+            List.of(0),
+            3);
+
+    final Database database;
+    private final TableStorage tableStorage;
+    private final AtomicLong sessionVersion = new AtomicLong();
+
+    CounterTable(Database database, TableStorage tableStorage) {
+        this.database = database;
+        this.tableStorage = tableStorage;
+        database.acquireSnapshot(0, true).close();
+    }
+
+    /** Stages {@code value} for {@code count} consecutive ids, replacing the rows that have them. */
+    static Workspace stageRange(Workspace workspace, long firstId, int count, long value) {
+        long[] values = new long[count];
+        Arrays.fill(values, value);
+        LongVector ids = createVector(LongStream.range(firstId, firstId + count).toArray());
+        long[] addresses = workspace.getSnapshot().getTable(TABLE_ID).findKeys(new RowBatch(List.of(ids), count));
+        try (TableWriter writer = workspace.openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            var _ = writer.deleteRows(addresses, count);
+            var _ = writer.appendRows(new RowBatch(List.of(ids, createVector(values)), count));
+            return writer.finish();
+        }
+    }
+
+    static Workspace stageRange(PinnedSnapshot snapshot, long firstId, int count, long value) {
+        return stageRange(Workspace.begin(snapshot.getState()), firstId, count, value);
+    }
+
+    static Workspace stageDelete(PinnedSnapshot snapshot, long id) {
+        Workspace workspace = Workspace.begin(snapshot.getState());
+        try (TableWriter writer = workspace.openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            var _ = writer.deleteRows(new long[] {findAddress(snapshot.getState(), id)}, 1);
+            return writer.finish();
+        }
+    }
+
+    void createTable() {
+        try (PinnedSnapshot snapshot = acquireSnapshot()) {
+            commitWorkspace(Workspace.begin(snapshot.getState())
+                    .applySchemaChanges(List.of(new SchemaChange.CreateRelation(DEFINITION))));
+        }
+    }
+
+    /** Returns a snapshot that includes this client's commits. */
+    PinnedSnapshot acquireSnapshot() {
+        return database.acquireSnapshot(sessionVersion.get(), false);
+    }
+
+    @CanIgnoreReturnValue
+    long commitWorkspace(Workspace workspace) {
+        return recordVersion(database.commitTransaction(workspace, Workspace::rebase));
+    }
+
+    @CanIgnoreReturnValue
+    long putCounter(long id, long value) {
+        return putRange(id, 1, value);
+    }
+
+    @CanIgnoreReturnValue
+    long putRange(long firstId, int count, long value) {
+        try (PinnedSnapshot snapshot = acquireSnapshot()) {
+            return commitWorkspace(stageRange(snapshot, firstId, count, value));
+        }
+    }
+
+    /** Adds 1 to a counter, and like an autocommit statement runs again after a conflict. */
+    @CanIgnoreReturnValue
+    long incrementCounter(long id) {
+        try (PinnedSnapshot snapshot = acquireSnapshot()) {
+            return recordVersion(database.commitTransaction(
+                    stageIncrement(snapshot.getState(), id), (stale, state) -> stageIncrement(state, id)));
+        }
+    }
+
+    /** Returns a rewrite of all sealed rows that were committed inline. The caller holds the pin. */
+    TransactionChanges prepareCompaction(PinnedSnapshot snapshot) {
+        List<Segment> segments = snapshot.getState().getTable(TABLE_ID).getSegments().stream()
+                .filter(segment -> !Changes.isBulkSegment(segment)
+                        && !(segment.data() instanceof MemoryRows rows && !rows.isSealed()))
+                .toList();
+        return Changes.rewriteSegments(snapshot.getState(), TABLE_ID, segments);
+    }
+
+    void sealTail() {
+        recordVersion(database.commitMaintenance(Changes.createSealTail(TABLE_ID)));
+    }
+
+    @CanIgnoreReturnValue
+    long compactTable() {
+        sealTail();
+        try (PinnedSnapshot snapshot = acquireSnapshot()) {
+            return recordVersion(database.commitMaintenance(prepareCompaction(snapshot)));
+        }
+    }
+
+    /** Reads the values by id, including every acknowledged commit. */
+    Map<Long, Long> readCounters() {
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true)) {
+            return readCounters(snapshot);
+        }
+    }
+
+    /** Reads the values by id, and fails if an id has two live rows. */
+    Map<Long, Long> readCounters(PinnedSnapshot snapshot) {
+        Map<Long, Long> counters = new HashMap<>();
+        for (Segment segment : snapshot.getState().getTable(TABLE_ID).getSegments()) {
+            RowBatch rows = readRows(segment);
+            for (int position = 0; position < rows.rowCount(); position++) {
+                Long id = (Long) rows.getColumn(0).getValue(position);
+                if (!segment.deletions().isDeleted(position)
+                        && counters.put(id, (Long) rows.getColumn(1).getValue(position)) != null) {
+                    throw new AssertionError("id " + id + " has two live rows");
+                }
+            }
+        }
+        return counters;
+    }
+
+    private Workspace stageIncrement(DatabaseState state, long id) {
+        long address = findAddress(state, id);
+        long value = 0;
+        if (address != TableSnapshot.ABSENT) {
+            Segment segment = state.getTable(TABLE_ID).getSegment(address);
+            value = (Long) readRows(segment).getColumn(1).getValue((int)
+                    (address - segment.data().getFirstRowId()));
+        }
+        return stageRange(Workspace.begin(state), id, 1, value + 1);
+    }
+
+    private RowBatch readRows(Segment segment) {
+        return switch (segment.data()) {
+            case MemoryRows rows ->
+                new RowBatch(DEFINITION.columns().stream().map(rows::getColumn).toList(), rows.getRowCount());
+            case DataFile file ->
+                RowBatch.concatenate(
+                        DEFINITION.getColumnTypes(),
+                        tableStorage
+                                .getFileCache()
+                                .readColumns(file, DEFINITION.columns())
+                                .readAllBatches());
+        };
+    }
+
+    @CanIgnoreReturnValue
+    private long recordVersion(long version) {
+        sessionVersion.accumulateAndGet(version, Math::max);
+        return version;
+    }
+
+    private static long findAddress(DatabaseState state, long id) {
+        return state.getTable(TABLE_ID).findKeys(new RowBatch(List.of(createVector(new long[] {id})), 1))[0];
+    }
+
+    private static LongVector createVector(long[] values) {
+        return new LongVector(SqlType.BIGINT, values.length, null, values);
+    }
+}

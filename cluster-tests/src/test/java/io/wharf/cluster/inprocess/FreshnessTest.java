@@ -1,0 +1,116 @@
+package io.wharf.cluster.inprocess;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.node.CommitOptions;
+import io.wharf.common.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** How followers learn of new versions, and what that costs in storage requests. */
+class FreshnessTest extends InProcessCluster {
+    @Test
+    void receivesPushedVersionsWithoutReadingTheLog() {
+        CounterTable writer = startNode("ingest-0").createCounters(DATABASE);
+        InProcessNode dashboards = startNode("dashboards-0");
+        CounterTable reader = dashboards.openCounters(DATABASE);
+        reader.putCounter(0, 0);
+        reader.readCounters();
+        dashboards.store.injectAlways(Operation.READ, "/manifests/", FaultyStore.LOSE_REQUEST);
+        // A clock that runs behind keeps the head confirmation valid for the whole test.
+        dashboards.advanceClock(TIMEOUT.negated());
+        long version = writer.putCounter(1, 1);
+        waitUntil(() -> readVersion(reader) == version);
+    }
+
+    @Test
+    void readsStorageWithinThreeSecondsWhenPushesAreLost() {
+        CounterTable writer = startNode("ingest-0").createCounters(DATABASE);
+        InProcessNode dashboards = startNode("dashboards-0");
+        CounterTable reader = dashboards.openCounters(DATABASE);
+        network.isolateNode("ingest-0");
+        long version = writer.putCounter(1, 1);
+        dashboards.advanceClock(Duration.ofSeconds(3));
+        assertThat(readVersion(reader)).isEqualTo(version);
+    }
+
+    @Test
+    void refusesReadsThatItCannotConfirm() {
+        InProcessNode owner = startNode("ingest-0");
+        CounterTable counters = owner.createCounters(DATABASE);
+        owner.store.injectEverywhere(FaultyStore.LOSE_REQUEST);
+        owner.advanceClock(Duration.ofSeconds(3));
+        assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> readVersion(counters));
+    }
+
+    @Test
+    void countsAConfirmationFromWhenItWasSent() {
+        CounterTable writer = startNode("ingest-0").createCounters(DATABASE);
+        InProcessNode dashboards = startNode("dashboards-0");
+        CounterTable reader = dashboards.openCounters(DATABASE);
+        network.isolateNode("ingest-0");
+        Gate response = dashboards.store.pauseAfter(Operation.READ, "/manifests/");
+        CompletableFuture<Map<Long, Long>> earlyRead = runInBackground(reader::readCounters);
+        response.awaitArrival();
+        long version = writer.putCounter(1, 1);
+        dashboards.advanceClock(Duration.ofSeconds(20));
+        response.openGate();
+        getResult(earlyRead);
+        assertThat(readVersion(reader)).isEqualTo(version);
+    }
+
+    @Test
+    void sharesConfirmationsAmongAllQueries() {
+        startNode("ingest-0").createCounters(DATABASE);
+        InProcessNode dashboards = startNode("dashboards-0");
+        CounterTable reader = dashboards.openCounters(DATABASE);
+        AtomicInteger probeCount = new AtomicInteger();
+        dashboards.store.injectAlways(Operation.READ, "/manifests/", request -> {
+            probeCount.incrementAndGet();
+            return request.get();
+        });
+        long startNanos = System.nanoTime();
+        for (int queryIndex = 0; queryIndex < 100_000; queryIndex++) {
+            reader.acquireSnapshot().close();
+        }
+        assertThat(probeCount.get())
+                .isLessThanOrEqualTo(2
+                        + (int) Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
+    }
+
+    @Test
+    void idlesBelowOneHundredRequestsASecondWithFortyDatabases() {
+        setOptions(CommitOptions.DEFAULT);
+        List<InProcessNode> nodes = Stream.of("ingest", "etl", "dashboards", "science", "dev", "maintenance")
+                .map(group -> startNode(group + "-0"))
+                .toList();
+        for (int index = 0; index < 40; index++) {
+            String name = "database" + index;
+            nodes.get(index % nodes.size()).createCounters(name);
+            nodes.forEach(node -> node.openCounters(name));
+        }
+        long startNanos = System.nanoTime();
+        long startCount = countRequests(nodes);
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+        assertThat((countRequests(nodes) - startCount) * 1e9 / (System.nanoTime() - startNanos))
+                .isLessThan(100);
+    }
+
+    private static long countRequests(List<InProcessNode> nodes) {
+        return nodes.stream().mapToLong(node -> node.store.getRequestCount()).sum();
+    }
+
+    private static long readVersion(CounterTable counters) {
+        try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, false)) {
+            return snapshot.getState().getVersion();
+        }
+    }
+}

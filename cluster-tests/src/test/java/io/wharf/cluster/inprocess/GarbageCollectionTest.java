@@ -1,0 +1,262 @@
+package io.wharf.cluster.inprocess;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.log.Checkpoints;
+import io.wharf.commit.log.ManifestLog;
+import io.wharf.common.SqlState;
+import io.wharf.maintenance.collection.GarbageCollector;
+import io.wharf.store.ObjectStore;
+import io.wharf.table.Changes;
+import io.wharf.table.Workspace;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.TransactionChanges;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The collector with zero retention, against readers, uploads, compaction and its own failures. */
+class GarbageCollectionTest extends InProcessCluster {
+    private InProcessNode owner;
+    private InProcessNode etl;
+    private InProcessNode maintenance;
+    private CounterTable atOwner;
+    private CounterTable atEtl;
+    private CounterTable atMaintenance;
+    private GarbageCollector collector;
+
+    @BeforeEach
+    void startNodes() {
+        owner = startNode("ingest-0");
+        etl = startNode("etl-0");
+        maintenance = startNode("maintenance-0");
+        atOwner = owner.createCounters(DATABASE);
+        atOwner.putRange(0, 10, 0);
+        atEtl = etl.openCounters(DATABASE);
+        atMaintenance = maintenance.openCounters(DATABASE);
+        atMaintenance.compactTable();
+        collector = new GarbageCollector(maintenance.service, Duration.ZERO);
+    }
+
+    @Test
+    void keepsAPinnedSnapshotsFilesButNotLaterOnesAcrossAFailover() {
+        Set<String> pinnedKeys = listReferencedKeys();
+        try (PinnedSnapshot snapshot = atEtl.database.acquireSnapshot(0, true)) {
+            rewriteTable(1);
+            evictNode(owner, maintenance);
+            waitUntil(() -> maintenance.ownsDatabase(atOwner));
+            rewriteTable(2);
+            rewriteTable(3);
+            collectUntilOnlyRemain(pinnedKeys);
+            assertThat(atEtl.readCounters(snapshot))
+                    .hasSize(10)
+                    .allSatisfy((id, value) -> assertThat(value).isZero());
+        }
+        collectUntilOnlyRemain(Set.of());
+    }
+
+    @Test
+    void failsAReaderWhosePinHasLapsed() {
+        try (PinnedSnapshot snapshot = atEtl.database.acquireSnapshot(0, true)) {
+            expirePinsOfEtl();
+            assertFailsWith(SqlState.SNAPSHOT_TOO_OLD, () -> atEtl.readCounters(snapshot));
+        }
+    }
+
+    @Test
+    void keepsTheFilesOfASlowUpload() {
+        try (PinnedSnapshot snapshot = atEtl.acquireSnapshot()) {
+            Set<String> keysBefore = listDataKeys();
+            Workspace upload = CounterTable.stageRange(snapshot, 100, CounterTable.BULK_ROW_COUNT, 1);
+            Changes.listObjects(upload.toChanges()).forEach(object -> keysBefore.add(object.getKey()));
+            rewriteTable(1);
+            rewriteTable(2);
+            collectUntilOnlyRemain(keysBefore);
+            atEtl.commitWorkspace(upload);
+        }
+        collectUntilOnlyRemain(Set.of());
+        assertThat(readFromStorage(DATABASE)).hasSize(10 + CounterTable.BULK_ROW_COUNT);
+    }
+
+    @Test
+    void refusesAnUploadWhoseLeaseWasRevokedAlsoAtTheNextOwner() {
+        try (PinnedSnapshot snapshot = atEtl.acquireSnapshot()) {
+            Workspace upload = CounterTable.stageRange(snapshot, 100, CounterTable.BULK_ROW_COUNT, 1);
+            expirePinsOfEtl();
+            etl.service.setOwnerGroup(DATABASE, "etl");
+            assertFailsWith(SqlState.SNAPSHOT_TOO_OLD, () -> atEtl.commitWorkspace(upload));
+        }
+        assertThat(readFromStorage(DATABASE)).hasSize(10);
+    }
+
+    @Test
+    void appliesADeleteThatWasStagedBeforeCompactionAndCollection() {
+        Set<String> pinnedKeys = listReferencedKeys();
+        try (PinnedSnapshot snapshot = atEtl.database.acquireSnapshot(0, true)) {
+            Workspace delete = CounterTable.stageDelete(snapshot, 5);
+            atOwner.putCounter(10, 0);
+            trimLog(maintenance, atOwner, atMaintenance.compactTable());
+            collectUntilOnlyRemain(pinnedKeys);
+            atEtl.commitWorkspace(delete);
+        }
+        assertThat(readFromStorage(DATABASE)).hasSize(10).doesNotContainKey(5L);
+    }
+
+    @Test
+    void deletesNothingLiveAfterFailedOrPartialReads() {
+        rewriteTable(1);
+        maintenance.store.injectOnce(Operation.LIST, "/data/", FaultyStore.LOSE_RESPONSE);
+        maintenance.store.injectOnce(
+                Operation.LIST, "/checkpoints/", request -> new ObjectStore.ObjectPage(List.of(), false));
+        maintenance.store.injectOnce(Operation.LIST, "/data/", request -> {
+            ObjectStore.ObjectPage page = (ObjectStore.ObjectPage) request.get();
+            return new ObjectStore.ObjectPage(page.objects().subList(0, 1), false);
+        });
+        maintenance.store.injectOnce(Operation.READ, "catalog/pins/", FaultyStore.LOSE_REQUEST);
+        rewriteTable(2);
+        collectUntilOnlyRemain(Set.of());
+        assertThat(readFromStorage(DATABASE)).hasSize(10);
+    }
+
+    @Test
+    void reclaimsFilesThatACrashedCollectorLeftAndSurvivesItsLateDelete() {
+        rewriteTable(1);
+        Gate delete = etl.store.pauseBefore(Operation.DELETE, "/data/");
+        GarbageCollector stalledCollector = new GarbageCollector(etl.service, Duration.ZERO);
+        AtomicBoolean finished = new AtomicBoolean();
+        CompletableFuture<Boolean> stalledRounds = runInBackground(() -> {
+            while (!finished.get()) {
+                stalledCollector.collectGarbage();
+                LockSupport.parkNanos(10_000_000);
+            }
+            return true;
+        });
+        delete.awaitArrival();
+        finished.set(true);
+        etl.service.setOwnerGroup(DATABASE, "maintenance");
+        rewriteTable(2);
+        collectUntilOnlyRemain(Set.of());
+
+        delete.openGate();
+        getResult(stalledRounds);
+        assertThat(readFromStorage(DATABASE)).hasSize(10).containsEntry(0L, 2L);
+    }
+
+    @Test
+    void discardsACompactionThatLostToAnotherDuringAFailover() {
+        try (PinnedSnapshot snapshot = atEtl.database.acquireSnapshot(0, true)) {
+            TransactionChanges slowCompaction = atEtl.prepareCompaction(snapshot);
+            evictNode(owner, maintenance);
+            waitUntil(() -> maintenance.ownsDatabase(atOwner));
+            rewriteTable(1);
+            assertFailsWith(SqlState.SERIALIZATION_FAILURE, () -> atEtl.database.commitMaintenance(slowCompaction));
+        }
+        collectUntilOnlyRemain(Set.of());
+        assertThat(readFromStorage(DATABASE)).hasSize(10).containsEntry(0L, 1L);
+    }
+
+    @Test
+    void levelsOffUnderConstantUpsertsAndCompaction() {
+        IncrementLoad load = new IncrementLoad(this, owner, etl);
+        for (int round = 0; round < 15; round++) {
+            load.awaitProgress(10);
+            atMaintenance.compactTable();
+            collector.collectGarbage();
+        }
+        load.stopAndCheck(this);
+        collectUntilOnlyRemain(Set.of());
+        ManifestLog log = openLog(atOwner);
+        waitUntilAsserted(() -> {
+            collector.collectGarbage();
+            assertThat(listKeys(log.getEntryPrefix()))
+                    .as("only the first fence")
+                    .containsExactly(log.getEntryKey(1));
+            assertThat(listKeys(log.getCheckpointPrefix()))
+                    .hasSize(1 + Checkpoints.listChunks(log, log.readRoot()).size());
+        });
+    }
+
+    @Test
+    void reclaimsADroppedDatabaseAfterItsLastReader() {
+        ManifestLog log = openLog(atOwner);
+        try (PinnedSnapshot snapshot = atEtl.database.acquireSnapshot(0, true)) {
+            maintenance.service.dropDatabase(DATABASE);
+            collector.collectGarbage();
+            collector.collectGarbage();
+            assertThat(atEtl.readCounters(snapshot)).hasSize(10);
+        }
+        waitUntil(() -> {
+            collector.collectGarbage();
+            return catalog.readTopology().databases().isEmpty();
+        });
+        assertThat(listKeys(log.getDatabasePrefix()))
+                .as("two fences and the root")
+                .hasSize(3);
+    }
+
+    @Test
+    void verifierReportsMissingAndDamagedObjects() {
+        assertThat(verifyStorage().problems()).isEmpty();
+        List<String> keys = List.copyOf(listReferencedKeys());
+        store.deleteObject(keys.getFirst());
+        ByteString content = store.getObject(keys.getLast()).orElseThrow().content();
+        store.putObject(keys.getLast(), content.substring(1).concat(content.substring(0, 1)));
+        assertThat(verifyStorage().problems())
+                .hasSize(2)
+                .anyMatch(problem -> problem.endsWith(keys.getFirst() + " is missing"))
+                .anyMatch(problem -> problem.endsWith(keys.getLast() + " does not match its size and checksum"));
+
+        String entryKey = openLog(atOwner).getEntryKey(2);
+        store.deleteObject(entryKey);
+        assertThat(verifyStorage().problems()).singleElement().asString().endsWith(entryKey + " is missing");
+    }
+
+    private void rewriteTable(long value) {
+        atMaintenance.readCounters();
+        atMaintenance.putRange(0, 10, value);
+        atMaintenance.compactTable();
+    }
+
+    /** Pauses the node until its pins have expired and everything that they held is deleted. */
+    private void expirePinsOfEtl() {
+        etl.store.injectAlways(Operation.WRITE, "catalog/pins/", FaultyStore.LOSE_REQUEST);
+        rewriteTable(1);
+        collector.collectGarbage();
+        maintenance.advanceClock(GarbageCollector.PIN_TIMEOUT);
+        // The other nodes' pins have not changed on the collector's clock either, which this commit corrects.
+        rewriteTable(2);
+        collectUntilOnlyRemain(Set.of());
+        etl.store.clearFaults();
+    }
+
+    private void collectUntilOnlyRemain(Set<String> extraKeys) {
+        Set<String> expectedKeys = listReferencedKeys();
+        expectedKeys.addAll(extraKeys);
+        waitUntilAsserted(() -> {
+            collector.collectGarbage();
+            assertThat(listDataKeys()).isEqualTo(expectedKeys);
+        });
+    }
+
+    private Set<String> listDataKeys() {
+        return new TreeSet<>(listKeys(openLog(atOwner).getDataPrefix()));
+    }
+
+    private Set<String> listReferencedKeys() {
+        try (PinnedSnapshot snapshot = atMaintenance.database.acquireSnapshot(0, true)) {
+            return snapshot.getState().listObjects().stream()
+                    .map(ObjectReference::getKey)
+                    .collect(Collectors.toCollection(TreeSet::new));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.wharf.cluster.inprocess;
+
+import com.google.common.base.Ticker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.commit.CommitService;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.CommitOptions;
+import io.wharf.common.rpc.RpcTransport;
+import io.wharf.table.TableStorage;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The production commit service of one compute node, with its own cache, sockets, clock and view of the store. */
+final class InProcessNode {
+    final String nodeId;
+    final FaultyStore store;
+    final TableStorage tableStorage;
+    final CommitService service;
+
+    private final RpcTransport transport = new RpcTransport("test-rpc", 1, "test secret");
+    private final AtomicLong clockOffsetNanos = new AtomicLong();
+    private boolean stopped;
+
+    /** {@code nodeId} has the form {@code <group>-<index>}. */
+    InProcessNode(String nodeId, InProcessCluster cluster, CommitOptions options) {
+        this.nodeId = nodeId;
+        this.store = new FaultyStore(cluster.store);
+        this.tableStorage = cluster.createTableStorage(store);
+        Ticker ticker = new Ticker() {
+            @Override
+            public long read() {
+                return System.nanoTime() + clockOffsetNanos.get();
+            }
+        };
+        this.service = CommitService.start(
+                new NodeAddress(nodeId, nodeId.substring(0, nodeId.indexOf('-')), "127.0.0.1", 0, 0),
+                new CommitEnvironment(
+                        store, tableStorage, transport, options, ticker, cluster.network.createInterceptor(nodeId)));
+    }
+
+    void advanceClock(Duration duration) {
+        clockOffsetNanos.addAndGet(duration.toNanos());
+    }
+
+    /** Creates a database that holds an empty counter table. */
+    @CanIgnoreReturnValue
+    CounterTable createCounters(String databaseName) {
+        service.createDatabase(databaseName);
+        CounterTable counters = openCounters(databaseName);
+        counters.createTable();
+        return counters;
+    }
+
+    CounterTable openCounters(String databaseName) {
+        return new CounterTable(service.openDatabase(databaseName), tableStorage);
+    }
+
+    boolean ownsDatabase(CounterTable counters) {
+        return service.getOwnedVersions().containsKey(counters.database.getId());
+    }
+
+    /** Closes the sockets and stops the node before it can write or answer anything more. */
+    void killNode() {
+        store.injectEverywhere(FaultyStore.LOSE_REQUEST);
+        transport.close();
+        stopNode();
+    }
+
+    void stopNode() {
+        if (!stopped) {
+            stopped = true;
+            service.close();
+            transport.close();
+        }
+    }
+}

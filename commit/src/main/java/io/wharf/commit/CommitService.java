@@ -1,0 +1,291 @@
+package io.wharf.commit;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.Heartbeat;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.commit.log.LogHead;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.FailureDetector;
+import io.wharf.commit.node.Membership;
+import io.wharf.commit.node.PeerMethod;
+import io.wharf.commit.node.Peers;
+import io.wharf.commit.owner.LeaseTransfers;
+import io.wharf.commit.owner.Owners;
+import io.wharf.commit.replica.PrefetchListener;
+import io.wharf.commit.replica.Replicas;
+import io.wharf.commit.replica.Subscriptions;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.common.rpc.RpcServer;
+import io.wharf.store.StoreUnavailableException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A compute node's part in the cluster: it registers the node, owns the databases whose leases the node holds, follows
+ * those that the node uses, and watches a few other nodes. Thread-safe. Errors are {@link WharfException}s.
+ */
+public final class CommitService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CommitService.class);
+
+    /** Its threads end when idle, so an idle database has none. */
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("commit-", 0).daemon().factory());
+
+    private final Map<String, Database> databases = new ConcurrentHashMap<>();
+    private final Catalog catalog;
+    private final RpcServer server;
+    private final NodeServices node;
+    private final LeaseTransfers leaseTransfers;
+    private final NodeTasks tasks;
+
+    private CommitService(NodeAddress address, CommitEnvironment environment, RpcServer server) {
+        this.catalog = new Catalog(environment.store());
+        this.server = server;
+        Membership membership = new Membership(catalog, address, environment, executor);
+        Peers peers = new Peers(environment);
+        Replicas replicas = new Replicas(catalog, membership, environment, executor);
+        Subscriptions subscriptions = new Subscriptions(replicas, membership, peers, environment, executor);
+        Owners owners = new Owners(membership, replicas, subscriptions, environment, executor);
+        this.node = new NodeServices(environment, membership, peers, replicas, subscriptions, owners);
+        this.leaseTransfers = new LeaseTransfers(membership, peers, replicas, owners);
+        this.tasks = new NodeTasks(catalog, node);
+        FailureDetector failureDetector = new FailureDetector(catalog, membership, peers, environment);
+        peers.addListener(subscriptions);
+        membership.addListener(owners::reconcileOwners);
+        membership.addListener(() -> databases
+                .keySet()
+                .retainAll(membership.getTopology().databases().keySet()));
+        PeerHandlers.registerHandlers(server, node, failureDetector, leaseTransfers, executor);
+        owners.reconcileOwners();
+        tasks.startTasks(failureDetector, leaseTransfers);
+    }
+
+    /**
+     * Listens on the address (an {@code rpcPort} of 0 picks a free port), registers the node, and returns when the
+     * databases that it owns accept writes.
+     *
+     * @throws StoreUnavailableException if the node cannot register
+     */
+    public static CommitService start(NodeAddress address, CommitEnvironment environment) {
+        RpcServer server = environment.transport().createServer();
+        CommitService service;
+        try {
+            int rpcPort = server.bindAddress(new InetSocketAddress(address.host(), address.rpcPort()))
+                    .getPort();
+            service = new CommitService(
+                    new NodeAddress(address.nodeId(), address.groupName(), address.host(), rpcPort, address.sqlPort()),
+                    environment,
+                    server);
+        } catch (RuntimeException e) {
+            server.close();
+            throw e;
+        }
+        service.awaitOwnedDatabases();
+        return service;
+    }
+
+    public CommitEnvironment getEnvironment() {
+        return node.environment();
+    }
+
+    public NodeRecord getNode() {
+        return node.membership().getNode();
+    }
+
+    /** Returns the cached topology, which is normally at most a second old. */
+    public Topology getTopology() {
+        return node.membership().getTopology();
+    }
+
+    /** Returns the last durable version of each database whose writes this node accepts, by database id. */
+    public Map<String, Long> getOwnedVersions() {
+        return node.owners().getOwnedVersions();
+    }
+
+    /** Returns the size of all requests that this process has served as an owner, its own included. */
+    public long getCommitRequestBytes() {
+        return node.owners().getCommitRequestBytes();
+    }
+
+    public void setPrefetchListener(PrefetchListener listener) {
+        node.subscriptions().setPrefetchListener(listener);
+    }
+
+    /** Returns the database that has {@code name} now, or throws 3D000. Concurrent calls share one storage read. */
+    public Database openDatabase(String name) {
+        return getDatabase(readDatabase(name));
+    }
+
+    /** Returns the database of a record from {@link #getTopology}, without a storage request. */
+    public Database getDatabase(DatabaseRecord record) {
+        return databases.computeIfAbsent(record.id(), id -> new Database(record, node));
+    }
+
+    /**
+     * Returns each database's version as of its owner's last heartbeat, by name. It reads one object for each owning
+     * node, and follows no database. A database without an owner is missing.
+     */
+    public Map<String, Long> readLatestVersions() {
+        Topology topology = getTopology();
+        Map<String, Map<String, Long>> versionsByNode = new HashMap<>();
+        Map<String, Long> versions = new TreeMap<>();
+        for (DatabaseRecord database : topology.getLiveDatabases()) {
+            Long version = versionsByNode
+                    .computeIfAbsent(
+                            database.lease().nodeId(),
+                            nodeId -> catalog.findHeartbeat(nodeId)
+                                    .map(Heartbeat::ownedVersions)
+                                    .orElse(Map.of()))
+                    .get(database.id());
+            if (version != null) {
+                versions.put(database.name(), version);
+            }
+        }
+        return versions;
+    }
+
+    /** Creates a database that this node owns, or throws 42P04. */
+    public void createDatabase(String name) {
+        String id = UUID.randomUUID().toString();
+        node.membership().refreshTopology(Duration.ZERO);
+        changeTopology("CREATE DATABASE", topology -> topology.createDatabase(id, name, getNode()));
+        node.owners().awaitTakeover(id, LeaseTransfers.TAKEOVER_TIMEOUT);
+    }
+
+    /** Releases the name and ends the log, after which nothing commits. Returns false if there is no such database. */
+    @CanIgnoreReturnValue
+    public boolean dropDatabase(String name) {
+        Optional<DatabaseRecord> found =
+                node.membership().refreshTopology(Duration.ZERO).findDatabase(name);
+        if (found.isEmpty()) {
+            return false;
+        }
+        String id = found.get().id();
+        Topology topology = changeTopology(
+                "DROP DATABASE",
+                current -> current.updateDatabases(database -> database.id().equals(id), DatabaseRecord::markDropped));
+        topology.findHolder(found.get().lease()).ifPresent(node.peers()::notifyTopologyChange);
+        try {
+            node.replicas().openReplica(id).getFollower().appendFence(LogHead.DROPPED_EPOCH);
+        } catch (StoreUnavailableException e) {
+            throw createOutcomeUnknown("DROP DATABASE", e);
+        }
+        return true;
+    }
+
+    /** Makes {@code groupName} the database's preferred group, and waits until a node of that group owns it. */
+    public void setOwnerGroup(String databaseName, String groupName) {
+        String id = readDatabase(databaseName).id();
+        NodeRecord target = getTopology()
+                .chooseNode(groupName, id)
+                .orElseThrow(() -> new WharfException(
+                        SqlState.UNDEFINED_OBJECT, "compute group \"%s\" has no running node".formatted(groupName)));
+        changeTopology(
+                "ALTER DATABASE",
+                topology -> topology.updateDatabases(
+                        database -> database.id().equals(id), database -> database.withPreferredGroup(groupName)));
+        try {
+            node.peers()
+                    .callPeer(
+                            target,
+                            PeerMethod.ADOPT_DATABASE,
+                            ByteString.copyFromUtf8(id),
+                            LeaseTransfers.TAKEOVER_TIMEOUT)
+                    .join();
+        } catch (CompletionException e) {
+            throw new WharfException(
+                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                    "database \"%s\" now prefers group \"%s\", but node %s has not confirmed the takeover"
+                            .formatted(databaseName, groupName, target.getNodeId()),
+                    e);
+        }
+        node.membership().refreshTopology(Duration.ZERO);
+    }
+
+    /** Finishes the commits in flight, hands this node's leases to another node, and leaves the cluster. */
+    @Override
+    public void close() {
+        tasks.close();
+        NodeRecord self = getNode();
+        try {
+            node.owners().stopOwners(node.getOptions().responseTimeout());
+            List<NodeRecord> watchers = getTopology().getWatchers(self);
+            node.membership().updateTopology(topology -> topology.stopNode(self));
+            if (!watchers.isEmpty()) {
+                node.peers()
+                        .notifyTopologyChange(watchers.getFirst())
+                        .exceptionally(failure -> ByteString.EMPTY)
+                        .join();
+            }
+        } catch (StoreUnavailableException e) {
+            LOG.warn("node {} cannot hand over its leases: {}", self.getNodeId(), e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            server.close();
+            node.peers().close();
+            executor.shutdown();
+        }
+    }
+
+    private void awaitOwnedDatabases() {
+        try {
+            leaseTransfers.reclaimLeases();
+            long deadlineNanos = System.nanoTime() + LeaseTransfers.TAKEOVER_TIMEOUT.toNanos();
+            for (DatabaseRecord database : getTopology().getLiveDatabases()) {
+                if (database.lease().isHeldBy(getNode())) {
+                    node.owners().awaitTakeover(database.id(), Duration.ofNanos(deadlineNanos - System.nanoTime()));
+                }
+            }
+            tasks.writeHeartbeat();
+        } catch (StoreUnavailableException | WharfException e) {
+            LOG.warn(
+                    "node {} continues its takeovers in the background: {}",
+                    getNode().getNodeId(),
+                    e.getMessage());
+        }
+    }
+
+    private DatabaseRecord readDatabase(String name) {
+        return node.membership()
+                .refreshTopology(Duration.ZERO)
+                .findDatabase(name)
+                .orElseThrow(() -> new WharfException(
+                        SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist".formatted(name)));
+    }
+
+    @CanIgnoreReturnValue
+    private Topology changeTopology(String command, UnaryOperator<Topology> update) {
+        try {
+            return node.membership().updateTopology(update);
+        } catch (StoreUnavailableException e) {
+            throw createOutcomeUnknown(command, e);
+        }
+    }
+
+    private static WharfException createOutcomeUnknown(String command, StoreUnavailableException cause) {
+        return new WharfException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "the outcome of %s is unknown: %s".formatted(command, cause.getMessage()),
+                cause);
+    }
+}

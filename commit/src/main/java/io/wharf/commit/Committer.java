@@ -1,0 +1,199 @@
+package io.wharf.commit;
+
+import io.wharf.commit.log.TransactionId;
+import io.wharf.commit.node.CommitOptions;
+import io.wharf.commit.proto.OwnerRequest;
+import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.commit.proto.OwnerResponse.Status;
+import io.wharf.commit.replica.Replica;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.table.Changes;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.Workspace;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.TransactionChanges;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The writer's side of one commit: announce the files, submit, and rebase until the owner accepts or a conflict remains. */
+final class Committer {
+    /** After this many stale rounds, each further one runs under a reservation. */
+    private static final int UNRESERVED_ROUND_COUNT = 3;
+
+    private static final int MAX_ROUND_COUNT = 30;
+    private static final int MAX_SEND_COUNT = 3;
+    private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(100);
+
+    private static final AtomicLong NONCES = new AtomicLong(new SecureRandom().nextLong());
+
+    private final Replica replica;
+    private final OwnerClient ownerClient;
+    private final OutcomeResolver resolver;
+    private final NodeServices node;
+    private final Set<String> announcedKeys = new HashSet<>();
+
+    /** The states passed to the rebaser, which may read their files and upload under their leases. */
+    private final List<PinnedSnapshot> rebaseSnapshots = new ArrayList<>();
+
+    /** The token of the reservation that this writer holds, or 0. */
+    private long reservationToken;
+
+    Committer(Replica replica, OwnerClient ownerClient, OutcomeResolver resolver, NodeServices node) {
+        this.replica = replica;
+        this.ownerClient = ownerClient;
+        this.resolver = resolver;
+        this.node = node;
+    }
+
+    long commitWorkspace(Workspace initialWorkspace, Rebaser rebaser) {
+        Workspace workspace = initialWorkspace;
+        try {
+            for (int round = 1; workspace.hasChanges(); round++) {
+                TransactionChanges changes = workspace.toChanges();
+                Changes.listWrittenTableIds(changes).forEach(replica::recordWrite);
+                if (reservationToken == 0) {
+                    announceFiles(changes);
+                }
+                OwnerResponse response = submitChanges(changes, false);
+                if (response.getStatus() == Status.OK) {
+                    return response.getVersion();
+                }
+                if (round == MAX_ROUND_COUNT) {
+                    throw createConflict(response);
+                }
+                workspace = rebaser.rebase(workspace, awaitState(response.getVersion()));
+                if (round >= UNRESERVED_ROUND_COUNT && workspace.hasChanges()) {
+                    workspace = rebaseUnderReservation(workspace, rebaser);
+                }
+            }
+            return workspace.getBase().getVersion();
+        } finally {
+            rebaseSnapshots.forEach(PinnedSnapshot::close);
+            if (reservationToken != 0) {
+                ownerClient.sendNotification(OwnerRequest.newBuilder().setReleasedReservationToken(reservationToken));
+            }
+        }
+    }
+
+    long commitMaintenance(TransactionChanges changes) {
+        announceFiles(changes);
+        OwnerResponse response = submitChanges(changes, true);
+        if (response.getStatus() != Status.OK) {
+            throw createConflict(response);
+        }
+        return response.getVersion();
+    }
+
+    /** The workspace has just caught up, so other writers are held only for the commits of the last moments. */
+    private Workspace rebaseUnderReservation(Workspace workspace, Rebaser rebaser) {
+        TransactionChanges changes = workspace.toChanges();
+        announceFiles(changes);
+        reservationToken = createNonce();
+        OwnerRequest.Builder request = OwnerRequest.newBuilder()
+                .setReserve(OwnerRequest.Reserve.newBuilder()
+                        .setToken(reservationToken)
+                        .addAllTableIds(Changes.listWrittenTableIds(changes)));
+        DatabaseState state = awaitState(ownerClient
+                .sendRequest(request, node.getOptions().responseTimeout())
+                .response()
+                .getVersion());
+        return state.getVersion() > workspace.getBase().getVersion() ? rebaser.rebase(workspace, state) : workspace;
+    }
+
+    private DatabaseState awaitState(long version) {
+        replica.awaitVersion(version);
+        rebaseSnapshots.add(new PinnedSnapshot(replica));
+        return rebaseSnapshots.getLast().getState();
+    }
+
+    /** Waits, for a bounded time, until the nodes that follow the database have prefetched files that are new to them. */
+    private void announceFiles(TransactionChanges changes) {
+        boolean hasNewFiles = false;
+        for (ObjectReference upload : Changes.listObjects(changes)) {
+            hasNewFiles |= announcedKeys.add(upload.getKey());
+        }
+        if (hasNewFiles) {
+            CommitOptions options = node.getOptions();
+            ownerClient.sendRequest(
+                    OwnerRequest.newBuilder()
+                            .setAnnouncement(Changes.createAnnouncement(changes).toByteString()),
+                    options.announcementTimeout().plus(options.responseTimeout()));
+        }
+    }
+
+    /** Returns a response with status OK or STALE. A transaction is sent again only once it is known not to commit. */
+    private OwnerResponse submitChanges(TransactionChanges changes, boolean maintenance) {
+        OwnerRequest.Commit.Builder commit = OwnerRequest.Commit.newBuilder()
+                .setChanges(changes.toByteString())
+                .setMaintenance(maintenance)
+                .setReservationToken(reservationToken);
+        reservationToken = 0;
+        for (int sendCount = 0; sendCount < MAX_SEND_COUNT; sendCount++) {
+            commit.setNonce(createNonce()).setStartVersion(replica.getHead().getVersion());
+            OwnerClient.Exchange exchange = ownerClient.sendRequest(
+                    OwnerRequest.newBuilder().setCommit(commit),
+                    node.getOptions().responseTimeout());
+            OwnerResponse response = exchange.response();
+            switch (response.getStatus()) {
+                case OK, STALE -> {
+                    return response;
+                }
+                case EXPIRED -> replica.awaitVersion(response.getVersion());
+                case OUTCOME_UNKNOWN, UNRECOGNIZED -> {
+                    OptionalLong version = resolveOutcome(new TransactionId(
+                            exchange.request().getEpoch(), commit.getStartVersion(), commit.getNonce()));
+                    if (version.isPresent()) {
+                        return OwnerResponse.newBuilder()
+                                .setStatus(Status.OK)
+                                .setVersion(version.getAsLong())
+                                .build();
+                    }
+                }
+                case OVERLOADED ->
+                    throw WharfException.createOverloaded(
+                            "group \"%s\" is overloaded: %s"
+                                    .formatted(exchange.request().getGroupName(), response.getMessage()),
+                            OVERLOAD_RETRY_DELAY);
+                case NOT_OWNER, STORAGE_UNAVAILABLE -> throw ownerClient.createUnavailable(response.getMessage());
+                case UPLOAD_REVOKED ->
+                    throw new WharfException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: " + response.getMessage());
+                case FAILED ->
+                    throw new WharfException(
+                            SqlState.INTERNAL_ERROR,
+                            "the owner cannot apply the transaction: " + response.getMessage());
+            }
+        }
+        throw ownerClient.createUnavailable("its owner did not answer in time");
+    }
+
+    /** Returns the commit version, or empty if the transaction will never commit, or throws 40003. */
+    private OptionalLong resolveOutcome(TransactionId id) {
+        OutcomeResolver.Resolution resolution =
+                resolver.resolveOutcome(replica, id, node.getOptions().resolutionTimeout());
+        return switch (resolution.outcome()) {
+            case COMMITTED -> OptionalLong.of(resolution.version());
+            case NOT_COMMITTED -> OptionalLong.empty();
+            case UNKNOWN ->
+                throw new WharfException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "the outcome of the commit is unknown")
+                        .withDetail("transaction_id=" + id)
+                        .withHint("Look up the transaction id before you retry.");
+        };
+    }
+
+    /** Returns a value that is not 0 and, among all nodes, unique with overwhelming probability. */
+    private static long createNonce() {
+        return NONCES.incrementAndGet() | Long.MIN_VALUE;
+    }
+
+    private static WharfException createConflict(OwnerResponse response) {
+        return new WharfException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+                .withDetail(response.getMessage());
+    }
+}

@@ -1,0 +1,109 @@
+package io.wharf.commit;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.commit.log.TransactionId;
+import io.wharf.commit.proto.OwnerRequest;
+import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.commit.proto.OwnerResponse.Status;
+import io.wharf.commit.proto.RevokedUploads;
+import io.wharf.commit.replica.Replica;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.table.Workspace;
+import io.wharf.table.proto.TransactionChanges;
+
+/** One database as a compute node uses it. Thread-safe. Errors are {@link WharfException}s; after DROP, 57P04. */
+public final class Database {
+    private final DatabaseRecord record;
+    private final NodeServices node;
+    private final OwnerClient ownerClient;
+    private final OutcomeResolver resolver;
+
+    Database(DatabaseRecord record, NodeServices node) {
+        this.record = record;
+        this.node = node;
+        this.ownerClient = new OwnerClient(record, node);
+        this.resolver = new OutcomeResolver(ownerClient, node.membership());
+    }
+
+    public String getId() {
+        return record.id();
+    }
+
+    public String getName() {
+        return record.name();
+    }
+
+    /**
+     * Pins the newest state that this node has. It is at least {@code minVersion} and at most 3 s behind the log; this
+     * normally costs no storage request. It needs no owner, and throws 57P03 if storage is unavailable.
+     *
+     * @param confirmHead whether the state must include every commit that was acknowledged before this call
+     */
+    public PinnedSnapshot acquireSnapshot(long minVersion, boolean confirmHead) {
+        Replica replica = openReplica();
+        if (confirmHead) {
+            replica.confirmHead();
+        } else {
+            replica.boundStaleness();
+        }
+        node.subscriptions().ensureSubscribed(replica);
+        replica.awaitVersion(minVersion);
+        if (replica.getHead().isDropped()) {
+            throw ownerClient.createDropped();
+        }
+        if (replica.getHead().getVersion() < minVersion) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED,
+                    "the log of database \"%s\" ends before version %d".formatted(record.name(), minVersion));
+        }
+        return new PinnedSnapshot(replica);
+    }
+
+    /**
+     * Commits the workspace's changes and returns their version. Whenever the owner finds them stale, {@code rebaser}
+     * moves them to a state that includes the commit at fault. A workspace without changes returns its base version.
+     *
+     * @throws WharfException 40003 if the outcome is unknown, with the transaction id in the detail; after any other
+     *     error (40001, 53000, 57P03, 72000) the changes are never applied
+     */
+    @CanIgnoreReturnValue
+    public long commitTransaction(Workspace workspace, Rebaser rebaser) {
+        return createCommitter().commitWorkspace(workspace, rebaser);
+    }
+
+    /** Commits a flush or compaction, and returns its version. Throws like {@link #commitTransaction}. */
+    @CanIgnoreReturnValue
+    public long commitMaintenance(TransactionChanges changes) {
+        return createCommitter().commitMaintenance(changes);
+    }
+
+    /** Looks up the transaction id of a 40003 error. A transaction that is still pending is aborted. */
+    public TransactionOutcome findOutcome(String transactionId) {
+        TransactionId id = TransactionId.parseId(transactionId);
+        return resolver.resolveOutcome(openReplica(), id, node.getOptions().responseTimeout())
+                .outcome();
+    }
+
+    /** Makes the owner refuse the objects of the given upload leases for good, and returns a version that records it. */
+    public long revokeUploads(RevokedUploads revocation) {
+        OwnerResponse response = ownerClient
+                .sendRequest(
+                        OwnerRequest.newBuilder().setRevokeUploads(revocation),
+                        node.getOptions().responseTimeout())
+                .response();
+        if (response.getStatus() != Status.OK) {
+            throw ownerClient.createUnavailable("its owner answered a revocation with " + response.getStatus());
+        }
+        return response.getVersion();
+    }
+
+    private Committer createCommitter() {
+        return new Committer(openReplica(), ownerClient, resolver, node);
+    }
+
+    private Replica openReplica() {
+        return node.replicas().openReplica(record.id());
+    }
+}

@@ -1,0 +1,22 @@
+package io.wharf.commit;
+
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.CommitOptions;
+import io.wharf.commit.node.Membership;
+import io.wharf.commit.node.Peers;
+import io.wharf.commit.owner.Owners;
+import io.wharf.commit.replica.Replicas;
+import io.wharf.commit.replica.Subscriptions;
+
+/** The parts of a node that its databases share. */
+record NodeServices(
+        CommitEnvironment environment,
+        Membership membership,
+        Peers peers,
+        Replicas replicas,
+        Subscriptions subscriptions,
+        Owners owners) {
+    CommitOptions getOptions() {
+        return environment.options();
+    }
+}

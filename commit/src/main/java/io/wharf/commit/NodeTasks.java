@@ -1,0 +1,92 @@
+package io.wharf.commit;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.Heartbeat;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.commit.node.FailureDetector;
+import io.wharf.commit.owner.LeaseTransfers;
+import io.wharf.common.WharfException;
+import io.wharf.store.StoreUnavailableException;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's periodic work. Each task has a thread of its own, which neither user load nor another task can occupy. */
+final class NodeTasks implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeTasks.class);
+    private static final int TASK_COUNT = 4;
+
+    private final Catalog catalog;
+    private final NodeServices node;
+    private final ScheduledExecutorService scheduler;
+    private final AtomicLong heartbeatSequence = new AtomicLong();
+
+    NodeTasks(Catalog catalog, NodeServices node) {
+        this.catalog = catalog;
+        this.node = node;
+        this.scheduler = Executors.newScheduledThreadPool(
+                TASK_COUNT, Thread.ofPlatform().name("membership-", 0).daemon().factory());
+    }
+
+    void startTasks(FailureDetector failureDetector, LeaseTransfers leaseTransfers) {
+        Duration interval = node.getOptions().heartbeatInterval();
+        scheduleTask("lease renewal", interval, this::renewLeases);
+        scheduleTask("failure detection", interval.dividedBy(2), failureDetector::checkNodes);
+        scheduleTask("lease transfer", interval, leaseTransfers::reclaimLeases);
+        // The next two tasks never block, so they share the fourth thread.
+        scheduleTask("pin publication", interval.multipliedBy(4), node.replicas()::refreshPins);
+        scheduleTask("owner checks", interval.dividedBy(5), () -> {
+            node.membership().requestRefresh(interval.multipliedBy(2));
+            node.owners().runPeriodicChecks();
+            node.subscriptions().reconcileSubscriptions();
+        });
+    }
+
+    void writeHeartbeat() {
+        NodeRecord self = node.membership().getNode();
+        catalog.writeHeartbeat(
+                self.getNodeId(),
+                new Heartbeat(
+                        self.incarnation(),
+                        heartbeatSequence.incrementAndGet(),
+                        System.currentTimeMillis(),
+                        ProcessHandle.current().pid(),
+                        node.owners().getCommitRequestBytes(),
+                        node.owners().getOwnedVersions()));
+    }
+
+    /** Stops the tasks, and waits briefly so that none registers the node again after its shutdown. */
+    @Override
+    public void close() {
+        scheduler.shutdown();
+        var _ = Uninterruptibles.awaitTerminationUninterruptibly(
+                scheduler, node.getOptions().responseTimeout());
+    }
+
+    /** A node that cannot commit does not renew, so that its watchers move its leases. */
+    private void renewLeases() {
+        if (!node.owners().hasStalledLoop()) {
+            node.membership().rejoinIfEvicted();
+            writeHeartbeat();
+        }
+    }
+
+    private void scheduleTask(String name, Duration interval, Runnable task) {
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+            } catch (StoreUnavailableException | WharfException e) {
+                LOG.warn("{} failed: {}", name, e.getMessage());
+            } catch (RuntimeException | Error e) {
+                LOG.error("{} failed", name, e);
+            }
+        };
+        var _ = scheduler.scheduleWithFixedDelay(
+                guardedTask, interval.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
+    }
+}

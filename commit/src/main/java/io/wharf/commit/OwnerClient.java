@@ -1,0 +1,175 @@
+package io.wharf.commit;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.Lease;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.commit.log.Messages;
+import io.wharf.commit.log.TransactionId;
+import io.wharf.commit.node.PeerMethod;
+import io.wharf.commit.proto.OwnerRequest;
+import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.commit.proto.OwnerResponse.Status;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.common.rpc.RpcException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Sends requests to the owner of one database: by a direct call if it is this node, and otherwise by RPC. */
+final class OwnerClient {
+    /** Failing writers share topology reads at this interval. */
+    static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
+
+    /** How long a request waits for a reachable lease holder to finish its takeover. */
+    private static final Duration HANDOVER_GRACE = Duration.ofMillis(500);
+
+    private static final OwnerResponse NO_RESPONSE = OwnerResponse.getDefaultInstance();
+    private static final OwnerResponse NOT_DELIVERED = OwnerResponse.newBuilder()
+            .setStatus(Status.NOT_OWNER)
+            .setMessage("its owner is unreachable")
+            .build();
+
+    /** The last response, and the request to which it answers. */
+    record Exchange(OwnerRequest request, OwnerResponse response) {}
+
+    /** An owner that answered nothing. Writes to it are refused until {@code untilNanos} instead of piling up. */
+    private record Suspicion(long epoch, long untilNanos) {}
+
+    private final DatabaseRecord database;
+    private final NodeServices node;
+    private volatile Suspicion suspicion = new Suspicion(0, 0);
+
+    OwnerClient(DatabaseRecord database, NodeServices node) {
+        this.database = database;
+        this.node = node;
+    }
+
+    /**
+     * Sends {@code request} to the current owner, and again wherever the lease moves for as long as it is certainly not
+     * applied. The status is never NOT_OWNER: that is error 57P03.
+     */
+    @CanIgnoreReturnValue
+    Exchange sendRequest(OwnerRequest.Builder request, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + HANDOVER_GRACE.toNanos();
+        Lease lease = getLease(node.membership().getTopology());
+        while (true) {
+            OwnerRequest addressedRequest = addressRequest(request, lease.epoch());
+            OwnerResponse response = isSuspected(lease)
+                    ? NOT_DELIVERED
+                    : callOwner(lease, addressedRequest, timeout).join();
+            if (response.getStatus() != Status.NOT_OWNER) {
+                return new Exchange(addressedRequest, response);
+            }
+            Lease newLease = getLease(node.membership().refreshTopology(RETRY_INTERVAL));
+            if (newLease.equals(lease)) {
+                if (response.equals(NOT_DELIVERED)) {
+                    throw createUnavailable(response.getMessage());
+                }
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw createUnavailable("its ownership is moving");
+                }
+                Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL.dividedBy(2));
+            }
+            lease = newLease;
+        }
+    }
+
+    /** Sends {@code request} to the current owner once, and ignores the response. */
+    void sendNotification(OwnerRequest.Builder request) {
+        findLease().ifPresent(lease -> {
+            var _ = callOwner(
+                    lease,
+                    addressRequest(request, lease.epoch()),
+                    node.getOptions().responseTimeout());
+        });
+    }
+
+    /** Asks the owner of the transaction's epoch never to apply it, and returns the last version that can hold it. */
+    OptionalLong abortTransaction(TransactionId id) {
+        Optional<Lease> lease = findLease().filter(current -> current.epoch() == id.epoch());
+        if (lease.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        OwnerRequest.Builder request = OwnerRequest.newBuilder()
+                .setAbort(OwnerRequest.Abort.newBuilder().setNonce(id.nonce()).setStartVersion(id.startVersion()));
+        Duration timeout = node.getOptions().responseTimeout();
+        OwnerResponse response = callOwner(lease.get(), addressRequest(request, id.epoch()), timeout.dividedBy(2))
+                .join();
+        boolean silent = response.getStatus() == Status.OUTCOME_UNKNOWN;
+        suspicion = new Suspicion(silent ? id.epoch() : 0, System.nanoTime() + timeout.toNanos());
+        return response.getStatus() == Status.OK ? OptionalLong.of(response.getVersion()) : OptionalLong.empty();
+    }
+
+    WharfException createUnavailable(String reason) {
+        return new WharfException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "database \"%s\" cannot accept writes now: %s".formatted(database.name(), reason))
+                .withHint("The transaction was not applied. Retry it.");
+    }
+
+    WharfException createDropped() {
+        return new WharfException(
+                SqlState.DATABASE_DROPPED, "database \"%s\" has been dropped".formatted(database.name()));
+    }
+
+    private boolean isSuspected(Lease lease) {
+        Suspicion current = suspicion;
+        return current.epoch() == lease.epoch() && System.nanoTime() - current.untilNanos() < 0;
+    }
+
+    private Optional<Lease> findLease() {
+        return Optional.ofNullable(node.membership().getTopology().databases().get(database.id()))
+                .map(DatabaseRecord::lease);
+    }
+
+    private Lease getLease(Topology topology) {
+        DatabaseRecord current = topology.databases().get(database.id());
+        if (current == null || current.dropped()) {
+            throw createDropped();
+        }
+        return current.lease();
+    }
+
+    private OwnerRequest addressRequest(OwnerRequest.Builder request, long epoch) {
+        return request.setDatabaseId(database.id())
+                .setEpoch(epoch)
+                .setGroupName(node.membership().getNode().getGroupName())
+                .build();
+    }
+
+    /** The future completes normally within {@code timeout}. */
+    private CompletableFuture<OwnerResponse> callOwner(Lease lease, OwnerRequest request, Duration timeout) {
+        if (lease.isHeldBy(node.membership().getNode())) {
+            return node.owners()
+                    .handleRequest(request)
+                    .completeOnTimeout(NO_RESPONSE, timeout.toNanos(), TimeUnit.NANOSECONDS);
+        }
+        Optional<NodeRecord> holder = node.membership().getTopology().findHolder(lease);
+        if (holder.isEmpty()) {
+            return CompletableFuture.completedFuture(NOT_DELIVERED);
+        }
+        return node.peers()
+                .callPeer(holder.get(), PeerMethod.OWNER_REQUEST, request.toByteString(), timeout)
+                .handle((response, failure) -> failure == null
+                        ? Messages.parseMessage(OwnerResponse.parser(), response)
+                        : describeFailure(failure));
+    }
+
+    private static OwnerResponse describeFailure(Throwable failure) {
+        if (!(failure instanceof RpcException e) || e.isRequestWritten()) {
+            return NO_RESPONSE;
+        }
+        return e.getReason() == RpcException.Reason.QUEUE_FULL
+                ? OwnerResponse.newBuilder()
+                        .setStatus(Status.OVERLOADED)
+                        .setMessage("its connection to the owner is full")
+                        .build()
+                : NOT_DELIVERED;
+    }
+}

@@ -1,0 +1,59 @@
+package io.wharf.commit;
+
+import com.google.protobuf.ByteString;
+import io.wharf.commit.log.Messages;
+import io.wharf.commit.node.FailureDetector;
+import io.wharf.commit.node.PeerMethod;
+import io.wharf.commit.owner.LeaseTransfers;
+import io.wharf.commit.owner.Owners;
+import io.wharf.commit.proto.Announcement;
+import io.wharf.commit.proto.OwnerRequest;
+import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.commit.proto.SubscriptionRequest;
+import io.wharf.common.rpc.RpcServer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Connects each {@link PeerMethod} to the part of the node that serves it. */
+final class PeerHandlers {
+    private static final CompletableFuture<ByteString> EMPTY_RESPONSE =
+            CompletableFuture.completedFuture(ByteString.EMPTY);
+
+    private PeerHandlers() {}
+
+    static void registerHandlers(
+            RpcServer server,
+            NodeServices node,
+            FailureDetector failureDetector,
+            LeaseTransfers leaseTransfers,
+            Executor executor) {
+        Owners owners = node.owners();
+        server.registerHandler(PeerMethod.PING.getId(), (connection, request) -> EMPTY_RESPONSE);
+        server.registerHandler(
+                PeerMethod.PROBE_NODE.getId(),
+                (connection, request) -> failureDetector.probeNode(request.toStringUtf8()));
+        server.registerHandler(PeerMethod.REFRESH_TOPOLOGY.getId(), (connection, request) -> {
+            node.membership().requestRefresh(Duration.ZERO);
+            return EMPTY_RESPONSE;
+        });
+        server.registerHandler(
+                PeerMethod.ADOPT_DATABASE.getId(),
+                (connection, request) -> CompletableFuture.runAsync(
+                                () -> leaseTransfers.adoptDatabase(request.toStringUtf8()), executor)
+                        .thenApply(_ -> ByteString.EMPTY));
+        server.registerHandler(
+                PeerMethod.OWNER_REQUEST.getId(),
+                (connection, request) -> owners.handleRequest(Messages.parseMessage(OwnerRequest.parser(), request))
+                        .thenApply(OwnerResponse::toByteString));
+        server.registerHandler(
+                PeerMethod.SUBSCRIBE.getId(),
+                (connection, request) -> CompletableFuture.completedFuture(
+                        owners.handleSubscription(connection, SubscriptionRequest.parseFrom(request))
+                                .toByteString()));
+        server.registerHandler(PeerMethod.ACKNOWLEDGE_ANNOUNCEMENT.getId(), (connection, request) -> {
+            owners.acknowledgeAnnouncement(connection, Announcement.parseFrom(request));
+            return EMPTY_RESPONSE;
+        });
+    }
+}

@@ -1,0 +1,173 @@
+package io.wharf.commit.log;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.commit.proto.RevokedUploads;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.TableStorage;
+import io.wharf.table.proto.TransactionChanges;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** Holds the newest known head of one log, and advances it from storage or from entries that are known to be durable. */
+public final class LogFollower {
+    private static final int MAX_CONCURRENT_READS = 32;
+
+    /** A follower that is further behind the checkpoint than this loads it instead of replaying. */
+    private static final int MAX_REPLAYED_VERSIONS = 2000;
+
+    private static final Duration LOCAL_OWNER_TIMEOUT = Duration.ofMillis(500);
+
+    private final ManifestLog log;
+    private final TableStorage tableStorage;
+    private final ReentrantLock applyLock = new ReentrantLock();
+    private final ReentrantLock headLock = new ReentrantLock();
+    private final Condition headAdvanced = headLock.newCondition();
+    private volatile LogHead head;
+    private volatile long locallyOwnedEpoch;
+
+    public LogFollower(ManifestLog log, TableStorage tableStorage) {
+        this.log = log;
+        this.tableStorage = tableStorage;
+        this.head = new LogHead(
+                DatabaseState.createEmpty(tableStorage, log.getDatabasePrefix()),
+                0,
+                0,
+                RevokedUploads.getDefaultInstance());
+    }
+
+    public ManifestLog getLog() {
+        return log;
+    }
+
+    public LogHead getHead() {
+        return head;
+    }
+
+    /** Declares that this node's owner installs the heads of {@code epoch}, so that no entry is applied twice. */
+    public void setLocallyOwnedEpoch(long epoch) {
+        locallyOwnedEpoch = epoch;
+    }
+
+    /** Installs a durable head unless the current one is as new. */
+    public void installHead(LogHead newHead) {
+        headLock.lock();
+        try {
+            if (!head.isDropped() && (newHead.getVersion() > head.getVersion() || newHead.isDropped())) {
+                head = newHead;
+                headAdvanced.signalAll();
+            }
+        } finally {
+            headLock.unlock();
+        }
+    }
+
+    /** Returns whether the head reached {@code version} within {@code timeout}. It does not read storage. */
+    public boolean awaitVersion(long version, Duration timeout) {
+        headLock.lock();
+        try {
+            long remainingNanos = timeout.toNanos();
+            while (head.getVersion() < version && remainingNanos > 0) {
+                remainingNanos = headAdvanced.awaitNanos(remainingNanos);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            headLock.unlock();
+        }
+        return head.getVersion() >= version;
+    }
+
+    /** Applies a durable entry, after reading any missing predecessors from storage. An old entry is ignored. */
+    public void applyEntry(StoredEntry entry) {
+        readUpTo(entry.getVersion() - 1);
+        applyLock.lock();
+        try {
+            LogHead current = head;
+            if (current.isDropped() || entry.getVersion() <= current.getVersion()) {
+                return;
+            }
+            if (!current.isFollowedBy(entry)) {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "%s (epoch %d) does not continue the log at version %d (epoch %d)"
+                                .formatted(
+                                        log.getEntryKey(entry.getVersion()),
+                                        entry.getEpoch(),
+                                        current.getVersion(),
+                                        current.epoch()));
+            }
+            DatabaseState state = current.state();
+            for (TransactionChanges changes : entry.parseChanges()) {
+                tableStorage.prefetchDeleteFiles(changes);
+                state = state.applyChanges(changes);
+            }
+            installHead(current.advanceTo(entry, state));
+        } finally {
+            applyLock.unlock();
+        }
+    }
+
+    /** Reads storage until the head includes every version that was durable before this call. */
+    public void readToEnd() {
+        readUpTo(Long.MAX_VALUE);
+    }
+
+    /**
+     * Ends all earlier epochs by writing a fence into the next free slot. Returns a head in {@code epoch}, or in a later
+     * epoch if another fence came first. The fence counts only once it has been read back above the floor, because a
+     * paused caller may have filled a trimmed slot.
+     */
+    @CanIgnoreReturnValue
+    public LogHead appendFence(long epoch) {
+        while (true) {
+            readToEnd();
+            LogHead current = head;
+            if (current.epoch() >= epoch) {
+                return current;
+            }
+            log.appendEntry(StoredEntry.encodeEntry(current.startEntry(epoch).build()));
+        }
+    }
+
+    private void readUpTo(long targetVersion) {
+        int count = 1;
+        for (LogHead current = head; current.getVersion() < targetVersion && !current.isDropped(); current = head) {
+            List<StoredEntry> entries = log.readEntries(current.getVersion() + 1, count);
+            LogRoot root = log.readRoot();
+            try {
+                if (root.dropped()) {
+                    installHead(new LogHead(current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads()));
+                } else if (needsCheckpoint(current.getVersion(), root)) {
+                    installHead(Checkpoints.readCheckpoint(log, root, tableStorage));
+                } else {
+                    entries.forEach(this::applyStoredEntry);
+                    if (entries.size() < count) {
+                        return;
+                    }
+                    count = Math.min(2 * count, MAX_CONCURRENT_READS);
+                }
+            } catch (WharfException e) {
+                // If the root has moved, the collector may have deleted a chunk or a delete file that was being read.
+                LogRoot newRoot = log.readRoot();
+                if (newRoot.floorVersion() == root.floorVersion() && newRoot.dropped() == root.dropped()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static boolean needsCheckpoint(long version, LogRoot root) {
+        return root.floorVersion() > version
+                || root.checkpointVersion() - version > (version == 0 ? 0 : MAX_REPLAYED_VERSIONS);
+    }
+
+    private void applyStoredEntry(StoredEntry entry) {
+        if (entry.getEpoch() != locallyOwnedEpoch || !awaitVersion(entry.getVersion(), LOCAL_OWNER_TIMEOUT)) {
+            applyEntry(entry);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.wharf.commit.node;
+
+import com.google.common.base.Ticker;
+import io.wharf.common.rpc.RpcTransport;
+import io.wharf.store.ObjectStore;
+import io.wharf.table.TableStorage;
+
+/**
+ * Everything outside itself that a node's commit service uses.
+ *
+ * @param ticker the monotonic clock that times silences, head confirmations and reservations
+ */
+public record CommitEnvironment(
+        ObjectStore store,
+        TableStorage tableStorage,
+        RpcTransport transport,
+        CommitOptions options,
+        Ticker ticker,
+        PeerInterceptor interceptor) {
+    public static CommitEnvironment createDefault(
+            ObjectStore store, TableStorage tableStorage, RpcTransport transport) {
+        return new CommitEnvironment(
+                store, tableStorage, transport, CommitOptions.DEFAULT, Ticker.systemTicker(), PeerInterceptor.NONE);
+    }
+}

@@ -1,0 +1,40 @@
+package io.wharf.commit.node;
+
+import java.time.Duration;
+
+/**
+ * The timing and size limits of ownership and commits. Safety depends on none of them.
+ *
+ * @param heartbeatInterval how often a node renews its leases; the other periodic tasks run at multiples of it
+ * @param failureTimeout how long a node may be silent before its first watcher evicts it
+ * @param stabilityPeriod how long a recovered node waits before it takes back its group's databases
+ * @param responseTimeout how long a writer waits for the owner before it starts to resolve the outcome
+ * @param resolutionTimeout how long a writer tries to resolve an outcome before it reports 40003
+ * @param announcementTimeout how long a writer waits for other nodes to prefetch its files
+ * @param checkpointInterval the longest time that a version stays without a checkpoint
+ * @param maxTailBytes the unflushed bytes of one database above which its heaviest writing group gets 53000
+ */
+public record CommitOptions(
+        Duration heartbeatInterval,
+        Duration failureTimeout,
+        Duration stabilityPeriod,
+        Duration responseTimeout,
+        Duration resolutionTimeout,
+        Duration announcementTimeout,
+        Duration checkpointInterval,
+        long maxTailBytes) {
+    public static final CommitOptions DEFAULT = new CommitOptions(
+            Duration.ofMillis(500),
+            Duration.ofSeconds(3),
+            Duration.ofSeconds(5),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(15),
+            Duration.ofSeconds(3),
+            Duration.ofSeconds(30),
+            256L << 20);
+
+    /** Returns how long a manifest put may take before the owner refuses writes and stops renewing its leases. */
+    public Duration getStallTimeout() {
+        return responseTimeout.multipliedBy(2);
+    }
+}

@@ -1,0 +1,179 @@
+package io.wharf.commit.node;
+
+import com.google.common.base.Ticker;
+import com.google.protobuf.ByteString;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.Heartbeat;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.common.rpc.RpcException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches the few nodes for which this node is a ranked watcher, and evicts one that refuses connections, has stopped
+ * renewing, or is unreachable from both this node and a witness. All times are on this node's clock. A wrong eviction
+ * costs a takeover, never a commit.
+ */
+public final class FailureDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+    private static final ByteString UNREACHABLE = ByteString.copyFromUtf8("unreachable");
+
+    /** What this node has observed of one incarnation of another. */
+    private static final class Watch {
+        long heartbeatSequence;
+        long renewedAtNanos;
+        long readAtNanos;
+        volatile long reachedAtNanos;
+        /** The last time at which a ping ended in any way but a refused connection. */
+        volatile long notRefusedAtNanos;
+
+        volatile boolean refused;
+        volatile boolean confirmedUnreachable;
+
+        Watch(long nowNanos) {
+            renewedAtNanos = nowNanos;
+            readAtNanos = nowNanos;
+            reachedAtNanos = nowNanos;
+            notRefusedAtNanos = nowNanos;
+        }
+    }
+
+    private final Catalog catalog;
+    private final Membership membership;
+    private final Peers peers;
+    private final CommitOptions options;
+    private final Ticker ticker;
+    private final Map<NodeRecord, Watch> watches = new HashMap<>();
+    private Map<NodeRecord, Integer> ranks = Map.of();
+    private long rankedRevision;
+
+    public FailureDetector(Catalog catalog, Membership membership, Peers peers, CommitEnvironment environment) {
+        this.catalog = catalog;
+        this.membership = membership;
+        this.peers = peers;
+        this.options = environment.options();
+        this.ticker = environment.ticker();
+    }
+
+    /** Serves {@link PeerMethod#PROBE_NODE}. */
+    public CompletableFuture<ByteString> probeNode(String nodeId) {
+        NodeRecord node = membership.getTopology().nodes().get(nodeId);
+        return node == null
+                ? CompletableFuture.completedFuture(ByteString.EMPTY)
+                : pingNode(node).exceptionally(failure -> UNREACHABLE);
+    }
+
+    /** Examines each watched node once. One thread calls this, twice per heartbeat interval. */
+    public void checkNodes() {
+        Topology topology = membership.getTopology();
+        NodeRecord self = membership.getNode();
+        if (!topology.isUp(self)) {
+            watches.clear();
+            return;
+        }
+        if (topology.revision() != rankedRevision) {
+            rankedRevision = topology.revision();
+            ranks = rankWatchedNodes(topology, self);
+            watches.keySet().retainAll(ranks.keySet());
+        }
+        ranks.forEach((node, rank) -> findFailure(node, rank).ifPresent(failure -> {
+            LOG.warn("evicting node {}: {}", node.getNodeId(), failure);
+            membership.updateTopology(current -> current.evictNode(node, self));
+            peers.notifyTopologyChange(node);
+        }));
+    }
+
+    private static Map<NodeRecord, Integer> rankWatchedNodes(Topology topology, NodeRecord self) {
+        Map<NodeRecord, Integer> ranks = new HashMap<>();
+        for (NodeRecord node : topology.getUpNodes()) {
+            int rank = topology.getWatchers(node).indexOf(self);
+            if (rank >= 0) {
+                ranks.put(node, rank);
+            }
+        }
+        return ranks;
+    }
+
+    private Optional<String> findFailure(NodeRecord node, int rank) {
+        Watch watch = watches.computeIfAbsent(node, _ -> new Watch(ticker.read()));
+        long rankDelayNanos = rank * options.heartbeatInterval().toNanos();
+        if (watch.refused && ticker.read() - watch.notRefusedAtNanos >= rankDelayNanos) {
+            return Optional.of("it refuses connections");
+        }
+        sendPing(node, watch);
+        if (ticker.read() - watch.readAtNanos >= options.heartbeatInterval().toNanos()) {
+            readHeartbeat(node, watch);
+        }
+        long timeoutNanos = options.failureTimeout().toNanos() + rankDelayNanos;
+        if (watch.readAtNanos - watch.renewedAtNanos >= timeoutNanos) {
+            return Optional.of("it has stopped renewing its leases");
+        }
+        if (watch.readAtNanos - watch.reachedAtNanos >= timeoutNanos) {
+            if (watch.confirmedUnreachable) {
+                return Optional.of("its peers cannot reach it");
+            }
+            askWitness(node, watch);
+        }
+        return Optional.empty();
+    }
+
+    private void readHeartbeat(NodeRecord node, Watch watch) {
+        long sequence = catalog.findHeartbeat(node.getNodeId())
+                .filter(heartbeat -> heartbeat.incarnation() == node.incarnation())
+                .map(Heartbeat::sequence)
+                .orElse(0L);
+        long nowNanos = ticker.read();
+        // After a storage outage or a pause of this node, the silence says nothing about the watched node.
+        boolean interrupted =
+                nowNanos - watch.readAtNanos > options.failureTimeout().toNanos() / 2;
+        if (interrupted) {
+            watch.reachedAtNanos = nowNanos;
+        }
+        if (interrupted || sequence != watch.heartbeatSequence) {
+            watch.heartbeatSequence = sequence;
+            watch.renewedAtNanos = nowNanos;
+        }
+        watch.readAtNanos = nowNanos;
+    }
+
+    private void sendPing(NodeRecord node, Watch watch) {
+        var _ = pingNode(node).whenComplete((response, failure) -> {
+            long nowNanos = ticker.read();
+            watch.refused =
+                    failure instanceof RpcException e && e.getReason() == RpcException.Reason.CONNECTION_REFUSED;
+            if (!watch.refused) {
+                watch.notRefusedAtNanos = nowNanos;
+            }
+            if (failure == null) {
+                watch.reachedAtNanos = nowNanos;
+                watch.confirmedUnreachable = false;
+            }
+        });
+    }
+
+    /** A witness distinguishes an unreachable node from a broken link or an isolated watcher. */
+    private void askWitness(NodeRecord node, Watch watch) {
+        List<NodeRecord> witnesses = membership.getTopology().getUpNodes().stream()
+                .filter(other -> !other.equals(node) && !other.equals(membership.getNode()))
+                .toList();
+        if (!witnesses.isEmpty()) {
+            var _ = peers.callPeer(
+                            witnesses.get(ThreadLocalRandom.current().nextInt(witnesses.size())),
+                            PeerMethod.PROBE_NODE,
+                            ByteString.copyFromUtf8(node.getNodeId()),
+                            options.failureTimeout())
+                    .thenAccept(response -> watch.confirmedUnreachable = response.equals(UNREACHABLE));
+        }
+    }
+
+    private CompletableFuture<ByteString> pingNode(NodeRecord node) {
+        return peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, options.heartbeatInterval());
+    }
+}

@@ -1,0 +1,117 @@
+package io.wharf.commit.node;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's registration in the catalog, and its cached view of the topology. */
+public final class Membership {
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+    private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_BACKOFF_DOUBLINGS = 4;
+
+    private final Catalog catalog;
+    private final CommitEnvironment environment;
+    private final NodeAddress address;
+    private final SharedRefresh topologyRefresh;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private volatile Topology topology;
+    private volatile NodeRecord node;
+    private volatile long stableAtNanos;
+    private int evictionCount;
+
+    /** Registers a new incarnation of the node. */
+    public Membership(Catalog catalog, NodeAddress address, CommitEnvironment environment, Executor executor) {
+        this.catalog = catalog;
+        this.environment = environment;
+        this.address = address;
+        this.topologyRefresh = new SharedRefresh(
+                () -> installTopology(catalog.refreshTopology(getTopology())), executor, environment.ticker());
+        this.topology = catalog.updateTopology(current -> current.registerNode(address));
+        this.node = Objects.requireNonNull(topology.nodes().get(address.nodeId()));
+        this.stableAtNanos = computeStableTime();
+    }
+
+    /** Adds a listener that runs after each change of the topology or of the incarnation. It must not block. */
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** Returns the last incarnation that this process registered. It may have been evicted since. */
+    public NodeRecord getNode() {
+        return node;
+    }
+
+    /** Returns the cached topology, whose revision never decreases. */
+    public Topology getTopology() {
+        return topology;
+    }
+
+    /** Returns whether the node has been up long enough to take back its group's databases. */
+    public boolean isStable() {
+        return topology.isUp(node) && environment.ticker().read() - stableAtNanos >= 0;
+    }
+
+    /** Starts a refresh unless the cached topology is younger than {@code maxAge}. */
+    public void requestRefresh(Duration maxAge) {
+        topologyRefresh.requestRefresh(maxAge);
+    }
+
+    /** Returns a topology that was current less than {@code maxAge} before this call, or throws 57P03. */
+    @CanIgnoreReturnValue
+    public Topology refreshTopology(Duration maxAge) {
+        topologyRefresh.awaitRefresh(maxAge, REFRESH_TIMEOUT);
+        return topology;
+    }
+
+    /** Like {@link Catalog#updateTopology}, and caches the result. */
+    @CanIgnoreReturnValue
+    public Topology updateTopology(UnaryOperator<Topology> update) {
+        Topology updated = catalog.updateTopology(update);
+        installTopology(updated);
+        return updated;
+    }
+
+    /** Registers the next incarnation if this one was evicted. One thread calls this. */
+    public void rejoinIfEvicted() {
+        NodeRecord registered = topology.nodes().get(address.nodeId());
+        // A registration at another address belongs to a process that has replaced this one.
+        if (topology.isUp(node) || (registered != null && !registered.address().equals(address))) {
+            return;
+        }
+        Topology updated = catalog.updateTopology(current -> current.registerNode(address));
+        node = Objects.requireNonNull(updated.nodes().get(address.nodeId()));
+        stableAtNanos = computeStableTime();
+        evictionCount++;
+        LOG.warn("node {} was evicted and has rejoined as incarnation {}", address.nodeId(), node.incarnation());
+        installTopology(updated);
+        listeners.forEach(Runnable::run);
+    }
+
+    /** The wait doubles with each eviction, so that a flapping node does not keep interrupting writes. */
+    private long computeStableTime() {
+        long periodNanos =
+                environment.options().stabilityPeriod().toNanos() << Math.min(evictionCount, MAX_BACKOFF_DOUBLINGS);
+        return environment.ticker().read() + (node.recovered() ? periodNanos : 0);
+    }
+
+    private void installTopology(Topology newTopology) {
+        synchronized (this) {
+            if (newTopology.revision() <= topology.revision()) {
+                return;
+            }
+            topology = newTopology;
+        }
+        listeners.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,26 @@
+package io.wharf.commit.node;
+
+/** The calls and pushes between compute nodes. */
+public enum PeerMethod {
+    PING(1),
+    /** Asks a node whether it can reach the node whose id is the payload. */
+    PROBE_NODE(2),
+    REFRESH_TOPOLOGY(3),
+    /** Asks a node to take the lease of the database whose id is the payload. */
+    ADOPT_DATABASE(4),
+    OWNER_REQUEST(5),
+    SUBSCRIBE(6),
+    PUSH_ENTRY(7),
+    PUSH_ANNOUNCEMENT(8),
+    ACKNOWLEDGE_ANNOUNCEMENT(9);
+
+    private final int id;
+
+    PeerMethod(int id) {
+        this.id = id;
+    }
+
+    public int getId() {
+        return id;
+    }
+}

@@ -1,0 +1,81 @@
+package io.wharf.commit.node;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.common.rpc.RpcClient;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A node's connections to other compute nodes: one for each peer that it has called. */
+public final class Peers implements AutoCloseable {
+    /** Receives events on an event loop thread, and must not block. */
+    public interface Listener {
+        void handlePush(String nodeId, int methodId, ByteString payload);
+
+        void handleDisconnect(String nodeId);
+    }
+
+    private final CommitEnvironment environment;
+    private final Map<NodeAddress, RpcClient> clients = new ConcurrentHashMap<>();
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+
+    public Peers(CommitEnvironment environment) {
+        this.environment = environment;
+    }
+
+    public void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    /** Sends a request without blocking. The future fails with {@link RpcException}. */
+    @CanIgnoreReturnValue
+    public CompletableFuture<ByteString> callPeer(
+            NodeRecord node, PeerMethod method, ByteString request, Duration timeout) {
+        RpcClient client = clients.computeIfAbsent(node.address(), this::createClient);
+        return environment
+                .interceptor()
+                .interceptCall(
+                        node.getNodeId(), method, timeout, () -> client.callMethod(method.getId(), request, timeout));
+    }
+
+    /** Tells {@code node} that the topology changed, so that it need not wait for its next poll. */
+    @CanIgnoreReturnValue
+    public CompletableFuture<ByteString> notifyTopologyChange(NodeRecord node) {
+        return callPeer(
+                node,
+                PeerMethod.REFRESH_TOPOLOGY,
+                ByteString.EMPTY,
+                environment.options().responseTimeout());
+    }
+
+    @Override
+    public void close() {
+        clients.values().forEach(RpcClient::close);
+    }
+
+    private RpcClient createClient(NodeAddress address) {
+        String nodeId = address.nodeId();
+        return environment
+                .transport()
+                .createClient(new InetSocketAddress(address.host(), address.rpcPort()), new RpcClient.Listener() {
+                    @Override
+                    public void handlePush(int methodId, ByteString payload) {
+                        if (environment.interceptor().acceptsPush(nodeId)) {
+                            listeners.forEach(listener -> listener.handlePush(nodeId, methodId, payload));
+                        }
+                    }
+
+                    @Override
+                    public void handleDisconnect() {
+                        listeners.forEach(listener -> listener.handleDisconnect(nodeId));
+                    }
+                });
+    }
+}

@@ -1,0 +1,138 @@
+package io.wharf.commit.owner;
+
+import io.wharf.commit.log.LogHead;
+import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.log.StoredEntry;
+import io.wharf.commit.log.TransactionId;
+import io.wharf.commit.log.UploadLeases;
+import io.wharf.commit.proto.LogEntry;
+import io.wharf.commit.proto.LoggedTransaction;
+import io.wharf.commit.proto.OwnerRequest;
+import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.commit.proto.OwnerResponse.Status;
+import io.wharf.commit.proto.RevokedUploads;
+import io.wharf.table.ChangeCheck;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.proto.ObjectReference;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides the requests of a batch in order, and builds the log entry of those that it accepts. It does no I/O. */
+final class BatchValidator {
+    private static final Logger LOG = LoggerFactory.getLogger(BatchValidator.class);
+
+    /**
+     * A decided batch.
+     *
+     * @param entry the next log entry, or null if the batch changes nothing
+     * @param head the head once {@code entry} is durable
+     * @param responses the response to each request, without a version
+     */
+    record Decision(@Nullable StoredEntry entry, LogHead head, List<OwnerResponse> responses) {}
+
+    private final TailLimit tailLimit;
+
+    /** The start version of each aborted transaction that is still within its version window, by nonce. */
+    private final Map<Long, Long> abortedTransactions = new HashMap<>();
+
+    BatchValidator(long maxTailBytes) {
+        this.tailLimit = new TailLimit(maxTailBytes);
+    }
+
+    Decision decideBatch(LogHead head, List<PendingRequest> requests) {
+        Batch batch = new Batch(head);
+        List<OwnerResponse> responses = new ArrayList<>(requests.size());
+        for (PendingRequest request : requests) {
+            responses.add(batch.decideRequest(request));
+        }
+        if (batch.entry.getTransactionsCount() == 0 && !batch.entry.hasRevokedUploads()) {
+            return new Decision(null, head, responses);
+        }
+        StoredEntry entry = StoredEntry.encodeEntry(batch.entry.build());
+        return new Decision(entry, head.advanceTo(entry, batch.state), responses);
+    }
+
+    private final class Batch {
+        final LogEntry.Builder entry;
+        final long tailBytes;
+        DatabaseState state;
+        RevokedUploads revokedUploads;
+
+        Batch(LogHead head) {
+            entry = head.startEntry(head.epoch());
+            state = head.state();
+            tailBytes = state.getTailBytes();
+            revokedUploads = head.revokedUploads();
+        }
+
+        OwnerResponse decideRequest(PendingRequest pending) {
+            OwnerRequest request = pending.request();
+            if (request.hasCommit()) {
+                try {
+                    return decideCommit(pending);
+                } catch (RuntimeException e) {
+                    LOG.error(
+                            "cannot apply a commit of group {} to database {}",
+                            request.getGroupName(),
+                            request.getDatabaseId(),
+                            e);
+                    return Responses.createResponse(Status.FAILED, e.toString());
+                }
+            }
+            if (request.hasAbort()) {
+                abortedTransactions.values().removeIf(this::isOutsideWindow);
+                abortedTransactions.put(
+                        request.getAbort().getNonce(), request.getAbort().getStartVersion());
+            } else if (request.hasRevokeUploads()) {
+                revokedUploads = UploadLeases.mergeRevocations(revokedUploads, request.getRevokeUploads());
+                entry.setRevokedUploads(revokedUploads);
+            }
+            return Responses.OK;
+        }
+
+        private OwnerResponse decideCommit(PendingRequest pending) {
+            OwnerRequest.Commit commit = pending.request().getCommit();
+            String groupName = pending.request().getGroupName();
+            if (isOutsideWindow(commit.getStartVersion()) || abortedTransactions.containsKey(commit.getNonce())) {
+                return Responses.createResponse(Status.EXPIRED, "");
+            }
+            for (ObjectReference upload : pending.uploads()) {
+                if (UploadLeases.isRevoked(
+                        revokedUploads,
+                        ManifestLog.findKeyVersion(upload.getKey()).orElseThrow())) {
+                    return Responses.createResponse(
+                            Status.UPLOAD_REVOKED, "the upload lease of %s has expired".formatted(upload.getKey()));
+                }
+            }
+            boolean growsTail = !commit.getMaintenance() && pending.uploads().isEmpty();
+            if (growsTail && tailLimit.refusesGroup(groupName, tailBytes)) {
+                return Responses.createResponse(
+                        Status.OVERLOADED, "%d bytes of rows wait to be flushed".formatted(tailBytes));
+            }
+            return switch (state.checkChanges(pending.changes())) {
+                case ChangeCheck.Conflict conflict -> Responses.createResponse(Status.STALE, conflict.reason());
+                case ChangeCheck.Revalidate _ ->
+                    Responses.createResponse(Status.STALE, "concurrent commits changed its tables");
+                case ChangeCheck.Valid _ -> {
+                    state = state.applyChanges(pending.changes());
+                    entry.addTransactions(LoggedTransaction.newBuilder()
+                            .setNonce(commit.getNonce())
+                            .setChanges(commit.getChanges()));
+                    if (growsTail) {
+                        tailLimit.recordWrite(groupName, pending.getSizeBytes());
+                    }
+                    yield Responses.OK;
+                }
+            };
+        }
+
+        private boolean isOutsideWindow(long startVersion) {
+            return entry.getVersion() > startVersion + TransactionId.VERSION_WINDOW;
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package io.wharf.commit.owner;
+
+import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.commit.log.LogHead;
+import io.wharf.commit.log.StoredEntry;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.commit.proto.OwnerResponse.Status;
+import io.wharf.commit.replica.Replica;
+import io.wharf.store.StoreUnavailableException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Orders the commits of one epoch. Requests that arrive during a put form the next batch, one put is in flight, and
+ * nothing is published or answered before it is durable. It occupies a thread only while requests wait.
+ *
+ * <p>A successful put needs no check of the lease or the floor: the slot after an epoch's last entry holds the next
+ * epoch's fence, and fences are never deleted.
+ */
+final class CommitLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(CommitLoop.class);
+    private static final long RESERVATION_POLL_NANOS = Duration.ofMillis(1).toNanos();
+    private static final Duration PUT_RETRY_DELAY = Duration.ofMillis(20);
+
+    private final Replica replica;
+    private final Consumer<StoredEntry> durableEntryListener;
+    private final Executor executor;
+    private final Ticker ticker;
+    private final long stallTimeoutNanos;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition stateChanged = lock.newCondition();
+
+    // Guarded by lock.
+    private final RequestQueue queue = new RequestQueue();
+    private boolean running;
+
+    // Confined to the loop.
+    private final BatchValidator validator;
+    private final Reservation reservation;
+
+    private volatile LogHead head;
+    private volatile boolean stopped;
+    private volatile boolean putInFlight;
+    private volatile long putStartNanos;
+
+    /** Continues the log after {@code head}, which is this epoch's fence. */
+    CommitLoop(
+            Replica replica,
+            LogHead head,
+            Consumer<StoredEntry> durableEntryListener,
+            CommitEnvironment environment,
+            Executor executor) {
+        this.replica = replica;
+        this.head = head;
+        this.durableEntryListener = durableEntryListener;
+        this.executor = executor;
+        this.ticker = environment.ticker();
+        this.stallTimeoutNanos = environment.options().getStallTimeout().toNanos();
+        this.validator = new BatchValidator(environment.options().maxTailBytes());
+        this.reservation = new Reservation(ticker);
+    }
+
+    /** Returns the last durable head of this epoch. */
+    LogHead getHead() {
+        return head;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /** Returns whether the current put has been in flight for longer than the stall timeout. */
+    boolean isStalled() {
+        return putInFlight && ticker.read() - putStartNanos > stallTimeoutNanos;
+    }
+
+    /** Queues or refuses {@code request} without blocking. */
+    void submitRequest(PendingRequest request) {
+        OwnerResponse refusal;
+        lock.lock();
+        try {
+            if (stopped) {
+                refusal = Responses.NOT_OWNER;
+            } else if (isStalled()) {
+                refusal = Responses.STORAGE_UNAVAILABLE;
+            } else if (!queue.offerRequest(request)) {
+                refusal = Responses.createResponse(Status.OVERLOADED, "its commit queue is full");
+            } else {
+                if (running) {
+                    stateChanged.signalAll();
+                } else {
+                    executor.execute(this::runBatches);
+                    running = true;
+                }
+                return;
+            }
+        } finally {
+            lock.unlock();
+        }
+        request.response().complete(refusal);
+    }
+
+    /** Answers every queued request with {@code refusal}. */
+    void refuseQueued(OwnerResponse refusal) {
+        List<PendingRequest> requests;
+        lock.lock();
+        try {
+            requests = queue.takeAll();
+        } finally {
+            lock.unlock();
+        }
+        requests.forEach(request -> request.response().complete(refusal));
+    }
+
+    /** Refuses queued and later requests. The batch in flight still gets its answer. */
+    void stopLoop() {
+        stopped = true;
+        refuseQueued(Responses.NOT_OWNER);
+    }
+
+    /** Waits at most {@code timeout} for the batch in flight. */
+    void awaitIdle(Duration timeout) throws InterruptedException {
+        lock.lock();
+        try {
+            long remainingNanos = timeout.toNanos();
+            while (running && remainingNanos > 0) {
+                remainingNanos = stateChanged.awaitNanos(remainingNanos);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void runBatches() {
+        for (List<PendingRequest> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+            boolean committed = false;
+            try {
+                committed = commitBatch(batch);
+            } catch (RuntimeException | Error e) {
+                LOG.error(
+                        "the commit loop of database {} failed in epoch {}", replica.getDatabaseId(), head.epoch(), e);
+            }
+            if (!committed) {
+                // An earlier attempt of the put may have succeeded, so only the log can tell the writers the outcome.
+                stopLoop();
+                batch.forEach(request -> request.response().complete(Responses.OUTCOME_UNKNOWN));
+            }
+        }
+    }
+
+    /** Returns the next batch, or an empty one after marking the loop as not running. */
+    private List<PendingRequest> takeBatch() {
+        lock.lock();
+        try {
+            while (!queue.isEmpty()) {
+                List<PendingRequest> batch = queue.takeBatch(reservation::admitRequest);
+                if (!batch.isEmpty()) {
+                    return batch;
+                }
+                try {
+                    var _ = stateChanged.awaitNanos(RESERVATION_POLL_NANOS);
+                } catch (InterruptedException e) {
+                    stopLoop();
+                }
+            }
+            running = false;
+            stateChanged.signalAll();
+            return List.of();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private boolean commitBatch(List<PendingRequest> batch) {
+        BatchValidator.Decision decision = validator.decideBatch(head, batch);
+        StoredEntry entry = decision.entry();
+        if (entry != null) {
+            if (!appendEntry(entry)) {
+                LOG.warn(
+                        "epoch {} of database {} ended at version {}",
+                        head.epoch(),
+                        replica.getDatabaseId(),
+                        head.getVersion());
+                return false;
+            }
+            head = decision.head();
+            replica.publishOwnedHead(head, putStartNanos);
+            durableEntryListener.accept(entry);
+        }
+        reservation.finishBatch();
+        long version = head.getVersion();
+        for (int index = 0; index < batch.size(); index++) {
+            batch.get(index)
+                    .response()
+                    .complete(Responses.addVersion(decision.responses().get(index), version));
+        }
+        return true;
+    }
+
+    /** Repeats the same bytes until the slot's content is known. Returns false if fenced or stopped first. */
+    private boolean appendEntry(StoredEntry entry) {
+        putStartNanos = ticker.read();
+        putInFlight = true;
+        try {
+            do {
+                try {
+                    return replica.getFollower().getLog().appendEntry(entry);
+                } catch (StoreUnavailableException e) {
+                    LOG.debug("retrying version {} of database {}", entry.getVersion(), replica.getDatabaseId(), e);
+                    Uninterruptibles.sleepUninterruptibly(PUT_RETRY_DELAY);
+                }
+            } while (!stopped);
+            return false;
+        } finally {
+            putInFlight = false;
+        }
+    }
+}

@@ -1,0 +1,200 @@
+package io.wharf.commit.owner;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.Membership;
+import io.wharf.commit.proto.Announcement;
+import io.wharf.commit.proto.OwnerRequest;
+import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.commit.proto.OwnerResponse.Status;
+import io.wharf.commit.proto.SubscriptionRequest;
+import io.wharf.commit.replica.Replicas;
+import io.wharf.commit.replica.Subscriptions;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.common.rpc.RpcConnection;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an {@link Owner} for each lease that the topology gives this node, and routes requests to them. */
+public final class Owners {
+    private static final Duration TOPOLOGY_MAX_AGE = Duration.ofMillis(10);
+
+    private final Membership membership;
+    private final Replicas replicas;
+    private final Subscriptions subscriptions;
+    private final CommitEnvironment environment;
+    private final Executor executor;
+    private final LongAdder commitRequestBytes = new LongAdder();
+
+    /** An owner stays here until its lease changes, so that no epoch ever has two. */
+    private final Map<String, Owner> owners = new ConcurrentHashMap<>();
+
+    private boolean stopped;
+
+    public Owners(
+            Membership membership,
+            Replicas replicas,
+            Subscriptions subscriptions,
+            CommitEnvironment environment,
+            Executor executor) {
+        this.membership = membership;
+        this.replicas = replicas;
+        this.subscriptions = subscriptions;
+        this.environment = environment;
+        this.executor = executor;
+    }
+
+    /** Stops the owners whose lease has moved, and starts a takeover for each new lease. It does not block. */
+    public synchronized void reconcileOwners() {
+        if (stopped) {
+            return;
+        }
+        Topology topology = membership.getTopology();
+        owners.forEach((databaseId, owner) -> {
+            DatabaseRecord database = topology.databases().get(databaseId);
+            if (database == null || database.dropped() || !database.lease().equals(owner.getLease())) {
+                owners.remove(databaseId);
+                owner.stopOwner();
+            }
+        });
+        for (DatabaseRecord database : topology.getLiveDatabases()) {
+            if (database.lease().isHeldBy(membership.getNode()) && !owners.containsKey(database.id())) {
+                Owner owner = new Owner(database.lease(), replicas.openReplica(database.id()), environment, executor);
+                owners.put(database.id(), owner);
+                executor.execute(owner::takeOver);
+            }
+        }
+    }
+
+    /** Serves a request from this node or another, without blocking. The future completes normally. */
+    public CompletableFuture<OwnerResponse> handleRequest(OwnerRequest request) {
+        Owner owner = findOwner(request.getDatabaseId(), request.getEpoch());
+        CommitLoop loop = owner == null ? null : owner.findActiveLoop();
+        if (owner == null || loop == null) {
+            return CompletableFuture.completedFuture(Responses.NOT_OWNER);
+        }
+        commitRequestBytes.add(request.getSerializedSize());
+        if (request.hasAnnouncement()) {
+            Duration timeout = environment.options().announcementTimeout();
+            return CompletableFuture.allOf(
+                            owner.getSubscribers().announceFiles(request.getAnnouncement(), timeout),
+                            subscriptions.prefetchFiles(request.getDatabaseId(), request.getAnnouncement()))
+                    .thenApply(_ -> Responses.OK)
+                    .completeOnTimeout(Responses.OK, timeout.toNanos(), TimeUnit.NANOSECONDS);
+        }
+        PendingRequest pending = PendingRequest.parseRequest(request);
+        if (pending.uploads().isEmpty()) {
+            loop.submitRequest(pending);
+        } else {
+            executor.execute(() -> submitWithDeleteFiles(loop, pending));
+        }
+        return pending.response();
+    }
+
+    /** Serves {@link PeerMethod#SUBSCRIBE}. Every version after the response's is pushed. */
+    public OwnerResponse handleSubscription(RpcConnection connection, SubscriptionRequest request) {
+        Owner owner = findOwner(request.getDatabaseId(), request.getEpoch());
+        CommitLoop loop = owner == null ? null : owner.findActiveLoop();
+        if (owner == null || loop == null) {
+            return Responses.NOT_OWNER;
+        }
+        if (request.getCancel()) {
+            owner.getSubscribers().removeSubscriber(connection);
+        } else {
+            owner.getSubscribers().addSubscriber(connection);
+        }
+        return Responses.addVersion(Responses.OK, loop.getHead().getVersion());
+    }
+
+    public void acknowledgeAnnouncement(RpcConnection connection, Announcement announcement) {
+        Owner owner = owners.get(announcement.getDatabaseId());
+        if (owner != null) {
+            owner.getSubscribers().acknowledgeAnnouncement(connection, announcement.getAnnouncementId());
+        }
+    }
+
+    /** Returns whether this node accepts the database's writes, after waiting at most {@code timeout} for a takeover. */
+    @CanIgnoreReturnValue
+    public boolean awaitTakeover(String databaseId, Duration timeout) {
+        reconcileOwners();
+        Owner owner = owners.get(databaseId);
+        return owner != null && owner.awaitTakeover(timeout);
+    }
+
+    /** Returns the last durable version of each database whose writes this node accepts, by database id. */
+    public Map<String, Long> getOwnedVersions() {
+        Map<String, Long> versions = new TreeMap<>();
+        owners.forEach((databaseId, owner) -> {
+            CommitLoop loop = owner.findActiveLoop();
+            if (loop != null) {
+                versions.put(databaseId, loop.getHead().getVersion());
+            }
+        });
+        return versions;
+    }
+
+    public long getCommitRequestBytes() {
+        return commitRequestBytes.sum();
+    }
+
+    public boolean hasStalledLoop() {
+        return owners.values().stream().map(Owner::findActiveLoop).anyMatch(loop -> loop != null && loop.isStalled());
+    }
+
+    public void runPeriodicChecks() {
+        owners.values().forEach(Owner::runPeriodicChecks);
+    }
+
+    /** Stops every owner for good, and waits at most {@code timeout} for each batch in flight. */
+    public void stopOwners(Duration timeout) throws InterruptedException {
+        synchronized (this) {
+            stopped = true;
+        }
+        owners.values().forEach(Owner::stopOwner);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (Owner owner : owners.values()) {
+            owner.awaitIdle(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+        }
+    }
+
+    /** Returns whether the commit loop for the lease of {@code database} has stopped. */
+    boolean hasEnded(DatabaseRecord database) {
+        Owner owner = owners.get(database.id());
+        return owner != null && owner.getLease().equals(database.lease()) && owner.hasEnded();
+    }
+
+    private @Nullable Owner findOwner(String databaseId, long epoch) {
+        Owner owner = owners.get(databaseId);
+        if (owner == null || owner.getLease().epoch() != epoch) {
+            // The sender may know of a lease that this node has not read yet.
+            membership.requestRefresh(TOPOLOGY_MAX_AGE);
+            return null;
+        }
+        return owner;
+    }
+
+    /** Loads the delete files first, so that the commit loop never waits for them. */
+    private void submitWithDeleteFiles(CommitLoop loop, PendingRequest pending) {
+        try {
+            environment.tableStorage().prefetchDeleteFiles(pending.changes());
+            loop.submitRequest(pending);
+        } catch (RuntimeException e) {
+            Status status = e instanceof WharfException failure && failure.getSqlState() == SqlState.SNAPSHOT_TOO_OLD
+                    ? Status.UPLOAD_REVOKED
+                    : Status.STORAGE_UNAVAILABLE;
+            pending.response()
+                    .complete(
+                            Responses.createResponse(status, "its owner cannot read a delete file: " + e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.wharf.commit.owner;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * A bounded queue for each group. Every batch gives each group the same quota, by count and by bytes, so a group's
+ * backlog lengthens only its own wait. Not thread-safe.
+ */
+final class RequestQueue {
+    static final int MAX_QUEUED_REQUESTS = 8192;
+    static final int MAX_BATCH_REQUESTS = 512;
+    private static final long MAX_QUEUED_BYTES = 64 << 20;
+    private static final long MAX_BATCH_BYTES = 1 << 20;
+
+    private static final class GroupQueue {
+        final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
+        long byteCount;
+    }
+
+    private final List<GroupQueue> rotation = new ArrayList<>();
+    private final Map<String, GroupQueue> queuesByGroup = new HashMap<>();
+    private int requestCount;
+
+    boolean isEmpty() {
+        return requestCount == 0;
+    }
+
+    /** Returns false if the queue of the request's group is full. */
+    boolean offerRequest(PendingRequest request) {
+        GroupQueue queue = queuesByGroup.computeIfAbsent(request.request().getGroupName(), groupName -> {
+            rotation.add(new GroupQueue());
+            return rotation.getLast();
+        });
+        if (queue.requests.size() >= MAX_QUEUED_REQUESTS || queue.byteCount >= MAX_QUEUED_BYTES) {
+            return false;
+        }
+        queue.requests.add(request);
+        queue.byteCount += request.getSizeBytes();
+        requestCount++;
+        return true;
+    }
+
+    /** Removes up to one quota from each group. A request that {@code admission} rejects keeps its position. */
+    List<PendingRequest> takeBatch(Predicate<PendingRequest> admission) {
+        // The first request in a batch wins a conflict, so each group is first in turn.
+        Collections.rotate(rotation, 1);
+        List<PendingRequest> batch = new ArrayList<>();
+        for (GroupQueue queue : rotation) {
+            int endIndex = batch.size() + MAX_BATCH_REQUESTS;
+            long byteCount = 0;
+            Iterator<PendingRequest> requests = queue.requests.iterator();
+            while (requests.hasNext() && batch.size() < endIndex && byteCount < MAX_BATCH_BYTES) {
+                PendingRequest request = requests.next();
+                if (admission.test(request)) {
+                    requests.remove();
+                    batch.add(request);
+                    byteCount += request.getSizeBytes();
+                }
+            }
+            queue.byteCount -= byteCount;
+        }
+        requestCount -= batch.size();
+        return batch;
+    }
+
+    List<PendingRequest> takeAll() {
+        List<PendingRequest> requests = new ArrayList<>();
+        while (!isEmpty()) {
+            requests.addAll(takeBatch(request -> true));
+        }
+        return requests;
+    }
+}

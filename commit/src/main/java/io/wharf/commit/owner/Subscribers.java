@@ -1,0 +1,92 @@
+package io.wharf.commit.owner;
+
+import com.google.protobuf.ByteString;
+import io.wharf.commit.log.StoredEntry;
+import io.wharf.commit.node.PeerMethod;
+import io.wharf.commit.proto.Announcement;
+import io.wharf.commit.proto.PushedEntry;
+import io.wharf.common.rpc.RpcConnection;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that follow one owned database. Nothing here waits for a subscriber. */
+final class Subscribers {
+    /** An announcement that some subscribers have not acknowledged. */
+    private record PendingAnnouncement(
+            Set<RpcConnection> remainingConnections, CompletableFuture<@Nullable Void> acknowledged) {
+        void removeConnection(RpcConnection connection) {
+            remainingConnections.remove(connection);
+            if (remainingConnections.isEmpty()) {
+                acknowledged.complete(null);
+            }
+        }
+    }
+
+    private final String databaseId;
+    private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
+    private final Map<Long, PendingAnnouncement> announcements = new ConcurrentHashMap<>();
+
+    Subscribers(String databaseId) {
+        this.databaseId = databaseId;
+    }
+
+    void addSubscriber(RpcConnection connection) {
+        connections.add(connection);
+    }
+
+    void removeSubscriber(RpcConnection connection) {
+        connections.remove(connection);
+        announcements.values().forEach(announcement -> announcement.removeConnection(connection));
+    }
+
+    void pushEntry(StoredEntry entry) {
+        if (!connections.isEmpty()) {
+            ByteString payload = PushedEntry.newBuilder()
+                    .setDatabaseId(databaseId)
+                    .setEntry(entry.content())
+                    .build()
+                    .toByteString();
+            pushMessage(PeerMethod.PUSH_ENTRY, payload);
+        }
+    }
+
+    /** Returns a future that completes when every subscriber has prefetched the files, or after {@code timeout}. */
+    CompletableFuture<@Nullable Void> announceFiles(ByteString changes, Duration timeout) {
+        PendingAnnouncement pending = new PendingAnnouncement(ConcurrentHashMap.newKeySet(), new CompletableFuture<>());
+        if (!pending.remainingConnections().addAll(connections)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long announcementId = ThreadLocalRandom.current().nextLong();
+        announcements.put(announcementId, pending);
+        Announcement announcement = Announcement.newBuilder()
+                .setDatabaseId(databaseId)
+                .setAnnouncementId(announcementId)
+                .setChanges(changes)
+                .build();
+        pushMessage(PeerMethod.PUSH_ANNOUNCEMENT, announcement.toByteString());
+        return pending.acknowledged()
+                .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .thenRun(() -> announcements.remove(announcementId));
+    }
+
+    void acknowledgeAnnouncement(RpcConnection connection, long announcementId) {
+        PendingAnnouncement pending = announcements.get(announcementId);
+        if (pending != null) {
+            pending.removeConnection(connection);
+        }
+    }
+
+    private void pushMessage(PeerMethod method, ByteString payload) {
+        for (RpcConnection connection : connections) {
+            if (!connection.sendPush(method.getId(), payload)) {
+                removeSubscriber(connection);
+            }
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.commit.owner;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,184 @@
+package io.wharf.commit.replica;
+
+import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.ByteString;
+import io.wharf.catalog.NodePins;
+import io.wharf.commit.log.LogFollower;
+import io.wharf.commit.log.LogHead;
+import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.log.StoredEntry;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.SharedRefresh;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's one copy of a database's state, and the snapshots of it that are open. The local owner, pushed entries and
+ * storage all advance the same head.
+ */
+public final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    /** How long a head confirmation stays valid. This bounds staleness when pushes do not arrive. */
+    private static final Duration CONFIRMATION_VALIDITY = Duration.ofSeconds(3);
+
+    /** At this age a read renews the confirmation in the background, so that steady readers never wait. */
+    private static final Duration CONFIRMATION_RENEWAL_AGE = Duration.ofSeconds(2);
+
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration PUSH_TIMEOUT = Duration.ofMillis(20);
+    private static final long MAX_QUEUED_PUSH_BYTES = 64 << 20;
+
+    private final String databaseId;
+    private final LogFollower follower;
+    private final Runnable pinPublisher;
+    private final Ticker ticker;
+    private final SharedRefresh confirmation;
+    private final Executor pushExecutor;
+    private final AtomicLong queuedPushBytes = new AtomicLong();
+    private final Set<Long> writtenTableIds = ConcurrentHashMap.newKeySet();
+    private volatile boolean loaded;
+    private volatile long usedAtNanos;
+
+    /** The number of open snapshots by version. Guarded by this. */
+    private final Map<Long, Integer> snapshotCounts = new HashMap<>();
+
+    /** The replica loads on first use, after {@code pinPublisher} has made its standing pin durable. */
+    Replica(String databaseId, CommitEnvironment environment, Executor executor, Runnable pinPublisher) {
+        this.databaseId = databaseId;
+        this.follower = new LogFollower(new ManifestLog(environment.store(), databaseId), environment.tableStorage());
+        this.pinPublisher = pinPublisher;
+        this.ticker = environment.ticker();
+        this.confirmation = new SharedRefresh(this::readHead, executor, ticker);
+        this.pushExecutor = MoreExecutors.newSequentialExecutor(executor);
+        this.usedAtNanos = ticker.read();
+    }
+
+    public String getDatabaseId() {
+        return databaseId;
+    }
+
+    public LogFollower getFollower() {
+        return follower;
+    }
+
+    public LogHead getHead() {
+        return follower.getHead();
+    }
+
+    /** Waits until the head includes every commit that was acknowledged before this call, or throws 57P03. */
+    public void confirmHead() {
+        awaitConfirmation(Duration.ZERO);
+    }
+
+    /** Waits until the head includes every commit that was acknowledged {@code maxAge} ago, or throws 57P03. */
+    public void awaitConfirmation(Duration maxAge) {
+        confirmation.awaitRefresh(maxAge, loaded ? CONFIRMATION_TIMEOUT : LOAD_TIMEOUT);
+    }
+
+    /** Ensures that the head is at most 3 s behind the log. It rarely waits. */
+    public void boundStaleness() {
+        confirmation.requestRefresh(CONFIRMATION_RENEWAL_AGE);
+        awaitConfirmation(CONFIRMATION_VALIDITY);
+    }
+
+    /** Waits until the head has reached the durable {@code version}: briefly for its push, then through storage. */
+    public void awaitVersion(long version) {
+        if (getHead().getVersion() < version && !follower.awaitVersion(version, PUSH_TIMEOUT)) {
+            confirmHead();
+        }
+    }
+
+    /** Installs a head of the local owner. Its put, begun at {@code putStartNanos}, also confirmed the head. */
+    public void publishOwnedHead(LogHead head, long putStartNanos) {
+        follower.installHead(head);
+        confirmation.recordSuccess(putStartNanos);
+    }
+
+    /** Returns the head, whose version stays pinned until {@link #releaseSnapshot}. */
+    public synchronized LogHead pinHead() {
+        LogHead head = getHead();
+        snapshotCounts.merge(head.getVersion(), 1, Integer::sum);
+        return head;
+    }
+
+    public synchronized void releaseSnapshot(long version) {
+        snapshotCounts.computeIfPresent(version, (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    /** Records that this node writes {@code tableId}, so that it prefetches the table's new key indexes. */
+    public void recordWrite(long tableId) {
+        if (!writtenTableIds.contains(tableId)) {
+            writtenTableIds.add(tableId);
+        }
+    }
+
+    boolean hasWritten(long tableId) {
+        return writtenTableIds.contains(tableId);
+    }
+
+    boolean isLoaded() {
+        return loaded;
+    }
+
+    void recordUse() {
+        usedAtNanos = ticker.read();
+    }
+
+    /** Returns whether no snapshot is open and nothing has used the replica for {@code duration}. */
+    synchronized boolean isIdle(Duration duration) {
+        return snapshotCounts.isEmpty() && ticker.read() - usedAtNanos >= duration.toNanos();
+    }
+
+    /** Every later snapshot has at least the head's version, so the result also covers those. */
+    synchronized NodePins.DatabasePins getPins() {
+        long headVersion = getHead().getVersion();
+        return new NodePins.DatabasePins(
+                headVersion,
+                snapshotCounts.keySet().stream()
+                        .filter(version -> version < headVersion)
+                        .sorted()
+                        .toList());
+    }
+
+    /** Starts to read storage if the head is behind the durable {@code version}. */
+    void requestVersion(long version) {
+        if (getHead().getVersion() < version) {
+            confirmation.requestRefresh(Duration.ZERO);
+        }
+    }
+
+    /** Queues a pushed entry without blocking. When the queue is full, the entry is dropped and later read from storage. */
+    void receiveEntry(ByteString content) {
+        if (!loaded || queuedPushBytes.get() > MAX_QUEUED_PUSH_BYTES) {
+            return;
+        }
+        queuedPushBytes.addAndGet(content.size());
+        pushExecutor.execute(() -> {
+            try {
+                follower.applyEntry(StoredEntry.decodeEntry(content, "a pushed log entry"));
+            } catch (RuntimeException e) {
+                LOG.warn("cannot apply a pushed entry of database {}: {}", databaseId, e.toString());
+            } finally {
+                queuedPushBytes.addAndGet(-content.size());
+            }
+        });
+    }
+
+    private void readHead() {
+        if (!loaded) {
+            pinPublisher.run();
+        }
+        follower.readToEnd();
+        loaded = true;
+    }
+}

@@ -1,0 +1,88 @@
+package io.wharf.commit.replica;
+
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.NodePins;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.Membership;
+import io.wharf.commit.node.SharedRefresh;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The databases that a node follows, and the pins that it publishes for them in one object. */
+public final class Replicas {
+    /** A node stops following a database that it has not used for this long. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final Duration PIN_RENEWAL_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration PIN_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Catalog catalog;
+    private final Membership membership;
+    private final CommitEnvironment environment;
+    private final Executor executor;
+    private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    private final SharedRefresh pinPublication;
+
+    // Confined to pinPublication.
+    private long pinSequence = ThreadLocalRandom.current().nextLong();
+    private @Nullable Map<String, NodePins.DatabasePins> publishedPins;
+    private long publishedAtNanos;
+
+    public Replicas(Catalog catalog, Membership membership, CommitEnvironment environment, Executor executor) {
+        this.catalog = catalog;
+        this.membership = membership;
+        this.environment = environment;
+        this.executor = executor;
+        this.pinPublication = new SharedRefresh(this::writePins, executor, environment.ticker());
+    }
+
+    /** Returns the database's replica without blocking. A new one loads at its first head confirmation. */
+    public Replica openReplica(String databaseId) {
+        Replica replica = replicas.get(databaseId);
+        if (replica == null) {
+            replica = replicas.computeIfAbsent(
+                    databaseId, id -> new Replica(id, environment, executor, this::publishPins));
+        }
+        replica.recordUse();
+        return replica;
+    }
+
+    /** Makes the current pins durable, or throws 57P03. */
+    public void publishPins() {
+        pinPublication.awaitRefresh(Duration.ZERO, PIN_TIMEOUT);
+    }
+
+    /** Forgets idle replicas that this node does not own, and starts to publish the pins of the others. */
+    public void refreshPins() {
+        replicas.values().removeIf(replica -> {
+            DatabaseRecord database = membership.getTopology().databases().get(replica.getDatabaseId());
+            if (database == null || database.dropped()) {
+                return replica.isIdle(Duration.ZERO);
+            }
+            return !database.lease().isHeldBy(membership.getNode()) && replica.isIdle(IDLE_TIMEOUT);
+        });
+        pinPublication.requestRefresh(Duration.ZERO);
+    }
+
+    Map<String, Replica> getReplicas() {
+        return replicas;
+    }
+
+    private void writePins() {
+        Map<String, NodePins.DatabasePins> pins = new TreeMap<>();
+        replicas.forEach((databaseId, replica) -> pins.put(databaseId, replica.getPins()));
+        long nowNanos = environment.ticker().read();
+        if (!pins.equals(publishedPins) || nowNanos - publishedAtNanos > PIN_RENEWAL_INTERVAL.toNanos()) {
+            publishedPins = null;
+            catalog.writePins(membership.getNode().getNodeId(), new NodePins(++pinSequence, pins));
+            publishedPins = pins;
+            publishedAtNanos = nowNanos;
+        }
+    }
+}

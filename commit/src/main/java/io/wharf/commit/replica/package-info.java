@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.commit.replica;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,114 @@
+package io.wharf.commit.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import com.google.protobuf.ByteString;
+import io.wharf.commit.proto.OwnerRequest;
+import io.wharf.table.Changes;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Which queued requests join a batch: the groups' quotas, and reservations. */
+class SchedulingTest {
+    private static final long TOKEN = 42;
+
+    private final RequestQueue queue = new RequestQueue();
+    private long nowNanos;
+    private final Reservation reservation = new Reservation(new Ticker() {
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    });
+
+    @Test
+    void refusesOnlyTheFloodingGroupAndServesOthersInTheNextBatch() {
+        for (int index = 0; index < RequestQueue.MAX_QUEUED_REQUESTS; index++) {
+            assertThat(queue.offerRequest(createCommit("dev", 1, 0))).isTrue();
+        }
+        assertThat(queue.offerRequest(createCommit("dev", 1, 0))).isFalse();
+        PendingRequest ingest = createCommit("ingest", 1, 0);
+        assertThat(queue.offerRequest(ingest)).isTrue();
+
+        assertThat(takeBatch()).hasSize(RequestQueue.MAX_BATCH_REQUESTS + 1).contains(ingest);
+        assertThat(queue.takeAll()).hasSize(RequestQueue.MAX_QUEUED_REQUESTS - RequestQueue.MAX_BATCH_REQUESTS);
+    }
+
+    @Test
+    void limitsAGroupsBytesInTheQueueAndInABatch() {
+        OwnerRequest.Builder large = OwnerRequest.newBuilder()
+                .setGroupName("etl")
+                .setCommit(OwnerRequest.Commit.newBuilder().setChanges(ByteString.copyFrom(new byte[1 << 20])));
+        int acceptedCount = 0;
+        while (queue.offerRequest(new PendingRequest(
+                large.build(), TransactionChanges.getDefaultInstance(), List.of(), new CompletableFuture<>()))) {
+            acceptedCount++;
+        }
+        assertThat(acceptedCount).isEqualTo(64);
+        assertThat(takeBatch()).hasSize(1);
+    }
+
+    @Test
+    void holdsOnlyOtherWritersOfTheReservedTablesUntilTheHolderCommits() {
+        grantReservation();
+        PendingRequest held = createCommit("ingest", 1, 0);
+        PendingRequest otherTable = createCommit("ingest", 2, 0);
+        queue.offerRequest(held);
+        queue.offerRequest(otherTable);
+        assertThat(takeBatch()).containsExactly(otherTable);
+
+        PendingRequest holder = createCommit("etl", 1, TOKEN);
+        queue.offerRequest(holder);
+        List<PendingRequest> admitted = new ArrayList<>(takeBatch());
+        admitted.addAll(takeBatch());
+        assertThat(admitted).containsExactly(holder, held);
+    }
+
+    @Test
+    void expiresAReservationAndDelaysTheNextOne() {
+        grantReservation();
+        PendingRequest held = createCommit("ingest", 1, 0);
+        PendingRequest next = createReserve();
+        queue.offerRequest(held);
+        queue.offerRequest(next);
+        nowNanos += Reservation.MAX_DURATION.toNanos() - 1;
+        assertThat(takeBatch()).isEmpty();
+        nowNanos++;
+        assertThat(takeBatch()).containsExactly(held);
+        nowNanos += Reservation.COOLDOWN_FACTOR * Reservation.MAX_DURATION.toNanos() - 1;
+        assertThat(takeBatch()).isEmpty();
+        nowNanos++;
+        assertThat(takeBatch()).containsExactly(next);
+    }
+
+    private void grantReservation() {
+        queue.offerRequest(createReserve());
+        assertThat(takeBatch()).hasSize(1);
+    }
+
+    private List<PendingRequest> takeBatch() {
+        List<PendingRequest> batch = queue.takeBatch(reservation::admitRequest);
+        reservation.finishBatch();
+        return batch;
+    }
+
+    private static PendingRequest createReserve() {
+        return PendingRequest.parseRequest(OwnerRequest.newBuilder()
+                .setGroupName("etl")
+                .setReserve(OwnerRequest.Reserve.newBuilder().setToken(TOKEN).addTableIds(1))
+                .build());
+    }
+
+    private static PendingRequest createCommit(String groupName, long tableId, long token) {
+        return PendingRequest.parseRequest(OwnerRequest.newBuilder()
+                .setGroupName(groupName)
+                .setCommit(OwnerRequest.Commit.newBuilder()
+                        .setReservationToken(token)
+                        .setChanges(Changes.createSealTail(tableId).toByteString()))
+                .build());
+    }
+}

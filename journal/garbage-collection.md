@@ -1,0 +1,78 @@
+# Garbage collection
+
+## Problem
+
+Flush and compaction replace files all day, and the log grows by up to a thousand entries a second. Something must delete
+them while a 30-minute scan reads old files, a MERGE uploads files that no manifest mentions yet, and an owner may be
+paused in the middle of a put. Deleting too much loses data or fails queries; deleting too little fills the store.
+
+## What other systems do
+
+From their documentation and issue trackers; nothing here was reproduced.
+
+- StarRocks keeps old versions for 30 minutes (formerly 5) and lets longer queries fail. Age alone is a guess about
+  the longest query.
+- SlateDB guarded old manifests with a minimum age. A stalled writer could recreate a deleted slot and acknowledge a
+  write that nobody reads (issues 352 and 1622). Its fix is a boundary that rises before deletion, and fences that are
+  kept. Its readers' checkpoints were manifest writes, which left about 28,000 manifests per database (issue 1892).
+- Neon delays each delete until the control plane confirms the deleter's generation, and never reuses an object name.
+- Iceberg and ClickHouse have both deleted the files of a commit whose outcome was unknown and which had succeeded
+  (Iceberg pull request 2328, ClickHouse issue 112081). So a writer here never deletes anything.
+
+## Decisions
+
+### The pin is the upload lease
+
+| Option | Why not |
+|---|---|
+| Delete unreferenced files older than some age | A slower upload commits descriptors of deleted files |
+| A lease record in the log for each bulk transaction | A commit before the first upload, and renewals. A workspace is immutable and has no `close`, so nothing marks the end of the lease |
+| One lease per node, rotated | The node must know which transactions use which lease, which is the pin table again |
+| **Name each object after the version that its writer started from** | Chosen |
+
+A writer already pins that version. The collector commits "all leases below version H are revoked, except these pinned
+versions" to the log, and the owner refuses objects of a revoked lease. Uploading costs nothing extra, and the revoked set
+is a number and a short list. Revocations merge by union, because two collectors, or one that was paused, can deliver
+them out of order.
+
+### No history of removed files
+
+A long pin should hold its own files and not every later one. That needs each file's lifetime. Keeping a list of removed
+files in the state would put it in every checkpoint. Instead the lifetime is bounded from both sides: the version in the
+key is no later than the file's commit, and the version at which the collector first saw the file both unreferenced and
+revoked is no earlier than its removal. The second number lives only in the collector's memory. A restart makes it later,
+which delays a deletion and never hastens one.
+
+The first idea used only the key's version: keep a file while any old pin is at or above it. That is safe, but with
+overlapping long scans some such pin always exists, and old files would never go.
+
+The price is a listing of the database's objects in each round. It is acceptable for thousands of files and is the first
+thing to replace for a million: the log entries already say which files each commit removed.
+
+### Pins per node, not per query or per database
+
+A node writes one object for all its databases, at most every 2 s. It publishes a standing pin before it first reads a log,
+and the collector fixes its version before it reads the pins. So either the collector sees the pin, or the node starts at
+a version that the collector has not passed. A query only changes a counter in memory.
+
+Pins turn out not to be needed for correct answers. Object names are never reused, so a reader whose pin lapsed finds a
+file missing and fails with 72000. That is why their expiry may depend on a clock (10 minutes, on the collector's).
+
+### Checkpoints share chunks, so they need a conditional write
+
+A paused ex-owner can finish a checkpoint that reuses chunks of its previous one after the collector has deleted them. A
+checkpoint therefore counts only when the root object names it, and that conditional write requires that the root still
+names the checkpoint from which the chunks were reused. The floor lives in the same object, so a reader gets both with one
+request.
+
+### Finding fences
+
+Trimming must skip fences. Reading every entry before deleting it would double the log's traffic, and a list of fences in
+the checkpoint would grow for good. A fence is at most 43 bytes and a listing gives sizes, so only entries of up to 48
+bytes are read.
+
+### Retention of 2 minutes
+
+At the reference ingest rate the log grows by several MB/s, three times over in the replicated store, so a retention of
+hours is not affordable on local disks. Readers do not depend on it, because they have pins. Its only visible effect is how
+long a transaction id can be looked up.

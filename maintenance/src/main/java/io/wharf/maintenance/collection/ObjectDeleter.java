@@ -1,0 +1,55 @@
+package io.wharf.maintenance.collection;
+
+import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.log.StoredEntry;
+import io.wharf.store.ObjectStore;
+import java.util.List;
+import java.util.stream.Gatherers;
+
+/** Deletes objects of one database, a few at a time. */
+final class ObjectDeleter {
+    private static final int MAX_CONCURRENT_DELETES = 8;
+    private static final int PAGE_SIZE = 1000;
+
+    private final ManifestLog log;
+
+    ObjectDeleter(ManifestLog log) {
+        this.log = log;
+    }
+
+    List<String> listKeys(String prefix) {
+        return log.getStore().listAllObjects(prefix).stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .toList();
+    }
+
+    void deleteObjects(List<String> keys) {
+        var _ = keys.stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_DELETES, key -> {
+                    log.getStore().deleteObject(key);
+                    return key;
+                }))
+                .toList();
+    }
+
+    /** Deletes the log entries after {@code afterVersion} up to {@code lastVersion}, except for fences. */
+    void deleteEntries(long afterVersion, long lastVersion) {
+        String lastKey = log.getEntryKey(lastVersion);
+        String position = log.getEntryKey(afterVersion);
+        while (position.compareTo(lastKey) < 0) {
+            ObjectStore.ObjectPage page = log.getStore().listObjects(log.getEntryPrefix(), position, PAGE_SIZE);
+            deleteObjects(page.objects().stream()
+                    .filter(object -> object.key().compareTo(lastKey) <= 0 && !isFence(object))
+                    .map(ObjectStore.ObjectSummary::key)
+                    .toList());
+            position = page.truncated() ? page.objects().getLast().key() : lastKey;
+        }
+    }
+
+    private boolean isFence(ObjectStore.ObjectSummary object) {
+        return object.sizeBytes() <= ManifestLog.MAX_FENCE_BYTES
+                && log.readEntry(ManifestLog.findKeyVersion(object.key()).orElseThrow())
+                        .filter(StoredEntry::isFence)
+                        .isPresent();
+    }
+}

@@ -1,0 +1,50 @@
+package io.wharf.maintenance.collection;
+
+import com.google.common.base.Ticker;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.NodePins;
+import io.wharf.catalog.NodeRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads every node's pins, and drops those that have stayed unrenewed for too long on this node's clock. */
+final class PinReader {
+    private record Observation(long sequence, long sinceNanos) {}
+
+    private final Catalog catalog;
+    private final Ticker ticker;
+    private final Duration pinTimeout;
+    private final Map<String, Observation> observations = new HashMap<>();
+
+    PinReader(Catalog catalog, Ticker ticker, Duration pinTimeout) {
+        this.catalog = catalog;
+        this.ticker = ticker;
+        this.pinTimeout = pinTimeout;
+    }
+
+    /** An evicted node may be only paused, so its pins count until they expire. A failed read fails the whole call. */
+    List<NodePins> readPins() {
+        List<NodePins> livePins = new ArrayList<>();
+        for (NodeRecord node : catalog.readTopology().nodes().values()) {
+            if (node.state() != NodeRecord.State.STOPPED) {
+                long readStartNanos = ticker.read();
+                catalog.findPins(node.getNodeId())
+                        .filter(pins -> readStartNanos
+                                        - observePins(node.getNodeId(), pins).sinceNanos()
+                                < pinTimeout.toNanos())
+                        .ifPresent(livePins::add);
+            }
+        }
+        return livePins;
+    }
+
+    private Observation observePins(String nodeId, NodePins pins) {
+        return observations.merge(
+                nodeId,
+                new Observation(pins.sequence(), ticker.read()),
+                (previous, current) -> previous.sequence() == current.sequence() ? previous : current);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.maintenance.collection;
+
+import org.jspecify.annotations.NullMarked;
