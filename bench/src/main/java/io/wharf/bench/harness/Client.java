@@ -1,0 +1,173 @@
+package io.wharf.bench.harness;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** One connection that reconnects after a failure and retries what the server did not apply. One thread uses it. */
+public final class Client implements AutoCloseable {
+    /** One attempt of a request. */
+    @FunctionalInterface
+    public interface Attempt<T> {
+        T run(Connection connection) throws SQLException;
+    }
+
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+    private static final long MAX_BACKOFF_MILLIS = 200;
+    private static final Set<String> CONFLICT_STATES = Set.of("40001", "40P01");
+    private static final Set<String> REFUSAL_STATES = Set.of("53000", "53300", "57P03");
+
+    private final Target target;
+    private final Group group;
+    private final String database;
+    private volatile @Nullable Connection connection;
+    private volatile boolean closed;
+    private long refusalCount;
+
+    public Client(Target target, Group group, String database) {
+        this.target = target;
+        this.group = group;
+        this.database = database;
+    }
+
+    /** Returns {@code count} connected clients. */
+    public static List<Client> connectClients(Target target, Group group, String database, int count) {
+        List<Client> clients = Stream.generate(() -> new Client(target, group, database))
+                .limit(count)
+                .toList();
+        Tasks.runConcurrently(clients, client -> client.sendRequest(_ -> true));
+        return clients;
+    }
+
+    public static boolean isRefusal(SQLException exception) {
+        return REFUSAL_STATES.contains(String.valueOf(exception.getSQLState()));
+    }
+
+    /** Returns whether a write that failed with {@code exception} may nevertheless have committed. */
+    public static boolean isOutcomeUnknown(SQLException exception) {
+        String state = String.valueOf(exception.getSQLState());
+        return state.equals("40003") || state.equals("57P01") || state.startsWith("08");
+    }
+
+    public static PreparedStatement prepareStatement(Connection connection, String sql, List<?> parameters)
+            throws SQLException {
+        PreparedStatement statement = connection.prepareStatement(sql);
+        for (int index = 0; index < parameters.size(); index++) {
+            statement.setObject(index + 1, parameters.get(index));
+        }
+        return statement;
+    }
+
+    /** Runs {@code attempt} until it neither conflicts nor is refused, or until the retry timeout. */
+    public <T> T sendRequest(Attempt<T> attempt) throws SQLException {
+        long deadline = Long.MAX_VALUE;
+        for (long backoffMillis = 1; ; backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+            try {
+                return attempt.run(getConnection());
+            } catch (SQLException exception) {
+                boolean refused = isRefusal(exception);
+                refusalCount += refused ? 1 : 0;
+                deadline = Math.min(deadline, Clock.getNanos() + RETRY_TIMEOUT.toNanos());
+                if (closed
+                        || Clock.getNanos() > deadline
+                        || !(refused || CONFLICT_STATES.contains(String.valueOf(exception.getSQLState())))) {
+                    throw exception;
+                }
+                Clock.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis + 1)));
+            }
+        }
+    }
+
+    /** Runs one statement, with {@code parameters} bound if there are any, and returns its row count. */
+    public long executeUpdate(String sql, List<?> parameters) throws SQLException {
+        return sendRequest(connection -> {
+            if (parameters.isEmpty()) {
+                try (Statement statement = connection.createStatement()) {
+                    return statement.executeLargeUpdate(sql);
+                }
+            }
+            try (PreparedStatement statement = prepareStatement(connection, sql, parameters)) {
+                return statement.executeLargeUpdate();
+            }
+        });
+    }
+
+    public void executeStatements(String... statements) throws SQLException {
+        for (String sql : statements) {
+            executeUpdate(sql, List.of());
+        }
+    }
+
+    /** Returns the first column of a query's first row. */
+    public long queryLong(String sql) throws SQLException {
+        return sendRequest(connection -> {
+            try (PreparedStatement statement = connection.prepareStatement(sql);
+                    ResultSet rows = statement.executeQuery()) {
+                if (!rows.next()) {
+                    throw new SQLException("no row from " + sql);
+                }
+                return rows.getLong(1);
+            }
+        });
+    }
+
+    /** Sends blocks of rows in text format, as one COPY, and returns the row count. A retry requests the blocks again. */
+    public long copyRows(String table, int blockCount, IntFunction<byte[]> formatBlock) throws SQLException {
+        return sendRequest(connection -> {
+            CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table + " FROM STDIN");
+            for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
+                byte[] block = formatBlock.apply(blockIndex);
+                copy.writeToCopy(block, 0, block.length);
+            }
+            return copy.endCopy();
+        });
+    }
+
+    /** Returns how many attempts the server has refused so far. */
+    public long getRefusalCount() {
+        return refusalCount;
+    }
+
+    /** Returns the open connection, for requests that must not be retried. */
+    public Connection getConnection() throws SQLException {
+        Connection current = connection;
+        if (!closed && (current == null || current.isClosed())) {
+            current = target.connect(group, database);
+            connection = current;
+        }
+        if (closed || current == null) {
+            close();
+            throw new SQLException("the client is closed", "08003");
+        }
+        return current;
+    }
+
+    /** Asks the server to cancel the running statement. Any thread may call it. */
+    public void cancelStatement() throws SQLException {
+        Connection current = connection;
+        if (current != null && !current.isClosed()) {
+            current.unwrap(PGConnection.class).cancelQuery();
+        }
+    }
+
+    /** Closes the socket, which fails a running request. Any thread may call it. */
+    @Override
+    public void close() throws SQLException {
+        closed = true;
+        Connection current = connection;
+        if (current != null) {
+            current.abort(Runnable::run);
+        }
+    }
+}

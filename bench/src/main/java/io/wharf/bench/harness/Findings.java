@@ -1,0 +1,58 @@
+package io.wharf.bench.harness;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** What the checks of a run have found: wrong answers, and requests that failed. Thread-safe. */
+public final class Findings {
+    private static final int MAX_EXAMPLE_COUNT = 12;
+    private static final int MAX_EXAMPLE_LENGTH = 600;
+
+    private final LongAdder checkedCount = new LongAdder();
+    private final LongAdder wrongCount = new LongAdder();
+    private final LongAdder failureCount = new LongAdder();
+    private final Map<String, String> examples = new LinkedHashMap<>();
+
+    /** Records the check of one answer. {@code problem} is null if the answer is right. */
+    public void reportAnswer(String source, @Nullable String problem) {
+        checkedCount.increment();
+        if (problem != null) {
+            wrongCount.increment();
+            addExample("wrong answer: " + source, problem);
+        }
+    }
+
+    public void checkCount(String source, long expected, long actual) {
+        reportAnswer(source, expected == actual ? null : "expected " + expected + ", but got " + actual);
+    }
+
+    public void reportFailure(String source, String message) {
+        failureCount.increment();
+        addExample("failure: " + source.strip(), message);
+    }
+
+    public long getWrongCount() {
+        return wrongCount.sum();
+    }
+
+    public boolean isClean() {
+        return wrongCount.sum() == 0 && failureCount.sum() == 0;
+    }
+
+    synchronized void addToReport(Report report) {
+        report.addValue("checked_answers", checkedCount.sum());
+        report.addValue("wrong_answers", wrongCount.sum());
+        report.addValue("failed_requests", failureCount.sum());
+        examples.forEach((source, message) -> report.addProblem(source + ": " + message));
+    }
+
+    /** Keeps the first problem of each source. */
+    private synchronized void addExample(String source, String message) {
+        if (examples.size() < MAX_EXAMPLE_COUNT
+                || (source.startsWith("wrong") && examples.size() < 2 * MAX_EXAMPLE_COUNT)) {
+            examples.putIfAbsent(source, message.substring(0, Math.min(message.length(), MAX_EXAMPLE_LENGTH)));
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.wharf.bench.harness;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The system under test: a Wharf cluster or a PostgreSQL server. */
+public final class Target {
+    private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(30);
+
+    private final boolean postgres;
+    private final Map<Group, List<String>> addresses;
+    private final Properties properties = new Properties();
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    /** Keeps thousands of clients that start together within the server's accept queue. */
+    private final Semaphore connectPermits = new Semaphore(32);
+
+    private Target(boolean postgres, Function<Group, List<String>> listAddresses, String user, String password) {
+        this.postgres = postgres;
+        this.addresses = Stream.of(Group.values()).collect(Collectors.toMap(group -> group, listAddresses));
+        properties.setProperty("user", user);
+        properties.setProperty("password", password);
+        properties.setProperty("prepareThreshold", "1");
+        properties.setProperty("ApplicationName", "wharf-bench");
+        properties.setProperty("socketTimeout", Long.toString(SOCKET_TIMEOUT.toSeconds()));
+    }
+
+    public static Target of(PostgresServer server) {
+        return new Target(
+                true, _ -> List.of("127.0.0.1:" + server.getPort()), PostgresServer.USER, server.getPassword());
+    }
+
+    /** Reads a file in the format of {@code wharf cluster status --json}. */
+    public static Target readClusterFile(Path file) throws IOException {
+        if (!Files.exists(file)) {
+            throw new IOException(file + " does not exist; run wharf cluster start first");
+        }
+        JsonNode cluster = new ObjectMapper().readTree(file.toFile());
+        return new Target(
+                false,
+                group -> cluster.path("nodes")
+                        .valueStream()
+                        .filter(node -> node.path("group").asText().equals(group.getName()))
+                        .map(node -> node.path("host").asText() + ":"
+                                + node.path("sql_port").asInt())
+                        .toList(),
+                cluster.path("user").asText(),
+                cluster.path("password").asText());
+    }
+
+    public boolean isPostgres() {
+        return postgres;
+    }
+
+    public String getName() {
+        return postgres ? "PostgreSQL" : "Wharf";
+    }
+
+    /** Connects to the group's nodes in turn. */
+    public Connection connect(Group group, String database) throws SQLException {
+        List<String> groupAddresses = addresses.getOrDefault(group, List.of());
+        if (groupAddresses.isEmpty()) {
+            throw new SQLException("the cluster has no node in the group " + group.getName());
+        }
+        String address = groupAddresses.get(Math.floorMod(connectionCount.getAndIncrement(), groupAddresses.size()));
+        connectPermits.acquireUninterruptibly();
+        try {
+            return DriverManager.getConnection("jdbc:postgresql://" + address + "/" + database, properties);
+        } finally {
+            connectPermits.release();
+        }
+    }
+
+    /** Creates an empty database that the ingest group owns, in place of any that an earlier run left. */
+    public void recreateDatabase(String database) throws SQLException {
+        try (Client client = new Client(this, Group.INGEST, postgres ? "postgres" : "wharf")) {
+            client.executeStatements("DROP DATABASE IF EXISTS " + database, "CREATE DATABASE " + database);
+        }
+    }
+}

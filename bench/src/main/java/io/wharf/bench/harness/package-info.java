@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.bench.harness;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,129 @@
+package io.wharf.bench.mixed;
+
+import io.wharf.bench.harness.Client;
+import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Group;
+import io.wharf.bench.harness.LatencyRecorder;
+import io.wharf.bench.harness.Load;
+import io.wharf.bench.harness.Request;
+import io.wharf.bench.harness.Run;
+import io.wharf.bench.harness.Schedule;
+import io.wharf.bench.harness.Tasks;
+import io.wharf.bench.model.Answer;
+import io.wharf.bench.model.AnswerChecker;
+import io.wharf.bench.model.HotKeys;
+import io.wharf.bench.model.Observation;
+import io.wharf.bench.model.Shape;
+import io.wharf.bench.model.TableModel;
+import io.wharf.bench.model.Verdict;
+import io.wharf.bench.shipments.Hashing;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/** The dashboard connections, and the checks of their answers. */
+public final class DashboardLoad {
+    private record Staleness(double p50Millis, double p99Millis, double maxMillis) {}
+
+    private final Run run;
+    private final DashboardQueries queries;
+    private final AnswerChecker checker;
+    private final List<Client> clients;
+    private final LatencyRecorder recorder;
+    private final Histogram stalenessMicros = new ConcurrentHistogram(2);
+    private final AtomicLong requestCount = new AtomicLong();
+
+    public DashboardLoad(Run run, String database, TableModel model, HotKeys hotKeys, int connectionCount) {
+        this.run = run;
+        this.queries = new DashboardQueries(model, hotKeys);
+        this.checker = new AnswerChecker(model);
+        this.clients = Client.connectClients(run.target(), Group.DASHBOARDS, database, connectionCount);
+        this.recorder = run.createRecorder(Group.DASHBOARDS.getName());
+    }
+
+    public LatencyRecorder getRecorder() {
+        return recorder;
+    }
+
+    /** Runs each shape once on each connection, as on a long-lived pool, but stops after {@code timeout}. */
+    public void prepareStatements(Duration timeout) {
+        long deadline = Clock.getNanos() + timeout.toNanos();
+        Semaphore permits = new Semaphore(Runtime.getRuntime().availableProcessors());
+        Tasks.runConcurrently(clients, client -> {
+            permits.acquireUninterruptibly();
+            try {
+                for (DashboardQueries.Template template : queries.getTemplates()) {
+                    if (Clock.getNanos() < deadline) {
+                        sendQuery(client, template, createRandom()).checkResponse();
+                    }
+                }
+            } finally {
+                permits.release();
+            }
+        });
+    }
+
+    public Load startLoad(Schedule schedule) {
+        return new Load(clients, schedule, _ -> createRequest(), recorder);
+    }
+
+    /** Forgets the staleness of the answers so far. */
+    public void resetStaleness() {
+        stalenessMicros.reset();
+    }
+
+    public void reportStaleness(String label) {
+        run.report()
+                .addRow(
+                        "staleness",
+                        label,
+                        new Staleness(
+                                stalenessMicros.getValueAtPercentile(50) / 1e3,
+                                stalenessMicros.getValueAtPercentile(99) / 1e3,
+                                stalenessMicros.getMaxValue() / 1e3));
+    }
+
+    public void closeClients() {
+        Tasks.runConcurrently(clients, Client::close);
+    }
+
+    private SplittableRandom createRandom() {
+        return new SplittableRandom(Hashing.combineHash(~run.seed(), requestCount.getAndIncrement()));
+    }
+
+    private Request createRequest() {
+        SplittableRandom random = createRandom();
+        DashboardQueries.Template template = queries.drawTemplate(random);
+        Request request = client -> sendQuery(client, template, random);
+        return request.withShape(template.shape().name());
+    }
+
+    /** Draws the parameters only now, because they depend on the newest acknowledged row. */
+    private Request.Check sendQuery(Client client, DashboardQueries.Template template, SplittableRandom random)
+            throws SQLException {
+        Shape shape = template.shape();
+        DashboardQueries.Query query = template.createQuery().apply(random);
+        long sendTime = Clock.getNanos();
+        Answer answer = client.sendRequest(connection -> Answer.runQuery(connection, shape.sql(), query.parameters()));
+        Observation observation = Observation.finishQuery(sendTime, Observation.PROMISED_STALENESS);
+        return () -> {
+            Verdict verdict = checker.checkAnswer(shape, query.selection(), answer, observation);
+            if (query.scanCount() != null && verdict.problem() == null) {
+                verdict = verdict.combineWith(query.scanCount()
+                        .checkValue(answer.rows().getFirst()[shape.keys().size()], observation));
+            }
+            stalenessMicros.recordValue(verdict.stalenessNanos() / 1000);
+            run.findings()
+                    .reportAnswer(
+                            shape.name(),
+                            verdict.problem() == null
+                                    ? null
+                                    : verdict.problem() + "; parameters " + query.parameters() + "; " + answer);
+        };
+    }
+}

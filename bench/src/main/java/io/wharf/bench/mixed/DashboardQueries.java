@@ -1,0 +1,136 @@
+package io.wharf.bench.mixed;
+
+import static io.wharf.bench.mixed.DashboardShapes.CARRIER_SERVICES;
+import static io.wharf.bench.mixed.DashboardShapes.CUSTOMER_CARRIERS;
+import static io.wharf.bench.mixed.DashboardShapes.CUSTOMER_HOURS;
+import static io.wharf.bench.mixed.DashboardShapes.CUSTOMER_LATEST;
+import static io.wharf.bench.mixed.DashboardShapes.CUSTOMER_STATUSES;
+import static io.wharf.bench.mixed.DashboardShapes.CUSTOMER_TOP_CHARGES;
+import static io.wharf.bench.mixed.DashboardShapes.CUSTOMER_TOTALS;
+import static io.wharf.bench.mixed.DashboardShapes.NEW_SHIPMENT_ROUTE;
+import static io.wharf.bench.mixed.DashboardShapes.RECENT_HEAVIEST;
+import static io.wharf.bench.mixed.DashboardShapes.RECENT_REGIONS;
+import static io.wharf.bench.mixed.DashboardShapes.RECENT_STATUSES;
+import static io.wharf.bench.mixed.DashboardShapes.RECENT_TOP_CUSTOMERS;
+import static io.wharf.bench.mixed.DashboardShapes.SHIPMENT;
+import static io.wharf.bench.mixed.DashboardShapes.TRACKED_SHIPMENT;
+import static io.wharf.bench.mixed.DashboardShapes.WATCH_LIST;
+
+import io.wharf.bench.model.Counter;
+import io.wharf.bench.model.HotKeys;
+import io.wharf.bench.model.Selection;
+import io.wharf.bench.model.Shape;
+import io.wharf.bench.model.TableModel;
+import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.Dimensions;
+import io.wharf.bench.shipments.Shipment;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Draws the shapes and parameters of dashboard queries. Times are on the data's clock. Thread-safe. */
+final class DashboardQueries {
+    /** @param scanCount the model of the answer's last column, if that is a hot key's {@code scan_count} */
+    record Query(
+            List<Object> parameters,
+            Selection selection,
+            @Nullable Counter scanCount) {}
+
+    /** @param weight the percentage of the queries that have this shape */
+    record Template(Shape shape, int weight, Function<SplittableRandom, Query> createQuery) {}
+
+    private static final int MINUTE = 60 * Dataset.ROWS_PER_SECOND;
+    private static final int DAY = 24 * 60 * MINUTE;
+    private static final int WATCH_LIST_SIZE = 10;
+
+    private final TableModel model;
+    private final HotKeys hotKeys;
+    private final List<Template> templates;
+    private final List<Template> weightedTemplates;
+
+    DashboardQueries(TableModel model, HotKeys hotKeys) {
+        this.model = model;
+        this.hotKeys = hotKeys;
+        this.templates = List.of(
+                new Template(SHIPMENT, 12, random -> lookUpRows(random.nextInt(getNow()))),
+                new Template(TRACKED_SHIPMENT, 12, this::lookUpHotKey),
+                new Template(NEW_SHIPMENT_ROUTE, 8, random -> lookUpRows(getNow() - 1 - random.nextInt(5 * MINUTE))),
+                new Template(
+                        WATCH_LIST,
+                        4,
+                        random -> lookUpRows(
+                                random.ints(WATCH_LIST_SIZE, 0, getNow()).toArray())),
+                new Template(CUSTOMER_TOTALS, 10, random -> selectCustomerWindow(random, getNow(), DAY)),
+                new Template(CUSTOMER_STATUSES, 8, this::selectCustomerPastDay),
+                new Template(CUSTOMER_HOURS, 6, random -> selectCustomerWindow(random, getNow(), DAY / 4)),
+                new Template(CUSTOMER_CARRIERS, 5, this::selectCustomerPastDay),
+                new Template(CUSTOMER_LATEST, 10, random -> selectCustomerWindow(random, getNow(), DAY)),
+                new Template(CUSTOMER_TOP_CHARGES, 5, this::selectCustomerPastDay),
+                new Template(RECENT_STATUSES, 6, random -> selectWindow(getNow() - random.nextInt(MINUTE), 5 * MINUTE)),
+                new Template(RECENT_REGIONS, 4, _ -> selectWindow(getNow() / (5 * MINUTE) * (5 * MINUTE), 5 * MINUTE)),
+                new Template(RECENT_TOP_CUSTOMERS, 3, _ -> selectWindow(getNow(), MINUTE)),
+                new Template(RECENT_HEAVIEST, 3, _ -> selectWindow(getNow(), 5 * MINUTE)),
+                new Template(CARRIER_SERVICES, 4, this::selectCarrierWindow));
+        this.weightedTemplates = templates.stream()
+                .flatMap(template -> Collections.nCopies(template.weight(), template).stream())
+                .toList();
+    }
+
+    List<Template> getTemplates() {
+        return templates;
+    }
+
+    Template drawTemplate(SplittableRandom random) {
+        return weightedTemplates.get(random.nextInt(weightedTemplates.size()));
+    }
+
+    private int getNow() {
+        return model.getAcknowledgedEnd();
+    }
+
+    private Query lookUpRows(int... positions) {
+        List<Object> keys = Arrays.stream(positions)
+                .<Object>mapToObj(model.getDataset()::getShipmentId)
+                .toList();
+        return new Query(keys, Selection.selectPositions(positions), null);
+    }
+
+    private Query lookUpHotKey(SplittableRandom random) {
+        HotKeys.HotKey key = hotKeys.drawKey(random);
+        return new Query(List.of(key.shipmentId()), Selection.selectPositions(key.position()), key.scanCount());
+    }
+
+    /** Selects a calendar day, so that busy customers repeat their parameters. */
+    private Query selectCustomerPastDay(SplittableRandom random) {
+        int firstDay = Math.ceilDiv(model.getIndexedStart(), DAY);
+        int dayEnd = (firstDay + random.nextInt(Math.max(1, getNow() / DAY - firstDay)) + 1) * DAY;
+        return selectCustomerWindow(random, Math.min(dayEnd, getNow()), DAY);
+    }
+
+    private Query selectCustomerWindow(SplittableRandom random, int end, int length) {
+        int customerId = 1 + Shipment.CUSTOMER_DISTRIBUTION.getRank(random.nextLong());
+        return new Query(
+                List.of(customerId, Dataset.getTime(end - length), Dataset.getTime(end)),
+                model.selectCustomerRows(customerId, end - length, end),
+                null);
+    }
+
+    private static Query selectWindow(int end, int length) {
+        return new Query(
+                List.of(Dataset.getTime(end - length), Dataset.getTime(end)),
+                Selection.selectRange(end - length, end),
+                null);
+    }
+
+    private Query selectCarrierWindow(SplittableRandom random) {
+        int carrierId = 1 + random.nextInt(Dimensions.CARRIER_COUNT);
+        int end = random.nextInt(getNow());
+        int start = end - 10 * MINUTE;
+        Selection selection = Selection.selectRange(start, end)
+                .filterRows(model.getDataset(), row -> row.getCarrierId() == carrierId);
+        return new Query(List.of(carrierId, Dataset.getTime(start), Dataset.getTime(end)), selection, null);
+    }
+}

@@ -1,0 +1,121 @@
+package io.wharf.bench.mixed;
+
+import io.wharf.bench.harness.Client;
+import io.wharf.bench.harness.Group;
+import io.wharf.bench.harness.LatencyRecorder;
+import io.wharf.bench.harness.Load;
+import io.wharf.bench.harness.Request;
+import io.wharf.bench.harness.Run;
+import io.wharf.bench.harness.Schedule;
+import io.wharf.bench.harness.Tasks;
+import io.wharf.bench.model.Commit;
+import io.wharf.bench.model.Counter;
+import io.wharf.bench.model.HotKeys;
+import io.wharf.bench.model.TableModel;
+import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.Hashing;
+import io.wharf.bench.shipments.RowText;
+import io.wharf.bench.shipments.Shipment;
+import io.wharf.bench.shipments.ShipmentTables;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Commits of 500 rows: 40% COPY, 40% INSERT with literals, and 20% upserts of hot keys with bound parameters. */
+public final class IngestLoad {
+    private static final int ROW_COUNT = TableModel.BATCH_ROW_COUNT;
+    private static final double UPSERT_FRACTION = 0.2;
+    private static final int INSERT_CONNECTION_COUNT = 20;
+    /** Upserts have their own connections, so that inserts do not queue behind upserts that wait for row locks. */
+    private static final int UPSERT_CONNECTION_COUNT = 10;
+
+    private static final String UPSERT = "INSERT INTO shipments VALUES "
+            + String.join(",", Collections.nCopies(ROW_COUNT, "(?,?,?,?,?,?,?,?,?,?,?,?)"))
+            + " ON CONFLICT (shipment_id) DO UPDATE SET scan_count = shipments.scan_count + excluded.scan_count";
+
+    private final Run run;
+    private final TableModel model;
+    private final HotKeys hotKeys;
+    private final List<Client> insertClients;
+    private final List<Client> upsertClients;
+    private final LatencyRecorder recorder;
+    private final AtomicLong upsertCount = new AtomicLong();
+
+    public IngestLoad(Run run, String database, TableModel model, HotKeys hotKeys) {
+        this.run = run;
+        this.model = model;
+        this.hotKeys = hotKeys;
+        this.insertClients = Client.connectClients(run.target(), Group.INGEST, database, INSERT_CONNECTION_COUNT);
+        this.upsertClients = Client.connectClients(run.target(), Group.INGEST, database, UPSERT_CONNECTION_COUNT);
+        this.recorder = run.createRecorder(Group.INGEST.getName());
+    }
+
+    public LatencyRecorder getRecorder() {
+        return recorder;
+    }
+
+    public List<Load> startLoads(double rowsPerSecond) {
+        double commitsPerSecond = rowsPerSecond / ROW_COUNT;
+        return List.of(
+                new Load(
+                        insertClients,
+                        Schedule.createPoisson(commitsPerSecond * (1 - UPSERT_FRACTION), run.seed() + 1),
+                        _ -> createInsert(),
+                        recorder),
+                new Load(
+                        upsertClients,
+                        Schedule.createPoisson(commitsPerSecond * UPSERT_FRACTION, run.seed() + 2),
+                        _ -> createUpsert(),
+                        recorder));
+    }
+
+    public void closeClients() {
+        Tasks.runConcurrently(insertClients, Client::close);
+        Tasks.runConcurrently(upsertClients, Client::close);
+    }
+
+    private Request createInsert() {
+        TableModel.Batch batch = model.addBatch();
+        if (batch.start() / ROW_COUNT % 2 == 0) {
+            byte[] rows = ShipmentTables.formatRows(model.getDataset(), batch.start(), batch.start() + ROW_COUNT);
+            return createBatchRequest("copy", batch, client -> client.copyRows("shipments", 1, _ -> rows));
+        }
+        RowText values = new RowText(ROW_COUNT);
+        Shipment row = new Shipment(model.getDataset());
+        for (int position = batch.start(); position < batch.start() + ROW_COUNT; position++) {
+            row.moveToRow(position, Dataset.Stage.LOADED);
+            values.appendValuesRow(row);
+        }
+        String sql = "INSERT INTO shipments VALUES " + values;
+        return createBatchRequest("insert", batch, client -> client.executeUpdate(sql, List.of()));
+    }
+
+    private Request createBatchRequest(String shape, TableModel.Batch batch, Commit.Write<Long> write) {
+        Request request = client -> {
+            long rowCount = batch.commit().trackWrite(client, write);
+            model.advanceClock(batch);
+            return () -> run.findings().checkCount("row count of " + shape, ROW_COUNT, rowCount);
+        };
+        return request.withShape(shape);
+    }
+
+    private Request createUpsert() {
+        List<HotKeys.HotKey> keys = hotKeys.drawKeys(
+                new SplittableRandom(Hashing.combineHash(-run.seed() - 2, upsertCount.getAndIncrement())), ROW_COUNT);
+        List<Counter> counters = keys.stream().map(HotKeys.HotKey::scanCount).toList();
+        List<Object> parameters = new ArrayList<>();
+        Shipment row = new Shipment(model.getDataset());
+        for (HotKeys.HotKey key : keys) {
+            row.moveToRow(key.position(), Dataset.Stage.LOADED);
+            parameters.addAll(row.getValues(1));
+        }
+        Request request = client -> {
+            long rowCount =
+                    Counter.trackIncrement(counters, client, writer -> writer.executeUpdate(UPSERT, parameters));
+            return () -> run.findings().checkCount("row count of upsert", ROW_COUNT, rowCount);
+        };
+        return request.withShape("upsert");
+    }
+}

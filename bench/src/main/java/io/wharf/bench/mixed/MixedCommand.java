@@ -1,0 +1,211 @@
+package io.wharf.bench.mixed;
+
+import io.wharf.bench.harness.Client;
+import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Group;
+import io.wharf.bench.harness.LatencyRecorder;
+import io.wharf.bench.harness.Load;
+import io.wharf.bench.harness.Report;
+import io.wharf.bench.harness.Run;
+import io.wharf.bench.harness.Schedule;
+import io.wharf.bench.harness.Timeline;
+import io.wharf.bench.harness.WorkloadCommand;
+import io.wharf.bench.model.TableModel;
+import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.DatasetOptions;
+import io.wharf.bench.shipments.ShipmentTables;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The main job: ingest and dashboards on one table, while another group merges into it and others scan it. */
+@Command(name = "mixed", description = "Runs ingest, dashboards, scans and a bulk MERGE on one table.")
+public final class MixedCommand extends WorkloadCommand {
+    private record Headline(double p99Millis, double worstWindowP99Millis, long missCount) {}
+
+    private static final String DATABASE = "bench_mixed";
+    private static final String BEFORE = "before MERGE";
+    private static final String DURING = "during MERGE";
+    private static final String AFTER = "after MERGE";
+    private static final String BURST = "burst";
+    private static final String CLOSED_LOOP = "closed loop";
+    private static final List<String> SCORED_PHASES = List.of(DURING, AFTER);
+    private static final Duration BURST_INTERVAL = Duration.ofSeconds(2);
+
+    @Mixin
+    private final DatasetOptions datasetOptions = new DatasetOptions();
+
+    @Mixin
+    private final ReferenceLoad.Options loadOptions = new ReferenceLoad.Options();
+
+    @Option(names = "--merge-rows", description = "The number of source rows of the MERGE; at most half of --rows.")
+    private int mergeRowCount = 500_000;
+
+    @Option(
+            names = "--merge-hot-keys",
+            description = "How many of the keys that ingest upserts most often the MERGE updates too.")
+    private int mergedHotKeyCount;
+
+    @Option(names = "--merge-alone", description = "First time a MERGE of the same size without load.")
+    private boolean mergeAlone;
+
+    @Option(names = "--merge-timeout-seconds", description = "When to abandon the MERGE.")
+    private int mergeTimeoutSeconds = 600;
+
+    @Option(names = "--before-seconds", description = "How long the load is measured before the MERGE.")
+    private int beforeSeconds = 15;
+
+    @Option(names = "--after-seconds", description = "How long the load is measured after the MERGE.")
+    private int afterSeconds = 20;
+
+    @Option(names = "--bursts", description = "How many times all dashboards then send a query at one instant.")
+    private int burstCount = 3;
+
+    @Option(names = "--closed-loop-seconds", description = "How long all dashboards are then always busy.")
+    private int closedLoopSeconds = 10;
+
+    @Option(names = "--scans", description = "The number of connections that scan the whole table repeatedly.")
+    private int scanCount = 2;
+
+    @Option(names = "--other-databases", description = "The number of other databases with light load.")
+    private int otherDatabaseCount = 39;
+
+    @Override
+    protected void validateOptions() {
+        requireOption(datasetOptions.isValid(mergeRowCount) && mergeRowCount > 0, DatasetOptions.LIMITS);
+        requireOption(mergedHotKeyCount <= mergeRowCount / 2, "--merge-hot-keys must be at most half of --merge-rows");
+        requireOption(loadOptions.isValid(), "--multiple and --connections must be positive");
+        requireOption(
+                IntStream.of(
+                                mergedHotKeyCount,
+                                mergeTimeoutSeconds,
+                                beforeSeconds,
+                                afterSeconds,
+                                burstCount,
+                                closedLoopSeconds,
+                                scanCount,
+                                otherDatabaseCount)
+                        .allMatch(value -> value >= 0),
+                "counts and durations must not be negative");
+    }
+
+    @Override
+    protected void runWorkload(Run run) throws SQLException {
+        Dataset dataset = datasetOptions.createDataset(run, mergeRowCount, mergeAlone);
+        ShipmentTables tables = new ShipmentTables(run, DATABASE, dataset);
+        tables.createTables(ShipmentTables.DASHBOARD_INDEXES);
+        run.report().addValue("merge_hot_keys", mergedHotKeyCount);
+        if (mergeAlone) {
+            run.printProgress("Running a MERGE without load");
+            try (Client client = new Client(run.target(), Group.ETL, DATABASE)) {
+                run.report().addValue("merge_alone_seconds", tables.runMerge(client, Dataset.Merge.TRIAL));
+            }
+        }
+        TableModel model = new TableModel(dataset);
+        ScienceLoad science = new ScienceLoad(run, DATABASE, model, scanCount);
+        OtherDatabasesLoad otherDatabases = new OtherDatabasesLoad(run, DATABASE, otherDatabaseCount);
+        try (ReferenceLoad load = new ReferenceLoad(run, DATABASE, loadOptions, model, mergedHotKeyCount)) {
+            Load scans = science.startLoad();
+            List<Load> lightLoads = otherDatabases.startLoads();
+            load.startLoads();
+            runMergePhases(run, tables, model);
+            load.stopDashboards();
+            load.getDashboards().reportStaleness("dashboards, open loop");
+            runHarderForms(run, load.getDashboards());
+            scans.cancelLoad();
+            Load.stopLoads(lightLoads);
+            load.close();
+            reportLatencies(run, load.getRecorders(), List.of(science.getRecorder(), otherDatabases.getRecorder()));
+            load.reconcileTable();
+        } finally {
+            otherDatabases.closeClients();
+        }
+    }
+
+    private void runMergePhases(Run run, ShipmentTables tables, TableModel model) throws SQLException {
+        Client client =
+                Client.connectClients(run.target(), Group.ETL, DATABASE, 1).getFirst();
+        run.printProgress("Measuring for " + beforeSeconds + " s before the MERGE");
+        run.timeline().runPhase(BEFORE, Duration.ofSeconds(beforeSeconds));
+        run.printProgress("Merging %,d rows".formatted(mergeRowCount));
+        run.timeline().startPhase(DURING);
+        try (client) {
+            client.getConnection()
+                    .setNetworkTimeout(Runnable::run, Math.toIntExact(TimeUnit.SECONDS.toMillis(mergeTimeoutSeconds)));
+            run.report()
+                    .addValue(
+                            "merge_seconds",
+                            model.getMergeCommit()
+                                    .trackWrite(client, writer -> tables.runMerge(writer, Dataset.Merge.MAIN)));
+        } catch (SQLException exception) {
+            run.findings().reportFailure("MERGE", exception.getSQLState() + " " + exception.getMessage());
+        }
+        run.printProgress("Measuring for " + afterSeconds + " s after the MERGE");
+        run.timeline().runPhase(AFTER, Duration.ofSeconds(afterSeconds));
+        run.timeline().startPhase(Timeline.UNMEASURED);
+    }
+
+    /** Runs the burst and closed-loop forms of the dashboards, while the other groups' load continues. */
+    private void runHarderForms(Run run, DashboardLoad dashboards) {
+        if (burstCount > 0) {
+            run.printProgress("Sending " + burstCount + " bursts");
+            runForm(
+                    run,
+                    BURST,
+                    BURST_INTERVAL.multipliedBy(2L * burstCount + 1).dividedBy(2),
+                    () -> dashboards.startLoad(
+                            Schedule.createBursts(loadOptions.getConnectionCount(), BURST_INTERVAL)));
+        }
+        if (closedLoopSeconds > 0) {
+            run.printProgress("Keeping all dashboards busy for " + closedLoopSeconds + " s");
+            runForm(
+                    run,
+                    CLOSED_LOOP,
+                    Duration.ofSeconds(closedLoopSeconds),
+                    () -> dashboards.startLoad(Schedule.createClosedLoop()));
+        }
+    }
+
+    private static void runForm(Run run, String phase, Duration duration, Supplier<Load> startLoad) {
+        run.timeline().startPhase(phase);
+        Load load = startLoad.get();
+        Clock.sleep(duration);
+        run.timeline().startPhase(Timeline.UNMEASURED);
+        Load.stopLoads(List.of(load));
+    }
+
+    private static void reportLatencies(Run run, List<LatencyRecorder> scored, List<LatencyRecorder> background) {
+        Report report = run.report();
+        List<LatencyRecorder> recorders =
+                Stream.concat(scored.stream(), background.stream()).toList();
+        for (LatencyRecorder recorder : recorders) {
+            recorder.summarizeShapes(SCORED_PHASES)
+                    .forEach((shape, summary) -> report.addRow("shapes_from_merge_start", shape, summary));
+        }
+        for (LatencyRecorder recorder : recorders) {
+            recorder.reportPhases(
+                    report,
+                    scored.contains(recorder)
+                            ? List.of(BEFORE, DURING, AFTER, BURST, CLOSED_LOOP)
+                            : List.of(BEFORE, DURING, AFTER));
+        }
+        double worseP99Millis = 0;
+        for (LatencyRecorder recorder : scored) {
+            LatencyRecorder.Summary summary = recorder.summarizePhases(SCORED_PHASES);
+            report.addRow(
+                    "from_merge_start",
+                    recorder.getGroupName(),
+                    new Headline(
+                            summary.p99Millis(), recorder.findWorstWindowMillis(SCORED_PHASES), summary.missCount()));
+            worseP99Millis = Math.max(worseP99Millis, summary.p99Millis());
+        }
+        report.addValue("worse_p99_millis", worseP99Millis);
+    }
+}

@@ -1,0 +1,116 @@
+package io.wharf.bench.mixed;
+
+import io.wharf.bench.harness.Client;
+import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Group;
+import io.wharf.bench.harness.LatencyRecorder;
+import io.wharf.bench.harness.Load;
+import io.wharf.bench.harness.Run;
+import io.wharf.bench.harness.Schedule;
+import io.wharf.bench.model.HotKeys;
+import io.wharf.bench.model.Reconciliation;
+import io.wharf.bench.model.TableModel;
+import io.wharf.bench.model.Verdict;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** The shipments table with ingest and dashboards on it: the part of the reference load that several workloads share. */
+public final class ReferenceLoad implements AutoCloseable {
+    /** The options of the load. */
+    public static final class Options {
+        @Option(
+                names = "--multiple",
+                description = "The multiple of 50,000 rows/s of ingest and 2,000 dashboard queries/s.")
+        private double multiple = 1;
+
+        @Option(names = "--connections", description = "The number of dashboard connections.")
+        private int connectionCount = 2000;
+
+        @Option(names = "--warmup-seconds", description = "How long the load runs before it is measured.")
+        private int warmupSeconds = 10;
+
+        public boolean isValid() {
+            return multiple > 0 && connectionCount > 0 && warmupSeconds >= 0;
+        }
+
+        public int getConnectionCount() {
+            return connectionCount;
+        }
+    }
+
+    private static final double ROWS_PER_SECOND = 50_000;
+    private static final double QUERIES_PER_SECOND = 2000;
+
+    private final Run run;
+    private final String database;
+    private final Options options;
+    private final TableModel model;
+    private final HotKeys hotKeys;
+    private final IngestLoad ingest;
+    private final DashboardLoad dashboards;
+    private final List<Load> ingestLoads = new ArrayList<>();
+    private final List<Load> dashboardLoads = new ArrayList<>();
+
+    /** Opens the connections, and prepares the dashboards' statements. */
+    public ReferenceLoad(Run run, String database, Options options, TableModel model, int mergedHotKeyCount) {
+        this.run = run;
+        this.database = database;
+        this.options = options;
+        this.model = model;
+        this.hotKeys = new HotKeys(model.getDataset(), mergedHotKeyCount);
+        run.report().addValue("load_multiple", options.multiple);
+        run.report().addValue("dashboard_connections", options.connectionCount);
+        run.printProgress("Opening %,d dashboard connections".formatted(options.connectionCount));
+        this.ingest = new IngestLoad(run, database, model, hotKeys);
+        this.dashboards = new DashboardLoad(run, database, model, hotKeys, options.connectionCount);
+        dashboards.prepareStatements(Duration.ofSeconds(2L * options.warmupSeconds));
+    }
+
+    public DashboardLoad getDashboards() {
+        return dashboards;
+    }
+
+    public List<LatencyRecorder> getRecorders() {
+        return List.of(ingest.getRecorder(), dashboards.getRecorder());
+    }
+
+    /** Starts ingest and the open-loop dashboards, and returns after the warm-up. */
+    public void startLoads() {
+        run.printProgress("Warming up at %,.0f rows/s and %,.0f queries/s"
+                .formatted(options.multiple * ROWS_PER_SECOND, options.multiple * QUERIES_PER_SECOND));
+        ingestLoads.addAll(ingest.startLoads(options.multiple * ROWS_PER_SECOND));
+        dashboardLoads.add(
+                dashboards.startLoad(Schedule.createPoisson(options.multiple * QUERIES_PER_SECOND, run.seed())));
+        Clock.sleep(Duration.ofSeconds(options.warmupSeconds));
+        dashboards.resetStaleness();
+    }
+
+    public void stopDashboards() {
+        Load.stopLoads(dashboardLoads);
+        dashboardLoads.clear();
+    }
+
+    /** Stops the load, and compares the table with the model in a new session of a group that wrote nothing. */
+    public void reconcileTable() throws SQLException {
+        close();
+        run.printProgress("Reconciling the table with the model");
+        try (Client client = new Client(run.target(), Group.SCIENCE, database)) {
+            Verdict verdict = Reconciliation.reconcileTable(client, model)
+                    .combineWith(Reconciliation.reconcileScanCounts(client, hotKeys));
+            run.findings().reportAnswer("reconciliation", verdict.problem());
+            run.report().addValue("reconciliation", verdict.problem() == null ? "exact" : "failed");
+        }
+    }
+
+    @Override
+    public void close() {
+        Load.stopLoads(
+                Stream.concat(ingestLoads.stream(), dashboardLoads.stream()).toList());
+        ingest.closeClients();
+        dashboards.closeClients();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.bench.mixed;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,79 @@
+package io.wharf.bench.model;
+
+import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.Zipf;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The recent shipments whose {@code scan_count} the upserts increment, with Zipf-distributed frequencies. Thread-safe. */
+public final class HotKeys {
+    public record HotKey(int position, long shipmentId, Counter scanCount) {}
+
+    private static final int MAX_KEY_COUNT = 100_000;
+    private static final int ROWS_PER_KEY = 10;
+
+    private final List<HotKey> keys;
+    private final Zipf distribution;
+
+    /** @param mergedKeyCount how many of the hottest keys the MERGE updates too; at most half of its rows */
+    public HotKeys(Dataset dataset, int mergedKeyCount) {
+        int keyCount = Math.min(MAX_KEY_COUNT, dataset.getHistoryEnd() / ROWS_PER_KEY);
+        List<Integer> merged = listRecentPositions(dataset, true)
+                .limit(Math.min(keyCount, mergedKeyCount))
+                .boxed()
+                .toList();
+        List<Integer> others = new ArrayList<>(listRecentPositions(dataset, false)
+                .limit((long) keyCount * ROWS_PER_KEY)
+                .boxed()
+                .toList());
+        Collections.shuffle(others, new Random(dataset.getSeed()));
+        this.keys = Stream.concat(merged.stream(), others.stream())
+                .limit(keyCount)
+                .map(position -> new HotKey(position, dataset.getShipmentId(position), new Counter()))
+                .toList();
+        this.distribution = new Zipf(keys.size());
+    }
+
+    public HotKey drawKey(SplittableRandom random) {
+        return keys.get(distribution.getRank(random.nextLong()));
+    }
+
+    /** Returns distinct keys in key order, in which concurrent upserts cannot deadlock. */
+    public List<HotKey> drawKeys(SplittableRandom random, int count) {
+        TreeMap<Long, HotKey> drawn = new TreeMap<>();
+        while (drawn.size() < count) {
+            HotKey key = drawKey(random);
+            drawn.put(key.shipmentId(), key);
+        }
+        return List.copyOf(drawn.values());
+    }
+
+    /** Checks the rows of {@code SELECT shipment_id, scan_count FROM shipments WHERE scan_count <> 0}. */
+    public Verdict checkScanCounts(Answer answer, Observation observation) {
+        Map<Long, Long> scanCounts = new HashMap<>();
+        answer.rows().forEach(row -> scanCounts.put(row[0], row[1]));
+        Verdict verdict = new Verdict(scanCounts.size() == answer.rows().size() ? null : "a key occurs twice", 0);
+        for (HotKey key : keys) {
+            verdict = verdict.combineWith(key.scanCount()
+                    .checkValue(Objects.requireNonNullElse(scanCounts.remove(key.shipmentId()), 0L), observation));
+        }
+        return scanCounts.isEmpty()
+                ? verdict
+                : Verdict.createWrong(scanCounts.size() + " rows changed that no upsert named");
+    }
+
+    private static IntStream listRecentPositions(Dataset dataset, boolean merged) {
+        return IntStream.iterate(dataset.getHistoryEnd() - 1, position -> position >= 0, position -> position - 1)
+                .filter(position ->
+                        !dataset.isLate(position) && (dataset.findMerge(position) == Dataset.Merge.MAIN) == merged);
+    }
+}

@@ -1,0 +1,53 @@
+package io.wharf.bench.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Checks an aggregate over the whole table. Each row's contribution is computed once for all the checks. Thread-safe. */
+public final class ScanChecker {
+    private static final int PARALLEL_RANGE_ROWS = 1 << 20;
+
+    private final TableModel model;
+    private final Shape shape;
+    private final List<TableModel.Contribution> contributions = new ArrayList<>();
+    private int coveredEnd;
+
+    /** Computes the contribution of the history, on all cores. */
+    public ScanChecker(TableModel model, Shape shape) {
+        this.model = model;
+        this.shape = shape;
+        this.coveredEnd = model.getDataset().getHistoryEnd();
+        TableModel.Contribution loaded = new TableModel.Contribution(null);
+        TableModel.Contribution merged = new TableModel.Contribution(model.getMergeCommit());
+        IntStream.range(0, Math.ceilDiv(coveredEnd, PARALLEL_RANGE_ROWS))
+                .parallel()
+                .mapToObj(index -> computeRange(
+                        index * PARALLEL_RANGE_ROWS, Math.min(coveredEnd, (index + 1) * PARALLEL_RANGE_ROWS)))
+                .toList()
+                .forEach(range -> range.forEach(part -> (part.commit == null ? loaded : merged).sum += part.sum));
+        contributions.addAll(List.of(loaded, merged));
+    }
+
+    public Shape getShape() {
+        return shape;
+    }
+
+    public synchronized Verdict checkAnswer(Answer answer, Observation observation) {
+        String problem = shape.findStructuralProblem(answer);
+        if (problem != null) {
+            return Verdict.createWrong(problem);
+        }
+        int reservedEnd = model.getReservedEnd();
+        contributions.addAll(computeRange(coveredEnd, reservedEnd));
+        coveredEnd = reservedEnd;
+        SnapshotSearch search = new SnapshotSearch(observation);
+        contributions.forEach(contribution -> search.addContribution(contribution.commit, contribution.sum));
+        return search.findSnapshot(shape.computeFingerprint(answer)).verdict();
+    }
+
+    private List<TableModel.Contribution> computeRange(int start, int end) {
+        return model.computeContributions(
+                Selection.selectRange(start, end), row -> shape.hashKeys(row) * shape.weighSums(row));
+    }
+}

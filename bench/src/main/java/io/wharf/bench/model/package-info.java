@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.bench.model;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,121 @@
+package io.wharf.bench.shipments;
+
+import java.time.LocalDateTime;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The generated shipments. A row is a pure function of the seed and its position, so the client stores no rows.
+ * Positions are in time order: the first {@link #getHistoryEnd} are the history, and ingest appends the rest.
+ *
+ * <p>The source rows of a MERGE are evenly spaced over the history. Four in five update a row, and the fifth is a late
+ * row, which the initial load omits. An optional trial MERGE of the same size, on other rows, runs without load.
+ */
+public final class Dataset {
+    /** How far the run has got. */
+    public enum Stage {
+        LOADED,
+        BEFORE_MERGE,
+        AFTER_MERGE
+    }
+
+    /** The two MERGE statements. A source row's distance from the end of the history is its ordinal modulo the stride. */
+    public enum Merge {
+        MAIN(0, Stage.AFTER_MERGE, "corrections"),
+        TRIAL(1, Stage.BEFORE_MERGE, "trial_corrections");
+
+        private final int offset;
+        private final Stage resultStage;
+        private final String sourceTable;
+
+        Merge(int offset, Stage resultStage, String sourceTable) {
+            this.offset = offset;
+            this.resultStage = resultStage;
+            this.sourceTable = sourceTable;
+        }
+
+        public String getSourceTable() {
+            return sourceTable;
+        }
+
+        boolean isApplied(Stage stage) {
+            return stage.compareTo(resultStage) >= 0;
+        }
+    }
+
+    /** The data's clock advances by one second for this many rows, whatever the ingest rate is. */
+    public static final int ROWS_PER_SECOND = 10;
+
+    private static final int LATE_ROW_PERIOD = 5;
+    private static final long KEY_MASK = (1L << 62) - 1;
+
+    private final long seed;
+    private final boolean randomKeys;
+    private final int mergeRowCount;
+    private final boolean hasTrialMerge;
+    private final int historyEnd;
+    private final int stride;
+
+    /** Requires that {@code mergeRowCount} is at most half of {@code loadedRowCount}. */
+    public Dataset(long seed, int loadedRowCount, int mergeRowCount, boolean hasTrialMerge, boolean randomKeys) {
+        this.seed = seed;
+        this.randomKeys = randomKeys;
+        this.mergeRowCount = mergeRowCount;
+        this.hasTrialMerge = hasTrialMerge;
+        this.historyEnd = loadedRowCount + mergeRowCount / LATE_ROW_PERIOD * (hasTrialMerge ? 2 : 1);
+        this.stride = historyEnd / Math.max(1, mergeRowCount);
+    }
+
+    public long getSeed() {
+        return seed;
+    }
+
+    public int getHistoryEnd() {
+        return historyEnd;
+    }
+
+    public int getMergeRowCount() {
+        return mergeRowCount;
+    }
+
+    public List<Merge> listMerges() {
+        return mergeRowCount == 0 ? List.of() : hasTrialMerge ? List.of(Merge.TRIAL, Merge.MAIN) : List.of(Merge.MAIN);
+    }
+
+    /** Returns the primary key. Random keys are a permutation of the 62-bit integers. */
+    public long getShipmentId(int position) {
+        if (!randomKeys) {
+            return position + 1L;
+        }
+        long key = ((position + seed) * 0x9E3779B97F4A7C15L) & KEY_MASK;
+        return ((key ^ (key >>> 31)) * 0xD6E8FEB86659FD93L) & KEY_MASK;
+    }
+
+    /** Returns the time of {@code position} as an SQL timestamp. */
+    public static LocalDateTime getTime(long position) {
+        return LocalDateTime.of(2026, 1, 1, 0, 0).plusNanos(position * (1_000_000_000 / ROWS_PER_SECOND));
+    }
+
+    /** Returns the position of a MERGE's source row, in ascending order of {@code sourceIndex}. */
+    int getSourcePosition(Merge merge, int sourceIndex) {
+        return historyEnd - 1 - merge.offset - (mergeRowCount - 1 - sourceIndex) * stride;
+    }
+
+    /** Returns the MERGE that updates or inserts the row, if there is one. */
+    public @Nullable Merge findMerge(int position) {
+        int distance = historyEnd - 1 - position;
+        if (distance < 0 || distance >= stride * mergeRowCount) {
+            return null;
+        }
+        int offset = distance % stride;
+        return offset == Merge.MAIN.offset
+                ? Merge.MAIN
+                : hasTrialMerge && offset == Merge.TRIAL.offset ? Merge.TRIAL : null;
+    }
+
+    /** Returns whether a MERGE inserts the row. */
+    public boolean isLate(int position) {
+        return findMerge(position) != null
+                && (historyEnd - 1 - position) / stride % LATE_ROW_PERIOD == LATE_ROW_PERIOD - 1;
+    }
+}

@@ -1,0 +1,30 @@
+package io.wharf.bench.shipments;
+
+import io.wharf.bench.harness.Run;
+import picocli.CommandLine.Option;
+
+/** The options that size the shipments table. */
+public final class DatasetOptions {
+    public static final String LIMITS =
+            "--rows must be from 10,000 to 1,500,000,000, and --merge-rows from 1 to half of --rows";
+
+    @Option(names = "--rows", description = "The number of rows that are loaded into the table.")
+    private int rowCount = 20_000_000;
+
+    @Option(names = "--random-keys", description = "Use random primary keys instead of increasing ones.")
+    private boolean randomKeys;
+
+    public boolean isValid(int mergeRowCount) {
+        return rowCount >= 10_000 && rowCount <= 1_500_000_000 && mergeRowCount <= rowCount / 2;
+    }
+
+    /** Creates the dataset, and adds its parameters to the report. */
+    public Dataset createDataset(Run run, int mergeRowCount, boolean hasTrialMerge) {
+        run.report().addValue("table_rows", rowCount);
+        run.report().addValue("keys", randomKeys ? "random" : "increasing");
+        if (mergeRowCount > 0) {
+            run.report().addValue("merge_rows", mergeRowCount);
+        }
+        return new Dataset(run.seed(), rowCount, mergeRowCount, hasTrialMerge, randomKeys);
+    }
+}

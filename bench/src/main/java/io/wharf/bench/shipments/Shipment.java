@@ -1,0 +1,122 @@
+package io.wharf.bench.shipments;
+
+import java.math.BigDecimal;
+import java.util.List;
+
+/** A cursor on one row of a {@link Dataset}. One thread uses it. */
+public final class Shipment {
+    /** The SQL for {@link #getTrackingCode}. */
+    public static final String TRACKING_CODE_SQL = "'VF' || (shipment_id % 1000000007 * 982451653 % 999999999989)";
+
+    public static final Zipf CUSTOMER_DISTRIBUTION = new Zipf(Dimensions.CUSTOMER_COUNT);
+
+    private static final String[] STATUSES = {
+        "booked", "picked_up", "in_transit", "in_transit", "customs", "delivered", "delivered", "exception"
+    };
+    private static final String[] SERVICE_LEVELS = {"economy", "standard", "standard", "express"};
+    private static final String MERGED_STATUS = "invoiced";
+
+    private final Dataset dataset;
+    private int position;
+    private long firstBits;
+    private long secondBits;
+    private boolean merged;
+    private long chargeCents;
+
+    public Shipment(Dataset dataset) {
+        this.dataset = dataset;
+    }
+
+    /** Moves to the row as it is in the table at {@code stage}. Returns false if it is late and not yet inserted. */
+    public boolean moveToRow(int position, Dataset.Stage stage) {
+        this.position = position;
+        firstBits = Hashing.combineHash(dataset.getSeed(), position);
+        secondBits = Hashing.combineHash(firstBits, position);
+        chargeCents = 500L + selectValue(secondBits, 250_000);
+        Dataset.Merge merge = dataset.findMerge(position);
+        merged = merge != null && merge.isApplied(stage);
+        if (merge != null && dataset.isLate(position)) {
+            return merged;
+        }
+        chargeCents += merged ? getSurchargeCents() : 0;
+        return true;
+    }
+
+    /** Moves to a source row of {@code merge}: a whole late row, or a row whose charge is the amount to add. */
+    void moveToSourceRow(Dataset.Merge merge, int sourceIndex) {
+        moveToRow(dataset.getSourcePosition(merge, sourceIndex), Dataset.Stage.AFTER_MERGE);
+        if (!dataset.isLate(position)) {
+            chargeCents = getSurchargeCents();
+        }
+    }
+
+    public int getPosition() {
+        return position;
+    }
+
+    public long getShipmentId() {
+        return dataset.getShipmentId(position);
+    }
+
+    public int getCustomerId() {
+        return 1 + CUSTOMER_DISTRIBUTION.getRank(firstBits);
+    }
+
+    public int getCarrierId() {
+        return 1 + selectValue(secondBits >>> 20, Dimensions.CARRIER_COUNT);
+    }
+
+    public int getOriginId() {
+        return 1 + selectValue(secondBits >>> 32, Dimensions.LOCATION_COUNT);
+    }
+
+    public int getDestinationId() {
+        return 1 + selectValue(secondBits >>> 44, Dimensions.LOCATION_COUNT);
+    }
+
+    public String getStatus() {
+        return merged ? MERGED_STATUS : STATUSES[(int) firstBits & 7];
+    }
+
+    public String getServiceLevel() {
+        return SERVICE_LEVELS[(int) (firstBits >>> 3) & 3];
+    }
+
+    public String getTrackingCode() {
+        return "VF" + getShipmentId() % 1_000_000_007 * 982_451_653 % 999_999_999_989L;
+    }
+
+    public int getWeightGrams() {
+        return 100 + selectValue(firstBits >>> 5, 500_000);
+    }
+
+    public long getChargeCents() {
+        return chargeCents;
+    }
+
+    /** Returns the values of the columns, as JDBC parameters. */
+    public List<Object> getValues(int scanCount) {
+        return List.of(
+                getShipmentId(),
+                getCustomerId(),
+                getCarrierId(),
+                getOriginId(),
+                getDestinationId(),
+                getStatus(),
+                getServiceLevel(),
+                getTrackingCode(),
+                getWeightGrams(),
+                BigDecimal.valueOf(chargeCents, 2),
+                scanCount,
+                Dataset.getTime(position));
+    }
+
+    private long getSurchargeCents() {
+        return 1 + (secondBits >>> 52);
+    }
+
+    /** Scales the low 20 bits to a value below {@code bound}. */
+    private static int selectValue(long bits, int bound) {
+        return (int) (((bits & 0xFFFFF) * bound) >>> 20);
+    }
+}

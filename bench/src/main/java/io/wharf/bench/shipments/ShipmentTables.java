@@ -1,0 +1,165 @@
+package io.wharf.bench.shipments;
+
+import io.wharf.bench.harness.Client;
+import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Group;
+import io.wharf.bench.harness.Run;
+import io.wharf.bench.harness.Tasks;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Creates and loads the tables of a {@link Dataset}. */
+public final class ShipmentTables {
+    /** The column definitions of the shipments table and of the MERGE sources, without the key. */
+    public static final String COLUMNS = """
+            shipment_id bigint NOT NULL, customer_id integer NOT NULL, carrier_id integer NOT NULL,
+            origin_id integer NOT NULL, destination_id integer NOT NULL, status text NOT NULL,
+            service_level text NOT NULL, tracking_code text NOT NULL, weight_grams integer NOT NULL,
+            charge numeric(12,2) NOT NULL, scan_count integer NOT NULL, created_at timestamp NOT NULL""";
+
+    public static final String CREATE_SHIPMENTS = "CREATE TABLE shipments (" + COLUMNS + ", PRIMARY KEY (shipment_id))";
+
+    /** The indexes that PostgreSQL needs to serve the dashboards. Wharf has no secondary indexes. */
+    public static final List<String> DASHBOARD_INDEXES =
+            List.of("CREATE INDEX ON shipments (customer_id, created_at)", "CREATE INDEX ON shipments (created_at)");
+
+    public static final int BLOCK_ROW_COUNT = 2000;
+
+    private static final int COPY_ROW_COUNT = 2_000_000;
+    private static final int MAX_LOADER_COUNT = 8;
+
+    private final Run run;
+    private final String database;
+    private final Dataset dataset;
+
+    public ShipmentTables(Run run, String database, Dataset dataset) {
+        this.run = run;
+        this.database = database;
+        this.dataset = dataset;
+    }
+
+    public static String formatMerge(Dataset.Merge merge) {
+        return "MERGE INTO shipments t USING " + merge.getSourceTable() + " s ON t.shipment_id = s.shipment_id\n" + """
+                WHEN MATCHED THEN UPDATE SET status = s.status, charge = t.charge + s.charge
+                WHEN NOT MATCHED THEN INSERT VALUES (s.shipment_id, s.customer_id, s.carrier_id, s.origin_id, s.destination_id,
+                  s.status, s.service_level, s.tracking_code, s.weight_grams, s.charge, s.scan_count, s.created_at)""";
+    }
+
+    /** Returns in COPY format the rows at positions {@code start} to {@code end - 1}, without the late ones. */
+    public static byte[] formatRows(Dataset dataset, int start, int end) {
+        RowText text = new RowText(end - start);
+        Shipment row = new Shipment(dataset);
+        for (int position = start; position < end; position++) {
+            if (row.moveToRow(position, Dataset.Stage.LOADED)) {
+                text.appendCopyRow(row);
+            }
+        }
+        return text.toBytes();
+    }
+
+    /** Returns in COPY format the source rows {@code start} to {@code end - 1} of {@code merge}. */
+    public static byte[] formatSourceRows(Dataset dataset, Dataset.Merge merge, int start, int end) {
+        RowText text = new RowText(end - start);
+        Shipment row = new Shipment(dataset);
+        for (int sourceIndex = start; sourceIndex < end; sourceIndex++) {
+            row.moveToSourceRow(merge, sourceIndex);
+            text.appendCopyRow(row);
+        }
+        return text.toBytes();
+    }
+
+    /** Replaces the database. PostgreSQL builds its key and {@code postgresIndexes} after the load, which is faster. */
+    public void createTables(List<String> postgresIndexes) throws SQLException {
+        long startTime = Clock.getNanos();
+        boolean postgres = run.target().isPostgres();
+        run.target().recreateDatabase(database);
+        try (Client client = new Client(run.target(), Group.ETL, database)) {
+            createDimensions(client);
+            client.executeStatements(postgres ? "CREATE TABLE shipments (" + COLUMNS + ")" : CREATE_SHIPMENTS);
+            loadTable("shipments", dataset.getHistoryEnd(), (start, end) -> formatRows(dataset, start, end));
+            for (Dataset.Merge merge : dataset.listMerges()) {
+                client.executeStatements("CREATE TABLE " + merge.getSourceTable() + " (" + COLUMNS + ")");
+                loadTable(
+                        merge.getSourceTable(),
+                        dataset.getMergeRowCount(),
+                        (start, end) -> formatSourceRows(dataset, merge, start, end));
+            }
+            if (postgres) {
+                run.printProgress("Building indexes and statistics");
+                client.executeStatements("ALTER TABLE shipments ADD PRIMARY KEY (shipment_id)");
+                client.executeStatements(postgresIndexes.toArray(String[]::new));
+                client.executeStatements("VACUUM (FREEZE, ANALYZE)", "CHECKPOINT");
+            }
+        }
+        run.report().addValue("load_seconds", Clock.getSecondsSince(startTime));
+    }
+
+    /** Runs {@code merge} in the ETL group, checks its row count, and returns its seconds, retries and commit included. */
+    public double runMerge(Client client, Dataset.Merge merge) throws SQLException {
+        long startTime = Clock.getNanos();
+        long rowCount = client.executeUpdate(formatMerge(merge), List.of());
+        run.findings().checkCount("row count of MERGE", dataset.getMergeRowCount(), rowCount);
+        return Clock.getSecondsSince(startTime);
+    }
+
+    private static void createDimensions(Client client) throws SQLException {
+        client.executeStatements(
+                "CREATE TABLE customers (customer_id integer PRIMARY KEY, name text NOT NULL, segment text NOT NULL)",
+                "CREATE TABLE carriers (carrier_id integer PRIMARY KEY, name text NOT NULL, mode text NOT NULL)",
+                "CREATE TABLE locations (location_id integer PRIMARY KEY, city text NOT NULL, region text NOT NULL)");
+        loadDimension(
+                client, "customers", Dimensions.CUSTOMER_COUNT, Dimensions::getCustomerName, Dimensions::getSegment);
+        loadDimension(client, "carriers", Dimensions.CARRIER_COUNT, Dimensions::getCarrierName, Dimensions::getMode);
+        loadDimension(client, "locations", Dimensions.LOCATION_COUNT, Dimensions::getCity, Dimensions::getRegion);
+    }
+
+    private static void loadDimension(
+            Client client, String table, int rowCount, IntFunction<String> getName, IntFunction<String> getCategory)
+            throws SQLException {
+        client.copyRows(
+                table,
+                1,
+                _ -> IntStream.rangeClosed(1, rowCount)
+                        .mapToObj(id -> id + "\t" + getName.apply(id) + "\t" + getCategory.apply(id) + "\n")
+                        .collect(Collectors.joining())
+                        .getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Loads consecutive ranges of rows over several connections, each range in one COPY. */
+    private void loadTable(String table, int rowCount, BiFunction<Integer, Integer, byte[]> formatRange) {
+        int loaderCount = Math.clamp(
+                Runtime.getRuntime().availableProcessors() / 2,
+                1,
+                Math.min(MAX_LOADER_COUNT, Math.ceilDiv(rowCount, COPY_ROW_COUNT)));
+        AtomicInteger nextStart = new AtomicInteger();
+        AtomicLong loadedCount = new AtomicLong();
+        run.printProgress("Loading " + table);
+        Tasks.runConcurrently(Client.connectClients(run.target(), Group.ETL, database, loaderCount), client -> {
+            try (client) {
+                for (int next = nextStart.getAndAdd(COPY_ROW_COUNT);
+                        next < rowCount;
+                        next = nextStart.getAndAdd(COPY_ROW_COUNT)) {
+                    int start = next;
+                    int end = Math.min(rowCount, start + COPY_ROW_COUNT);
+                    client.copyRows(
+                            table,
+                            Math.ceilDiv(end - start, BLOCK_ROW_COUNT),
+                            block -> formatRange.apply(
+                                    start + block * BLOCK_ROW_COUNT,
+                                    Math.min(end, start + (block + 1) * BLOCK_ROW_COUNT)));
+                    long doneCount = loadedCount.addAndGet(end - start);
+                    if (doneCount < rowCount && doneCount * 5 / rowCount > (doneCount - (end - start)) * 5 / rowCount) {
+                        run.printProgress("Loading " + table + ": " + doneCount * 100 / rowCount + "%");
+                    }
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.bench.shipments;
+
+import org.jspecify.annotations.NullMarked;
