@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.proto.OwnerRequest;
-import io.wharf.table.Changes;
+import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +108,10 @@ class SchedulingTest {
                 .setGroupName(groupName)
                 .setCommit(OwnerRequest.Commit.newBuilder()
                         .setReservationToken(token)
-                        .setChanges(Changes.createSealTail(tableId).toByteString()))
+                        .setChanges(TransactionChanges.newBuilder()
+                                .addWrites(TableWrite.newBuilder().setTableId(tableId))
+                                .build()
+                                .toByteString()))
                 .build());
     }
 }
