@@ -2,6 +2,7 @@ package io.wharf.sql.function;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.Interval;
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.Values;
@@ -10,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ final class AggregateFunctions {
                 .withParts(site -> List.of(collectValues(site, 0)))
                 .withSql("{0}");
         defineSums(registry);
+        defineIntervalSums(registry);
         defineOrderedSets(registry);
     }
 
@@ -81,6 +84,21 @@ final class AggregateFunctions {
                         call.getDecimal(1)
                                 .setScale(call.getInt(2, call.getDecimal(1).scale()), RoundingMode.HALF_UP),
                         BigDecimal.valueOf(call.getLong(0))));
+    }
+
+    /** DuckDB cannot sum intervals, so this sums their fields. */
+    private static void defineIntervalSums(Registry registry) {
+        List<Part> parts = List.of(
+                COUNT,
+                new Part("sum(year({0}) * 12 + month({0}))", SqlType.BIGINT),
+                new Part("sum(day({0}))", SqlType.BIGINT),
+                new Part("sum((hour({0}) * 60 + minute({0})) * 60000000 + microsecond({0}))", SqlType.BIGINT));
+        Function<Arguments, Interval> getSum =
+                call -> Intervals.createInterval(call.getLong(1), call.getLong(2), call.getLong(3));
+        registry.define("sum(interval) -> interval").withParts(_ -> parts).withJava(getSum::apply);
+        registry.define("avg(interval) -> interval")
+                .withParts(_ -> parts)
+                .withJava(call -> Intervals.scaleInterval(getSum.apply(call), field -> field / call.getLong(0)));
     }
 
     /** Returns the sum and, for an unconstrained numeric, the largest display scale. */

@@ -1,10 +1,14 @@
 package io.wharf.sql.function;
 
+import io.wharf.data.DateTimes;
 import io.wharf.data.Interval;
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.format.TextFormat;
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +95,27 @@ final class Arguments {
 
     Interval getInterval(int index) {
         return (Interval) getValue(index);
+    }
+
+    /** Returns a timestamp argument, or the midnight of a date argument. */
+    long getTimestamp(int index) {
+        return getType(index).kind() == TypeKind.DATE
+                ? DateTimes.convertDateToTimestamp(getLong(index))
+                : getLong(index);
+    }
+
+    /** Returns the zone whose calendar applies to a date or time argument: the session's for a timestamptz, else UTC. */
+    ZoneId getCalendarZone(int index) {
+        return getType(index).kind() == TypeKind.TIMESTAMPTZ ? getTimeZone() : ZoneOffset.UTC;
+    }
+
+    long getLocalTimestamp(int index) {
+        return DateTimes.convertUtcToLocal(getTimestamp(index), getCalendarZone(index));
+    }
+
+    /** Returns the text that a client would receive for the argument. */
+    String formatValue(int index) {
+        return TextFormat.formatValue(getValue(index), getType(index), getTimeZone());
     }
 
     List<?> getList(int index) {

@@ -1,7 +1,10 @@
 package io.wharf.sql.function;
 
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import java.time.DateTimeException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ final class Definition {
     }
 
     private Volatility volatility = Volatility.IMMUTABLE;
+    private boolean usesTimeZone;
     private boolean strict = true;
     private @Nullable Function<CallSite, SqlType> resultTypeRule;
     private TemplateRule templateRule = site -> null;
@@ -43,6 +47,12 @@ final class Definition {
     /** Declares that the result depends on the session. A template then applies only in the time zone UTC. */
     Definition withSession() {
         return withVolatility(Volatility.STABLE);
+    }
+
+    /** Declares that the result depends on the session time zone if an argument is a timestamptz. */
+    Definition withTimeZone() {
+        usesTimeZone = true;
+        return this;
     }
 
     /** Declares that the function is also called on NULL arguments. */
@@ -94,6 +104,12 @@ final class Definition {
     ScalarFunction createFunction(String name, CallSite site, SqlType resultType) {
         List<SqlType> types = site.argumentTypes();
         JavaForm form = javaForm;
+        boolean readsTimeZone = usesTimeZone
+                && types.stream()
+                        .anyMatch(type -> Objects.requireNonNullElse(type.elementType(), type)
+                                        .kind()
+                                == TypeKind.TIMESTAMPTZ);
+        Volatility volatility = readsTimeZone ? Volatility.STABLE : this.volatility;
         if (form == null) {
             return new ScalarFunction(
                     name, types, resultType, volatility, strict, templateRule.findTemplate(site), null);
@@ -104,7 +120,7 @@ final class Definition {
             try {
                 Object result = form.compute(new Arguments(values, types, session));
                 return result == null ? null : Results.fitResult(result, resultType);
-            } catch (ArithmeticException | java.time.DateTimeException exception) {
+            } catch (ArithmeticException | DateTimeException exception) {
                 throw Results.createOverflow(resultType);
             }
         };

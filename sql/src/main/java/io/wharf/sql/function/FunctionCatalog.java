@@ -26,7 +26,21 @@ public final class FunctionCatalog {
 
     static {
         ArithmeticOperators.defineAll(SCALARS);
+        MathFunctions.defineAll(SCALARS);
+        NumberFormatting.defineAll(SCALARS);
+        StringFunctions.defineAll(SCALARS);
+        QuotingFunctions.defineAll(SCALARS);
+        LikeFunctions.defineAll(SCALARS);
+        BinaryFunctions.defineAll(SCALARS);
+        DateTimeOperators.defineAll(SCALARS);
+        DateTimeFunctions.defineAll(SCALARS);
+        JsonbFunctions.defineAll(SCALARS);
+        SystemFunctions.defineAll(SCALARS);
+        RegexFunctions.defineAll(SCALARS, SET_COLUMNS);
+        ArrayFunctions.defineAll(SCALARS, SET_COLUMNS);
+        JsonFunctions.defineAll(SCALARS, AGGREGATES, SET_COLUMNS);
         AggregateFunctions.defineAll(AGGREGATES);
+        StatisticalAggregates.defineAll(AGGREGATES);
         WindowFunctions.defineAll(WINDOW_FUNCTIONS);
         SetFunctions.defineAll(SET_COLUMNS);
     }
@@ -147,7 +161,7 @@ public final class FunctionCatalog {
                 .withHint("You might need to add explicit type casts.");
     }
 
-    private static String formatTypeName(SqlType type) {
+    static String formatTypeName(SqlType type) {
         return type.elementType() == null ? type.kind().getDisplayName() : formatTypeName(type.elementType()) + "[]";
     }
 }

@@ -1,12 +1,21 @@
 package io.wharf.sql.function;
 
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.Interval;
+import io.wharf.data.Values;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * The set-returning functions. Each output column is a scalar function that returns the array of the column's values;
  * it is named {@code function.column}, or just {@code function} if the column has the function's name.
  */
 final class SetFunctions {
+    private static final int MAX_SERIES_LENGTH = 10_000_000;
+
     private SetFunctions() {}
 
     /** Returns the names of the column functions of the set-returning function {@code name}. */
@@ -24,8 +33,43 @@ final class SetFunctions {
 
     static void defineAll(Registry registry) {
         registry.define("unnest(anyarray) -> anyarray").withSql("{0}");
-        registry.define("generate_series(T, T, T?) -> T[] for T in int4, int8").withSql("generate_series({*})");
+        registry.define("generate_series(T, T, T?) -> T[] for T in int4, int8")
+                .withSqlRule(
+                        site -> site.argumentTypes().size() == 2
+                                ? "generate_series({0}, {1})"
+                                : "CASE WHEN {2} = 0 THEN error('22023:step size cannot equal zero') ELSE generate_series({0}, {1}, {2}) END");
         registry.define("generate_subscripts(anyarray, int4) -> int4[]")
                 .withSql("generate_series(1, CASE WHEN {1} = 1 THEN len({0}) END)");
+        registry.define("generate_series(numeric, numeric, numeric?) -> numeric[]")
+                .withJava(SetFunctions::generateNumerics);
+        registry.define("generate_series(T, T, interval) -> T[] for T in timestamp, timestamptz")
+                .withTimeZone()
+                .withJava(call -> generateSeries(
+                        call.getLong(0),
+                        call.getLong(1),
+                        Values.compareValues(call.getInterval(2), new Interval(0, 0, 0)),
+                        timestamp -> Intervals.addToTimestamp(
+                                Intervals.checkFinite(timestamp), call.getInterval(2), call.getCalendarZone(0))));
+    }
+
+    private static List<BigDecimal> generateNumerics(Arguments call) {
+        BigDecimal step = call.size() > 2 ? call.getDecimal(2) : BigDecimal.ONE;
+        return generateSeries(call.getDecimal(0), call.getDecimal(1), step.signum(), step::add);
+    }
+
+    private static <T> List<T> generateSeries(T start, T stop, int direction, UnaryOperator<T> successor) {
+        if (direction == 0) {
+            throw Results.createInvalidParameter("step size cannot equal zero");
+        }
+        List<T> values = new ArrayList<>();
+        for (T value = start; Values.compareValues(value, stop) * direction <= 0; value = successor.apply(value)) {
+            if (values.size() == MAX_SERIES_LENGTH) {
+                throw new WharfException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "a series of numerics or timestamps can have at most " + MAX_SERIES_LENGTH + " values");
+            }
+            values.add(value);
+        }
+        return values;
     }
 }

@@ -1,0 +1,142 @@
+package io.wharf.sql.function;
+
+import io.wharf.data.TypeKind;
+import io.wharf.data.format.JsonText;
+import io.wharf.sql.function.AggregateForm.Part;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The operators, functions and aggregates that json and jsonb share. */
+final class JsonFunctions {
+    private final String type;
+    private final UnaryOperator<String> finishValue;
+
+    private JsonFunctions(String type, UnaryOperator<String> finishValue) {
+        this.type = type;
+        this.finishValue = finishValue;
+    }
+
+    static void defineAll(Registry registry, Registry aggregates, Registry setColumns) {
+        for (JsonFunctions functions : List.of(
+                new JsonFunctions("json", json -> json), new JsonFunctions("jsonb", JsonValues::normalizeJsonb))) {
+            functions.defineAccessors(registry);
+            functions.defineConstructors(registry);
+            functions.defineAggregates(aggregates);
+            functions.defineSetColumns(setColumns);
+        }
+        registry.define("array_to_json(anyarray) -> json").withTimeZone().withJava(call -> convertArgument(call, 0));
+    }
+
+    private static String convertArgument(Arguments call, int index) {
+        return JsonValues.convertToJson(call.findValue(index), call.getType(index), call.getTimeZone());
+    }
+
+    private void defineAccessors(Registry registry) {
+        defineAccessor(registry, "->", "->>", "text", call -> JsonValues.findMember(call.getText(0), call.getText(1)));
+        defineAccessor(registry, "->", "->>", "int4", call -> JsonValues.findElement(call.getText(0), call.getInt(1)));
+        defineAccessor(registry, "#>", "#>>", "text[]", call -> JsonValues.findPath(call.getText(0), call.getList(1)));
+        defineAccessor(
+                registry,
+                type + "_extract_path",
+                type + "_extract_path_text",
+                "text...",
+                call -> JsonValues.findPath(
+                        call.getText(0),
+                        IntStream.range(1, call.size()).mapToObj(call::getText).toList()));
+        registry.define(type + "_typeof(" + type + ") -> text").withJava(call -> JsonText.getTypeName(call.getText(0)));
+        registry.define(type + "_array_length(" + type + ") -> int4")
+                .withJava(call ->
+                        JsonValues.listChildren(call.getText(0), "array").size());
+    }
+
+    private void defineAccessor(
+            Registry registry, String jsonName, String textName, String parameter, Definition.JavaForm accessor) {
+        String parameters = "(" + type + ", " + parameter + ") -> ";
+        registry.define(jsonName + parameters + type).withJava(accessor);
+        registry.define(textName + parameters + "text")
+                .withJava(call -> JsonValues.convertToText((String) accessor.compute(call)));
+    }
+
+    private void defineConstructors(Registry registry) {
+        registry.define("to_" + type + "(any) -> " + type)
+                .withTimeZone()
+                .withJava(call -> finishValue.apply(convertArgument(call, 0)));
+        registry.define(type + "_build_array(any?...) -> " + type)
+                .withTimeZone()
+                .withNullArguments()
+                .withJava(call -> finishValue.apply(IntStream.range(0, call.size())
+                        .mapToObj(index -> convertArgument(call, index))
+                        .collect(Collectors.joining(", ", "[", "]"))));
+        registry.define(type + "_build_object(any?...) -> " + type)
+                .withTimeZone()
+                .withNullArguments()
+                .withJava(call -> {
+                    if (call.size() % 2 != 0) {
+                        throw Results.createInvalidParameter("argument list must have even number of elements");
+                    }
+                    return finishValue.apply(IntStream.iterate(0, index -> index < call.size(), index -> index + 2)
+                            .mapToObj(index -> JsonValues.formatMember(
+                                    call.findValue(index),
+                                    call.getType(index),
+                                    call.findValue(index + 1),
+                                    call.getType(index + 1),
+                                    call.getTimeZone()))
+                            .collect(Collectors.joining(", ", "{", "}")));
+                });
+    }
+
+    private void defineAggregates(Registry aggregates) {
+        Function<CallSite, List<Part>> collectArguments =
+                site -> IntStream.range(0, site.argumentTypes().size())
+                        .mapToObj(index -> AggregateFunctions.collectValues(site, index))
+                        .toList();
+        aggregates
+                .define(type + "_agg(any) -> " + type)
+                .withParts(collectArguments)
+                .withJava(call -> {
+                    String separator = call.getElementType(0).kind() == TypeKind.ARRAY ? ", \n " : ", ";
+                    return finishValue.apply(JsonValues.joinElements(
+                            call.getList(0), call.getElementType(0), separator, call.getTimeZone()));
+                });
+        aggregates
+                .define(type + "_object_agg(any, any) -> " + type)
+                .withParts(collectArguments)
+                .withJava(call ->
+                        finishValue.apply(IntStream.range(0, call.getList(0).size())
+                                .mapToObj(index -> JsonValues.formatMember(
+                                        call.getList(0).get(index),
+                                        call.getElementType(0),
+                                        call.getList(1).get(index),
+                                        call.getElementType(1),
+                                        call.getTimeZone()))
+                                .collect(Collectors.joining(", ", "{ ", " }"))));
+    }
+
+    private void defineSetColumns(Registry setColumns) {
+        Function<JsonValues.Child, @Nullable String> getText = child -> JsonValues.convertToText(child.json());
+        for (String name : List.of("_object_keys", "_each.key", "_each_text.key")) {
+            defineSetColumn(setColumns, name, "object", "text", JsonValues.Child::key);
+        }
+        defineSetColumn(setColumns, "_each.value", "object", type, JsonValues.Child::json);
+        defineSetColumn(setColumns, "_each_text.value", "object", "text", getText);
+        defineSetColumn(setColumns, "_array_elements.value", "array", type, JsonValues.Child::json);
+        defineSetColumn(setColumns, "_array_elements_text.value", "array", "text", getText);
+    }
+
+    private void defineSetColumn(
+            Registry setColumns,
+            String nameSuffix,
+            String containerType,
+            String columnType,
+            Function<JsonValues.Child, @Nullable String> column) {
+        setColumns
+                .define(type + nameSuffix + "(" + type + ") -> " + columnType + "[]")
+                .withJava(call -> JsonValues.listChildren(call.getText(0), containerType).stream()
+                        .map(column)
+                        .toList());
+    }
+}

@@ -1,0 +1,150 @@
+package io.wharf.sql.function;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.primitives.Ints;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.format.JsonText;
+import io.wharf.data.format.TextFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes JSON text apart and builds it. A child is a substring of its parent, which keeps the spelling of a json value and
+ * the normal form of a jsonb value.
+ */
+final class JsonValues {
+    /** A member of an object, or with an empty key an element of an array. */
+    record Child(String key, String json) {}
+
+    private static final JsonFactory FACTORY = new JsonFactory();
+
+    private JsonValues() {}
+
+    static boolean hasType(String json, String typeName) {
+        return JsonText.getTypeName(json).equals(typeName);
+    }
+
+    /** Returns the children of the valid JSON {@code json}; none if it is a scalar. */
+    static List<Child> listChildren(String json) {
+        List<Child> children = new ArrayList<>();
+        try (JsonParser parser = FACTORY.createParser(json)) {
+            boolean isContainer = parser.nextToken().isStructStart();
+            while (isContainer && !parser.nextValue().isStructEnd()) {
+                String key = Objects.requireNonNullElse(parser.currentName(), "");
+                int start = (int) parser.currentTokenLocation().getCharOffset();
+                JsonToken token = parser.currentToken();
+                parser.skipChildren().finishToken();
+                int end = token.isStructStart() || token == JsonToken.VALUE_STRING
+                        ? (int) parser.currentLocation().getCharOffset()
+                        : start + parser.getTextLength();
+                children.add(new Child(key, json.substring(start, end)));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return children;
+    }
+
+    /** As {@link #listChildren}, but throws 22023 unless {@code json} has the type {@code typeName}. */
+    static List<Child> listChildren(String json, String typeName) {
+        if (!hasType(json, typeName)) {
+            throw Results.createInvalidParameter(
+                    "expected a JSON " + typeName + ", but got a JSON " + JsonText.getTypeName(json));
+        }
+        return listChildren(json);
+    }
+
+    /** Returns the last member named {@code key}. */
+    static @Nullable String findMember(String json, String key) {
+        List<Child> members = hasType(json, "object") ? listChildren(json) : List.of();
+        return members.reversed().stream()
+                .filter(member -> member.key.equals(key))
+                .map(Child::json)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** A negative {@code index} counts from the end. */
+    static @Nullable String findElement(String json, int index) {
+        List<Child> elements = hasType(json, "array") ? listChildren(json) : List.of();
+        int position = index < 0 ? elements.size() + index : index;
+        return position >= 0 && position < elements.size() ? elements.get(position).json : null;
+    }
+
+    static @Nullable String findPath(String json, List<?> path) {
+        String current = json;
+        for (Object step : path) {
+            if (current == null || step == null) {
+                return null;
+            }
+            Integer index = Ints.tryParse((String) step);
+            current = index != null && hasType(current, "array")
+                    ? findElement(current, index)
+                    : findMember(current, (String) step);
+        }
+        return current;
+    }
+
+    /** Returns a JSON string without its quotes and escapes, JSON null as NULL, and anything else unchanged. */
+    static @Nullable String convertToText(@Nullable String json) {
+        if (json == null || hasType(json, "null")) {
+            return null;
+        }
+        return hasType(json, "string") ? JsonText.parseJson(json).textValue() : json;
+    }
+
+    /** Returns what {@code to_json} returns, with NULL as JSON null. */
+    static String convertToJson(@Nullable Object value, SqlType type, ZoneId timeZone) {
+        if (value == null || value instanceof Boolean) {
+            return String.valueOf(value);
+        }
+        if (value instanceof List<?> elements) {
+            return joinElements(elements, Objects.requireNonNull(type.elementType()), ",", timeZone);
+        }
+        String text = TextFormat.formatValue(value, type, timeZone);
+        return switch (type.kind()) {
+            case JSON, JSONB, SMALLINT, INTEGER, BIGINT, NUMERIC -> text;
+            case REAL, DOUBLE -> Double.isFinite((Double) value) ? text : quoteString(text);
+            case TIMESTAMP, TIMESTAMPTZ ->
+                quoteString(text.replaceFirst(" ", "T").replaceFirst("(T[\\d:.]+[+-]\\d\\d)( BC)?$", "$1:00$2"));
+            default -> quoteString(text);
+        };
+    }
+
+    static String joinElements(List<?> elements, SqlType elementType, String separator, ZoneId timeZone) {
+        return elements.stream()
+                .map(element -> convertToJson(element, elementType, timeZone))
+                .collect(Collectors.joining(separator, "[", "]"));
+    }
+
+    /** Returns one member of an object, spelled as {@code json_build_object} does. */
+    static String formatMember(
+            @Nullable Object key, SqlType keyType, @Nullable Object value, SqlType valueType, ZoneId timeZone) {
+        if (key == null) {
+            throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
+        }
+        String keyJson = convertToJson(key, keyType, timeZone);
+        return (hasType(keyJson, "string") ? keyJson : quoteString(keyJson)) + " : "
+                + convertToJson(value, valueType, timeZone);
+    }
+
+    static String quoteString(String text) {
+        StringBuilder output = new StringBuilder();
+        JsonText.appendString(text, output);
+        return output.toString();
+    }
+
+    static String normalizeJsonb(String json) {
+        return JsonText.formatJsonb(JsonText.parseJson(json));
+    }
+}

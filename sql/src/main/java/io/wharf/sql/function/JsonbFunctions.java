@@ -1,0 +1,205 @@
+package io.wharf.sql.function;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.format.JsonText;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The containment tests and edits that only jsonb has. */
+final class JsonbFunctions {
+    private JsonbFunctions() {}
+
+    static void defineAll(Registry registry) {
+        registry.define("@>(jsonb, jsonb) -> bool")
+                .withJava(call -> containsDocument(parseArgument(call, 0), parseArgument(call, 1)));
+        registry.define("<@(jsonb, jsonb) -> bool")
+                .withJava(call -> containsDocument(parseArgument(call, 1), parseArgument(call, 0)));
+        registry.define("?, jsonb_exists(jsonb, text) -> bool")
+                .withJava(call -> listKeys(parseArgument(call, 0)).contains(call.getText(1)));
+        registry.define("?|(jsonb, text[]) -> bool")
+                .withJava(call -> !Collections.disjoint(listKeys(parseArgument(call, 0)), listNames(call.getValue(1))));
+        registry.define("?&(jsonb, text[]) -> bool")
+                .withJava(call -> listKeys(parseArgument(call, 0)).containsAll(listNames(call.getValue(1))));
+        registry.define("||(jsonb, jsonb) -> jsonb")
+                .withJava(call ->
+                        JsonText.formatJsonb(concatenateValues(parseArgument(call, 0), parseArgument(call, 1))));
+        registry.define("array_subscript(jsonb, T) -> jsonb for T in text, int4")
+                .withJava(call -> JsonValues.findPath(
+                        call.getText(0), List.of(call.getValue(1).toString())));
+        registry.define("jsonb_pretty(jsonb) -> text").withJava(call -> indentJson(call.getText(0), "\n"));
+        defineEdit(
+                registry,
+                "-(jsonb, T) -> jsonb for T in text, text[]",
+                (root, call) -> removeKeys(checkContainer(root), listNames(call.getValue(1))));
+        defineEdit(registry, "-(jsonb, int4) -> jsonb", (root, call) -> {
+            if (!root.isArray()) {
+                throw Results.createInvalidParameter("cannot delete from a scalar or an object using an integer index");
+            }
+            editPath(root, List.of(call.getValue(1).toString()), null, false);
+        });
+        defineEdit(
+                registry,
+                "#-(jsonb, text[]) -> jsonb",
+                (root, call) -> editPath(checkContainer(root), call.getList(1), null, false));
+        defineEdit(
+                registry,
+                "jsonb_set(jsonb, text[], jsonb, bool?) -> jsonb",
+                (root, call) -> editPath(
+                        checkContainer(root),
+                        call.getList(1),
+                        parseArgument(call, 2),
+                        call.size() < 4 || call.getBoolean(3)));
+        defineEdit(registry, "jsonb_strip_nulls(jsonb) -> jsonb", (root, _) -> removeNullMembers(root));
+    }
+
+    private static void defineEdit(Registry registry, String signature, BiConsumer<JsonNode, Arguments> edit) {
+        registry.define(signature).withJava(call -> {
+            JsonNode root = parseArgument(call, 0);
+            edit.accept(root, call);
+            return JsonText.formatJsonb(root);
+        });
+    }
+
+    private static JsonNode parseArgument(Arguments call, int index) {
+        return JsonText.parseJson(call.getText(index));
+    }
+
+    private static JsonNode checkContainer(JsonNode node) {
+        if (!node.isContainerNode()) {
+            throw Results.createInvalidParameter("cannot change a path in a jsonb scalar");
+        }
+        return node;
+    }
+
+    /** Returns the non-NULL names of a text or a text array. */
+    private static List<String> listNames(Object value) {
+        return value instanceof List<?> names
+                ? names.stream()
+                        .filter(Objects::nonNull)
+                        .map(String.class::cast)
+                        .toList()
+                : List.of((String) value);
+    }
+
+    /** Returns the keys of an object, or else the strings at the top level. */
+    private static Set<String> listKeys(JsonNode node) {
+        Stream<String> keys = node.isObject()
+                ? node.propertyStream().map(Map.Entry::getKey)
+                : wrapInArray(node).valueStream().filter(JsonNode::isTextual).map(JsonNode::textValue);
+        return keys.collect(Collectors.toSet());
+    }
+
+    private static ArrayNode wrapInArray(JsonNode node) {
+        return node instanceof ArrayNode array
+                ? array
+                : JsonNodeFactory.instance.arrayNode().add(node);
+    }
+
+    /** Only at the top level does an array also contain a bare scalar. */
+    private static boolean containsDocument(JsonNode container, JsonNode part) {
+        return containsValue(container, container.isArray() && part.isValueNode() ? wrapInArray(part) : part);
+    }
+
+    private static boolean containsValue(JsonNode container, JsonNode part) {
+        if (container.getNodeType() != part.getNodeType()) {
+            return false;
+        }
+        return switch (part.getNodeType()) {
+            case OBJECT ->
+                part.propertyStream()
+                        .allMatch(member -> containsValue(container.path(member.getKey()), member.getValue()));
+            case ARRAY ->
+                part.valueStream()
+                        .allMatch(element ->
+                                container.valueStream().anyMatch(candidate -> containsValue(candidate, element)));
+            case NUMBER -> container.decimalValue().compareTo(part.decimalValue()) == 0;
+            default -> container.equals(part);
+        };
+    }
+
+    private static JsonNode concatenateValues(JsonNode left, JsonNode right) {
+        return left instanceof ObjectNode first && right instanceof ObjectNode second
+                ? first.setAll(second)
+                : wrapInArray(left).addAll(wrapInArray(right));
+    }
+
+    private static void removeKeys(JsonNode container, List<String> keys) {
+        if (container instanceof ObjectNode object) {
+            object.remove(keys);
+        } else {
+            ((ArrayNode) container).removeIf(element -> element.isTextual() && keys.contains(element.textValue()));
+        }
+    }
+
+    private static void removeNullMembers(JsonNode node) {
+        if (node instanceof ObjectNode object) {
+            object.removeIf(JsonNode::isNull);
+        }
+        node.forEach(JsonbFunctions::removeNullMembers);
+    }
+
+    /** Replaces the value at {@code path}, or removes it if {@code value} is null. */
+    private static void editPath(JsonNode node, List<?> path, @Nullable JsonNode value, boolean createsMissing) {
+        if (path.isEmpty() || !node.isContainerNode()) {
+            return;
+        }
+        if (!(path.getFirst() instanceof String step)) {
+            throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "path element is null");
+        }
+        int index = node.isArray() ? parseIndex(step, node.size()) : -1;
+        JsonNode child = node.isArray() ? node.path(index) : node.path(step);
+        if (path.size() > 1) {
+            editPath(child, path.subList(1, path.size()), value, createsMissing);
+        } else if (createsMissing || !child.isMissingNode()) {
+            replaceChild(node, step, index, value);
+        }
+    }
+
+    private static void replaceChild(JsonNode container, String key, int index, @Nullable JsonNode value) {
+        if (container instanceof ArrayNode array) {
+            array.remove(index);
+            if (value != null) {
+                array.insert(index, value);
+            }
+        } else if (value == null) {
+            ((ObjectNode) container).remove(key);
+        } else {
+            ((ObjectNode) container).set(key, value);
+        }
+    }
+
+    private static int parseIndex(String step, int size) {
+        Integer index = Ints.tryParse(step);
+        if (index == null) {
+            throw new WharfException(
+                    SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
+        }
+        return index < 0 ? size + index : index;
+    }
+
+    private static String indentJson(String json, String lineStart) {
+        boolean isObject = JsonValues.hasType(json, "object");
+        if (!isObject && !JsonValues.hasType(json, "array")) {
+            return json;
+        }
+        String childLineStart = lineStart + "    ";
+        return JsonValues.listChildren(json).stream()
+                .map(child -> childLineStart
+                        + (isObject ? JsonValues.quoteString(child.key()) + ": " : "")
+                        + indentJson(child.json(), childLineStart))
+                .collect(Collectors.joining(",", isObject ? "{" : "[", lineStart + (isObject ? "}" : "]")));
+    }
+}

@@ -1,0 +1,129 @@
+package io.wharf.sql.function;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+
+/** LIKE, ILIKE, and the translation of their ESCAPE clause and of SIMILAR TO patterns. */
+final class LikeFunctions {
+    private static final int BACKSLASH = '\\';
+
+    private LikeFunctions() {}
+
+    static void defineAll(Registry registry) {
+        defineLike(registry, "~~", "LIKE", false, true);
+        defineLike(registry, "!~~", "NOT LIKE", false, false);
+        defineLike(registry, "~~*", "ILIKE", true, true);
+        defineLike(registry, "!~~*", "NOT ILIKE", true, false);
+        registry.define("like_escape(text, text) -> text")
+                .withJava(call -> convertEscape(call.getText(0), parseEscape(call.getText(1))));
+        registry.define("similar_to_escape(text, text?) -> text")
+                .withJava(call -> convertSimilarPattern(call.getText(0), parseEscape(call.getText(1, "\\"))));
+    }
+
+    /** A char(n) value is matched with its padding. DuckDB's LIKE has no escape character unless one is given. */
+    private static void defineLike(
+            Registry registry, String symbol, String keywords, boolean ignoresCase, boolean expectsMatch) {
+        registry.define(symbol + "(T, text) -> bool for T in text, bpchar")
+                .withSqlRule(site -> {
+                    int length = site.getType(0).precision();
+                    String template = (length == SqlType.UNSPECIFIED ? "{0} " : "rpad({0}, " + length + ", ' ') ")
+                            + keywords + " {1}";
+                    String pattern = site.findText(1);
+                    return pattern != null && pattern.indexOf(BACKSLASH) < 0
+                            ? template
+                            : Definition.guardTemplate(template, "contains({1}, '\\')");
+                })
+                .withJava(call -> {
+                    String text = call.getType(0).kind() == TypeKind.CHAR ? call.formatValue(0) : call.getText(0);
+                    return expectsMatch
+                            == (ignoresCase
+                                    ? matchPattern(
+                                            StringFunctions.convertToLowerCase(text),
+                                            StringFunctions.convertToLowerCase(call.getText(1)))
+                                    : matchPattern(text, call.getText(1)));
+                });
+    }
+
+    /** On a mismatch, only the last {@code %} has to absorb one more character, so the time is at most quadratic. */
+    private static boolean matchPattern(String text, String pattern) {
+        int textIndex = 0;
+        int patternIndex = 0;
+        int retryTextIndex = 0;
+        int retryPatternIndex = -1;
+        while (textIndex < text.length()) {
+            char symbol = patternIndex < pattern.length() ? pattern.charAt(patternIndex++) : 0;
+            if (symbol == '%') {
+                retryPatternIndex = patternIndex;
+                retryTextIndex = textIndex;
+            } else if (symbol == '_') {
+                textIndex = text.offsetByCodePoints(textIndex, 1);
+            } else if (symbol == BACKSLASH && patternIndex == pattern.length()) {
+                throw new WharfException(
+                        SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+            } else if ((symbol == BACKSLASH ? pattern.charAt(patternIndex++) : symbol) == text.charAt(textIndex)) {
+                textIndex++;
+            } else if (retryPatternIndex < 0) {
+                return false;
+            } else {
+                retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
+                textIndex = retryTextIndex;
+                patternIndex = retryPatternIndex;
+            }
+        }
+        while (patternIndex < pattern.length() && pattern.charAt(patternIndex) == '%') {
+            patternIndex++;
+        }
+        return patternIndex == pattern.length();
+    }
+
+    /** Returns the code point of the escape character, or -1 if there is none. */
+    private static int parseEscape(String escape) {
+        if (StringFunctions.countCodePoints(escape) > 1) {
+            throw new WharfException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string")
+                    .withHint("Escape string must be empty or one character.");
+        }
+        return escape.isEmpty() ? -1 : escape.codePointAt(0);
+    }
+
+    private static String convertEscape(String pattern, int escape) {
+        StringBuilder result = new StringBuilder();
+        boolean isEscaped = false;
+        for (int codePoint : pattern.codePoints().toArray()) {
+            boolean isEscape = !isEscaped && codePoint == escape;
+            if (isEscape) {
+                result.append('\\');
+            } else {
+                result.append(codePoint == BACKSLASH && !isEscaped ? "\\" : "").appendCodePoint(codePoint);
+            }
+            isEscaped = isEscape;
+        }
+        return result.toString();
+    }
+
+    private static String convertSimilarPattern(String pattern, int escape) {
+        StringBuilder regex = new StringBuilder("^(?:");
+        boolean isEscaped = false;
+        int bracketDepth = 0;
+        for (int codePoint : convertEscape(pattern, escape).codePoints().toArray()) {
+            if (isEscaped || codePoint == BACKSLASH) {
+                regex.appendCodePoint(codePoint);
+                isEscaped = !isEscaped;
+            } else if (bracketDepth > 0 || codePoint == '[') {
+                bracketDepth += codePoint == '[' ? 1 : codePoint == ']' ? -1 : 0;
+                regex.appendCodePoint(codePoint);
+            } else {
+                regex.append(
+                        switch (codePoint) {
+                            case '%' -> ".*";
+                            case '_' -> ".";
+                            case '(' -> "(?:";
+                            case '.', '^', '$' -> "\\" + Character.toString(codePoint);
+                            default -> Character.toString(codePoint);
+                        });
+            }
+        }
+        return regex.append(")$").toString();
+    }
+}

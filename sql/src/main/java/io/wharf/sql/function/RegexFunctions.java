@@ -1,0 +1,163 @@
+package io.wharf.sql.function;
+
+import com.google.re2j.Matcher;
+import io.wharf.common.WharfException;
+import io.wharf.data.TypeKind;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The operators and functions of regular expressions. */
+final class RegexFunctions {
+    private RegexFunctions() {}
+
+    static void defineAll(Registry registry, Registry setColumns) {
+        defineOperator(registry, "~", "", true);
+        defineOperator(registry, "~*", "i", true);
+        defineOperator(registry, "!~", "", false);
+        defineOperator(registry, "!~*", "i", false);
+        registry.define("regexp_like(text, text, text?) -> bool")
+                .withJava(call -> createMatcher(call, rejectGlobalFlag(call, 2)).find());
+        registry.define("substring(text, text) -> text").withJava(call -> {
+            Matcher matcher = createMatcher(call, "");
+            return matcher.find() ? listGroups(matcher).getFirst() : null;
+        });
+        registry.define("regexp_match(text, text, text?) -> text[]").withJava(call -> {
+            Matcher matcher = createMatcher(call, rejectGlobalFlag(call, 2));
+            return matcher.find() ? listGroups(matcher) : null;
+        });
+        registry.define("regexp_count(text, text, int4?, text?) -> int4")
+                .withJava(call -> findMatches(call, 3).size());
+        registry.define("regexp_substr(text, text, int4?, int4?, text?) -> text")
+                .withJava(call -> {
+                    List<String> matches = findMatches(call, 4);
+                    int occurrence = checkPositive(call.getInt(3, 1), "n");
+                    return occurrence > matches.size() ? null : matches.get(occurrence - 1);
+                });
+        registry.define("regexp_replace(text, text, text, text?) -> text").withJava(RegexFunctions::replaceMatches);
+        registry.define("regexp_split_to_array(text, text, text?) -> text[]").withJava(RegexFunctions::splitText);
+        setColumns.define("regexp_split_to_table(text, text, text?) -> text[]").withJava(RegexFunctions::splitText);
+        setColumns.define("regexp_matches(text, text, text?) -> text[][]").withJava(call -> {
+            String flags = call.getText(2, "");
+            Matcher matcher = createMatcher(call, flags);
+            List<List<@Nullable String>> matches = new ArrayList<>();
+            while ((matches.isEmpty() || flags.contains("g")) && matcher.find()) {
+                matches.add(listGroups(matcher));
+            }
+            return matches;
+        });
+    }
+
+    private static void defineOperator(Registry registry, String symbol, String flags, boolean expectsMatch) {
+        registry.define(symbol + "(T, text) -> bool for T in text, bpchar")
+                .withSqlRule(site -> findMatchTemplate(site, flags, expectsMatch))
+                .withJava(call -> createMatcher(call, flags).find() == expectsMatch);
+    }
+
+    private static @Nullable String findMatchTemplate(CallSite site, String flags, boolean expectsMatch) {
+        String pattern = site.findText(1);
+        if (pattern == null || site.getType(0).kind() == TypeKind.CHAR) {
+            return null;
+        }
+        try {
+            // Hexadecimal keeps the user's text apart from the template's own syntax.
+            byte[] translated =
+                    RegularExpressions.compilePattern(pattern, flags).pattern().getBytes(StandardCharsets.UTF_8);
+            return (expectsMatch ? "" : "NOT ") + "regexp_matches({0}, decode(unhex('"
+                    + HexFormat.of().formatHex(translated) + "')))";
+        } catch (WharfException reportedByJavaForm) {
+            return null;
+        }
+    }
+
+    private static Matcher createMatcher(Arguments call, String flags) {
+        return RegularExpressions.compilePattern(call.getText(1), flags).matcher(call.formatValue(0));
+    }
+
+    private static String rejectGlobalFlag(Arguments call, int flagsIndex) {
+        String flags = call.getText(flagsIndex, "");
+        if (flags.contains("g")) {
+            throw Results.createInvalidParameter("this function does not support the \"global\" option");
+        }
+        return flags;
+    }
+
+    private static int checkPositive(int value, String parameterName) {
+        if (value < 1) {
+            throw Results.createInvalidParameter("invalid value for parameter \"" + parameterName + "\": " + value);
+        }
+        return value;
+    }
+
+    /** Returns the captured groups, or the whole match if the pattern has none. */
+    private static List<@Nullable String> listGroups(Matcher matcher) {
+        return IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
+                .mapToObj(matcher::group)
+                .toList();
+    }
+
+    /** Returns the matches from the 1-based position in argument 2. */
+    private static List<String> findMatches(Arguments call, int flagsIndex) {
+        Matcher matcher = createMatcher(call, rejectGlobalFlag(call, flagsIndex));
+        int start = checkPositive(call.getInt(2, 1), "start") - 1;
+        String text = call.getText(0);
+        List<String> matches = new ArrayList<>();
+        boolean found =
+                start <= StringFunctions.countCodePoints(text) && matcher.find(text.offsetByCodePoints(0, start));
+        for (; found; found = matcher.find()) {
+            matches.add(matcher.group());
+        }
+        return matches;
+    }
+
+    private static String replaceMatches(Arguments call) {
+        String text = call.getText(0);
+        String flags = call.getText(3, "");
+        Matcher matcher = createMatcher(call, flags);
+        StringBuilder result = new StringBuilder();
+        int copiedEnd = 0;
+        for (boolean found = matcher.find(); found; found = flags.contains("g") && matcher.find()) {
+            appendReplacement(result.append(text, copiedEnd, matcher.start()), call.getText(2), matcher);
+            Results.checkGeneratedLength(result.length());
+            copiedEnd = matcher.end();
+        }
+        return result.append(text, copiedEnd, text.length()).toString();
+    }
+
+    private static void appendReplacement(StringBuilder result, String replacement, Matcher matcher) {
+        int index = 0;
+        while (index < replacement.length()) {
+            char symbol = replacement.charAt(index++);
+            int group = symbol == '\\' && index < replacement.length()
+                    ? "&123456789".indexOf(replacement.charAt(index))
+                    : -1;
+            if (group >= 0) {
+                result.append(
+                        group <= matcher.groupCount() ? Objects.requireNonNullElse(matcher.group(group), "") : "");
+            } else {
+                result.append(symbol);
+            }
+            index += group >= 0 || (symbol == '\\' && replacement.startsWith("\\", index)) ? 1 : 0;
+        }
+    }
+
+    /** An empty match at either end of the text, or right after another match, does not split. */
+    private static List<String> splitText(Arguments call) {
+        String text = call.getText(0);
+        Matcher matcher = createMatcher(call, rejectGlobalFlag(call, 2));
+        List<String> fields = new ArrayList<>();
+        int fieldStart = 0;
+        while (matcher.find()) {
+            if (matcher.end() > fieldStart && matcher.start() < text.length()) {
+                fields.add(text.substring(fieldStart, matcher.start()));
+                fieldStart = matcher.end();
+            }
+        }
+        fields.add(text.substring(fieldStart));
+        return fields;
+    }
+}

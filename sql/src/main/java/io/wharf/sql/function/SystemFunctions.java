@@ -1,0 +1,107 @@
+package io.wharf.sql.function;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.Values;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Functions of the session, and those that accept any type. */
+final class SystemFunctions {
+    private static final long UUID_VERSION_7 = 0x7000;
+
+    private SystemFunctions() {}
+
+    static void defineAll(Registry registry) {
+        defineExtreme(registry, "greatest", 1);
+        defineExtreme(registry, "least", -1);
+        registry.define("num_nulls(any...) -> int4").withNullArguments().withJava(SystemFunctions::countNulls);
+        registry.define("num_nonnulls(any...) -> int4")
+                .withNullArguments()
+                .withJava(call -> call.size() - countNulls(call));
+        registry.define("pg_typeof(any) -> text")
+                .withNullArguments()
+                .withJava(call -> FunctionCatalog.formatTypeName(call.getType(0)));
+        registry.define("gen_random_uuid, uuidv4() -> uuid")
+                .withVolatility(Volatility.VOLATILE)
+                .withSql("uuid()")
+                .withJava(_ -> UUID.randomUUID());
+        registry.define("uuidv7() -> uuid").withVolatility(Volatility.VOLATILE).withJava(_ -> {
+            UUID random = UUID.randomUUID();
+            return new UUID(
+                    System.currentTimeMillis() << 16 | UUID_VERSION_7 | (random.getMostSignificantBits() & 0xFFF),
+                    random.getLeastSignificantBits());
+        });
+        // It has no Java form, because only DuckDB's sleep can be cancelled.
+        registry.define("pg_sleep(float8) -> text")
+                .withVolatility(Volatility.VOLATILE)
+                .withSql("concat(sleep_ms(CAST(greatest({0}, 0) * 1000 AS BIGINT)))");
+        defineSessionFunctions(registry);
+    }
+
+    private static void defineSessionFunctions(Registry registry) {
+        registry.define("version() -> text")
+                .withSession()
+                .withJava(call -> "PostgreSQL " + call.getSession().findSetting("server_version") + " (Wharf)");
+        registry.define("current_database, current_catalog() -> name")
+                .withSession()
+                .withJava(call -> call.getSession().getDatabaseName());
+        registry.define("current_user, current_role, session_user, user() -> name")
+                .withSession()
+                .withJava(call -> call.getSession().getUserName());
+        registry.define("pg_backend_pid() -> int4")
+                .withSession()
+                .withJava(call -> call.getSession().getProcessId());
+        registry.define("current_schema() -> name")
+                .withSession()
+                .withJava(call ->
+                        call.getSession().getSearchPath().stream().findFirst().orElse(null));
+        registry.define("current_schemas(bool) -> name[]")
+                .withSession()
+                .withJava(call -> Stream.concat(
+                                call.getBoolean(0) ? Stream.of("pg_catalog") : Stream.empty(),
+                                call.getSession().getSearchPath().stream())
+                        .distinct()
+                        .toList());
+        registry.define("current_setting(text, bool?) -> text").withSession().withJava(call -> {
+            String value = call.getSession().findSetting(call.getText(0));
+            if (value == null && !Objects.equals(call.findValue(1), true)) {
+                throw new WharfException(
+                        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + call.getText(0) + "\"");
+            }
+            return value;
+        });
+        registry.define("set_config(text, text, bool) -> text")
+                .withVolatility(Volatility.VOLATILE)
+                .withJava(call -> {
+                    call.getSession().changeSetting(call.getText(0), call.getText(1), call.getBoolean(2));
+                    return call.getSession().findSetting(call.getText(0));
+                });
+    }
+
+    private static void defineExtreme(Registry registry, String name, int direction) {
+        registry.define(name + "(anyelement...) -> anyelement")
+                .withNullArguments()
+                .withSql(name + "({*})")
+                .withJava(call -> {
+                    Object extreme = null;
+                    for (int index = 0; index < call.size(); index++) {
+                        Object value = call.findValue(index);
+                        if (value != null
+                                && (extreme == null
+                                        || Integer.signum(Values.compareValues(value, extreme)) == direction)) {
+                            extreme = value;
+                        }
+                    }
+                    return extreme;
+                });
+    }
+
+    private static long countNulls(Arguments call) {
+        return IntStream.range(0, call.size())
+                .filter(index -> call.findValue(index) == null)
+                .count();
+    }
+}
