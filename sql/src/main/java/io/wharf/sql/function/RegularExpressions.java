@@ -60,7 +60,7 @@ final class RegularExpressions {
         boolean ignoresCase = false;
         boolean isLineBased = false;
         for (int index = 0; index < flags.length(); index++) {
- char flag = flags.charAt(index);
+            char flag = flags.charAt(index);
             switch (flag) {
                 case 'i', 'c' -> ignoresCase = flag == 'i';
                 case 'n', 'm', 's' -> isLineBased = flag != 's';
