@@ -1,0 +1,150 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the aggregate calls of one SELECT, builds its {@link Plan.Aggregate} and enforces the GROUP BY rules. */
+final class Aggregation {
+    static final String ARGUMENT_CLAUSE = "the arguments of an aggregate function";
+    static final String GROUPING = "grouping";
+
+    record Call(
+            AggregateFunction function,
+            List<Expression> arguments,
+            boolean distinct,
+            @Nullable Expression filter,
+            List<SortExpression> orderBy) {}
+
+    private final BindContext context;
+    private final Namespace namespace;
+    private final Set<Symbol> rowSymbols;
+    private final Map<Call, Symbol> calls = new LinkedHashMap<>();
+    private final Map<Expression, Symbol> keys = new LinkedHashMap<>();
+    private final List<Symbol> dependentKeys = new ArrayList<>();
+    private List<List<Expression>> groupingSets = List.of(List.of());
+
+    Aggregation(BindContext context, Namespace namespace, Plan rows) {
+        this.context = context;
+        this.namespace = namespace;
+        this.rowSymbols = new HashSet<>(rows.outputs());
+    }
+
+    Expression addCall(Call call) {
+        Set<Symbol> referenced = new HashSet<>();
+        Stream.of(
+                        call.arguments().stream(),
+                        Stream.ofNullable(call.filter()),
+                        call.orderBy().stream().map(SortExpression::expression))
+                .flatMap(expressions -> expressions)
+                .forEach(expression -> referenced.addAll(Expressions.getReferencedSymbols(expression)));
+        if (!referenced.isEmpty() && Collections.disjoint(referenced, rowSymbols)) {
+            throw WharfException.createUnsupported("an aggregate over only the columns of an outer query");
+        }
+        return new Expression.Column(calls.computeIfAbsent(
+                call, _ -> context.createSymbol(call.function().resultType())));
+    }
+
+    boolean hasCalls() {
+        return !calls.isEmpty();
+    }
+
+    boolean isReferencedBy(Expression expression) {
+        return !Collections.disjoint(Expressions.getReferencedSymbols(expression), calls.values());
+    }
+
+    /** Adds the grouping keys to {@code projection}. Must precede {@link #rewriteOverGroups}. */
+    void setGroupingSets(List<List<Expression>> sets, Projection projection) {
+        groupingSets = sets;
+        sets.forEach(set -> set.forEach(key -> keys.computeIfAbsent(key, projection::add)));
+    }
+
+    /** Returns {@code expression}, which was bound over the input rows, as an expression over the groups. */
+    Expression rewriteOverGroups(Expression expression) {
+        Symbol key = keys.get(expression);
+        if (key != null) {
+            return new Expression.Column(key);
+        }
+        if (expression instanceof Expression.Column column) {
+            checkGrouped(column.symbol(), context.findOffset(column), false);
+        }
+        Plan subquery = Expressions.getSubquery(expression);
+        if (subquery != null) {
+            Plans.getFreeSymbols(subquery).forEach(symbol -> checkGrouped(symbol, BindContext.NO_OFFSET, true));
+        }
+        // A constant operand stays a constant even if it is also a key, which a grouping set may make NULL.
+        return Expressions.mapOperands(
+                expression, operand -> operand instanceof Expression.Constant ? operand : rewriteOverGroups(operand));
+    }
+
+    private void checkGrouped(Symbol symbol, int offset, boolean inSubquery) {
+        Expression column = new Expression.Column(symbol);
+        if (!rowSymbols.contains(symbol) || keys.containsKey(column) || dependentKeys.contains(symbol)) {
+            return;
+        }
+        String name = "?column?";
+        for (Namespace.Relation relation : namespace.relations()) {
+            for (Field field : relation.fields()) {
+                if (field.value().equals(column)) {
+                    if (!relation.primaryKey().isEmpty()
+                            && groupingSets.stream().allMatch(set -> set.containsAll(relation.primaryKey()))) {
+                        dependentKeys.add(symbol);
+                        return;
+                    }
+                    name = relation.name() + "." + field.name();
+                }
+            }
+        }
+        throw context.createError(
+                SqlState.GROUPING_ERROR,
+                inSubquery
+                        ? "subquery uses ungrouped column \"" + name + "\" from outer query"
+                        : "column \"" + name
+                                + "\" must appear in the GROUP BY clause or be used in an aggregate function",
+                offset);
+    }
+
+    /** Builds the node. Every expression over the groups must have been rewritten before. */
+    Plan buildPlan(Projection projection) {
+        List<Symbol> dependents = projection.addAll(Field.referenceSymbols(dependentKeys));
+        List<Plan.AggregateCall> aggregateCalls = new ArrayList<>();
+        calls.forEach((call, symbol) -> {
+            if (call.function().name().equals(GROUPING) && !keys.keySet().containsAll(call.arguments())) {
+                throw new WharfException(
+                        SqlState.GROUPING_ERROR,
+                        "arguments to GROUPING must be grouping expressions of the associated query level");
+            }
+            aggregateCalls.add(new Plan.AggregateCall(
+                    symbol,
+                    call.function(),
+                    projection.addAll(call.arguments()),
+                    call.distinct(),
+                    projection.addIfPresent(call.filter()),
+                    projection.addSortKeys(call.orderBy())));
+        });
+        List<List<Symbol>> sets = groupingSets.stream()
+                .map(set -> Stream.concat(set.stream().map(keys::get), dependents.stream())
+                        .distinct()
+                        .toList())
+                .toList();
+        return new Plan.Aggregate(
+                projection.build(),
+                Stream.concat(keys.values().stream(), dependents.stream()).toList(),
+                sets,
+                aggregateCalls);
+    }
+}

@@ -1,0 +1,172 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.sql.parser.SourcePositions;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The mutable state of binding one statement. */
+final class BindContext {
+    static final int NO_OFFSET = -1;
+    private static final int MAX_DEPTH = 500;
+    private static final int BASE_NODE_LIMIT = 1_000_000;
+    private static final int NODE_LIMIT_PER_CHARACTER = 4;
+
+    private final BindEnvironment environment;
+    private final ParameterTypes parameters;
+    private final RelationResolver relations;
+    private final Coercions coercions = new Coercions(this);
+    private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
+    private final List<Long> scannedTableIds = new ArrayList<>();
+    private final Set<String> inputRelationNames = new LinkedHashSet<>();
+    private @Nullable String source;
+    private long remainingNodeCount;
+    private int depth;
+    private int nextSymbolId;
+    private int nextCommonTableId;
+    private boolean repeatable = true;
+
+    BindContext(BindEnvironment environment, String source, List<SqlType> parameterTypes) {
+        this.environment = environment;
+        this.source = source;
+        this.parameters = new ParameterTypes(parameterTypes);
+        this.relations = new RelationResolver(this, environment);
+        this.remainingNodeCount = BASE_NODE_LIMIT + (long) NODE_LIMIT_PER_CHARACTER * source.length();
+    }
+
+    BindEnvironment getEnvironment() {
+        return environment;
+    }
+
+    ParameterTypes getParameters() {
+        return parameters;
+    }
+
+    RelationResolver getRelations() {
+        return relations;
+    }
+
+    Coercions getCoercions() {
+        return coercions;
+    }
+
+    Symbol createSymbol(SqlType type) {
+        return new Symbol(nextSymbolId++, type);
+    }
+
+    List<Symbol> createSymbols(List<SqlType> types) {
+        return types.stream().map(this::createSymbol).toList();
+    }
+
+    int createCommonTableId() {
+        return nextCommonTableId++;
+    }
+
+    Plan.TableScan createScan(TableDefinition table, boolean withRowAddress) {
+        chargeNodes(table.columns().size());
+        scannedTableIds.add(table.id());
+        return new Plan.TableScan(
+                table, createSymbols(table.getColumnTypes()), withRowAddress ? createSymbol(SqlType.BIGINT) : null);
+    }
+
+    /** Returns the table id of each scan so far, with repeats. */
+    List<Long> getScannedTableIds() {
+        return scannedTableIds;
+    }
+
+    Plan createSystemScan(TableDefinition table) {
+        String name = table.schemaName() + "." + table.name();
+        inputRelationNames.add(name);
+        return new Plan.InputRelation(name, createSymbols(table.getColumnTypes()));
+    }
+
+    Set<String> getInputRelationNames() {
+        return inputRelationNames;
+    }
+
+    /** Records that two runs on the same rows may differ, because of a volatile function or a LIMIT. */
+    void markUnrepeatable() {
+        repeatable = false;
+    }
+
+    boolean isRepeatable() {
+        return repeatable;
+    }
+
+    /** Remembers where this instance of {@code expression} was written, for errors that are found later. */
+    Expression recordOffset(Expression expression, int offset) {
+        if (source != null) {
+            sourceOffsets.put(expression, offset);
+        }
+        return expression;
+    }
+
+    int findOffset(Expression expression) {
+        return sourceOffsets.getOrDefault(expression, NO_OFFSET);
+    }
+
+    /** Runs {@code binder} on syntax that is not part of the statement's text, so that errors have no position. */
+    <T> T bindStoredText(Supplier<T> binder) {
+        String statementSource = source;
+        source = null;
+        try {
+            return binder.get();
+        } finally {
+            source = statementSource;
+        }
+    }
+
+    /** Bounds the depth of the bound tree, which every later stage walks recursively. */
+    void enterNode() {
+        chargeNodes(1);
+        if (++depth > MAX_DEPTH) {
+            throw new WharfException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "statement has a chain of more than " + MAX_DEPTH + " operators, joins or subqueries");
+        }
+    }
+
+    void leaveNode() {
+        depth--;
+    }
+
+    /** Bounds the size of the bound tree, which nested views or BETWEENs can make exponential in the text's. */
+    void chargeNodes(long nodeCount) {
+        remainingNodeCount -= nodeCount;
+        if (remainingNodeCount < 0) {
+            throw new WharfException(SqlState.STATEMENT_TOO_COMPLEX, "statement expands to too many expression nodes");
+        }
+    }
+
+    /** Returns {@code expression} for one more use in the same tree, and charges for its size. */
+    Expression repeatExpression(Expression expression) {
+        Expressions.rewrite(expression, node -> {
+            chargeNodes(1);
+            return node;
+        });
+        return expression;
+    }
+
+    WharfException createError(SqlState sqlState, String message, int offset) {
+        return locateError(new WharfException(sqlState, message), offset);
+    }
+
+    /** Gives {@code error} the position of {@code offset}, unless it has a position. */
+    WharfException locateError(WharfException error, int offset) {
+        return source == null || offset == NO_OFFSET || error.getPosition() != 0
+                ? error
+                : error.withPosition(SourcePositions.toPosition(source, offset));
+    }
+}

@@ -1,0 +1,64 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.ast.StatementSyntax;
+import io.wharf.sql.ast.WriteSyntax;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.parser.ParsedStatement;
+import java.util.List;
+import java.util.Set;
+
+/** Resolves the names and types of a parsed statement, by PostgreSQL's rules, and produces its {@link Command}. */
+public final class Binder {
+    private Binder() {}
+
+    /** {@code parameterTypes} may be short or hold UNKNOWN; the binder infers those types. */
+    public static BoundStatement bindStatement(
+            ParsedStatement statement, BindEnvironment environment, List<SqlType> parameterTypes) {
+        BindContext context = new BindContext(environment, statement.source(), parameterTypes);
+        Command command = bindCommand(context, statement.syntax());
+        List<SqlType> resolvedTypes = context.getParameters().getResolvedTypes();
+        if (context.getParameters().isUsedWithoutType()) {
+            return bindStatement(statement, environment, resolvedTypes);
+        }
+        return new BoundStatement(
+                command,
+                resolvedTypes,
+                !(statement.syntax() instanceof SchemaSyntax),
+                Set.copyOf(context.getScannedTableIds()),
+                context.getRelations().getScannedRelations(),
+                Set.copyOf(context.getInputRelationNames()));
+    }
+
+    private static Command bindCommand(BindContext context, StatementSyntax syntax) {
+        return switch (syntax) {
+            case QuerySyntax query -> bindQuery(context, query);
+            case WriteSyntax write -> WriteBinder.bindWrite(context, write);
+            case StatementSyntax.UtilityStatement utility -> utility.command();
+            case StatementSyntax.CopyStatement copy -> new CopyBinder(context, copy).bindCopy();
+            case StatementSyntax.ExplainStatement explain ->
+                new Command.Explain(bindCommand(context, explain.statement()), explain.analyze());
+            case StatementSyntax.DeclareStatement declare ->
+                new Command.DeclareCursor(
+                        declare.cursorName(), bindQuery(context, declare.query()), declare.withHold());
+            case StatementSyntax.ExecuteStatement execute ->
+                new Command.Execute(
+                        execute.name(),
+                        bindQuery(context, QuerySyntax.of(new QuerySyntax.ValuesList(List.of(execute.arguments())))));
+            case SchemaSyntax.CreateSchema create -> new CreateBinder(context).bindCreateSchema(create);
+            case SchemaSyntax.CreateTable create -> new CreateBinder(context).bindCreateTable(create);
+            case SchemaSyntax.CreateTableAs create -> new CreateBinder(context).bindCreateTableAs(create);
+            case SchemaSyntax.CreateView create -> new CreateBinder(context).bindCreateView(create);
+            case SchemaSyntax.Drop drop -> new DropBinder(context).bindDrop(drop);
+            case SchemaSyntax.Truncate truncate -> new DropBinder(context).bindTruncate(truncate);
+            case SchemaSyntax.Alter _ -> throw WharfException.createUnsupported("ALTER TABLE");
+        };
+    }
+
+    private static Command.Query bindQuery(BindContext context, QuerySyntax query) {
+        return QueryBinder.bindQuery(context, query, Scope.EMPTY).toCommand(context);
+    }
+}

@@ -1,0 +1,45 @@
+package io.wharf.sql.binder;
+
+import io.wharf.data.SqlType;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.ResultColumn;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A query whose final projection is still open, so that its consumer can cast the outputs without a further node.
+ *
+ * @param outputs expressions over {@code input}; a literal or parameter may still have the type UNKNOWN
+ */
+record BoundQuery(Plan input, List<String> names, List<Expression> outputs) {
+    static BoundQuery of(Plan plan, List<String> names) {
+        return new BoundQuery(plan, names, Field.referenceSymbols(plan.outputs()));
+    }
+
+    /** Returns the plan of the query, in which untyped outputs are text. */
+    Plan toPlan(BindContext context) {
+        return Projection.projectOutputs(
+                context,
+                input,
+                outputs.stream().map(context.getCoercions()::resolveUnknown).toList());
+    }
+
+    Command.Query toCommand(BindContext context) {
+        Plan plan = toPlan(context);
+        List<SqlType> types = plan.getOutputTypes();
+        return new Command.Query(
+                plan,
+                IntStream.range(0, names.size())
+                        .mapToObj(index -> new ResultColumn(names.get(index), types.get(index)))
+                        .toList());
+    }
+
+    /** Adds the typed outputs to {@code projection}, and returns the outputs as expressions over its result. */
+    List<Expression> projectTypedOutputs(Projection projection) {
+        return outputs.stream()
+                .map(output -> Coercions.isUnknown(output) ? output : new Expression.Column(projection.add(output)))
+                .toList();
+    }
+}

@@ -1,0 +1,237 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.ExpressionSyntax.CallModifiers;
+import io.wharf.sql.ast.ExpressionSyntax.FunctionCall;
+import io.wharf.sql.ast.WindowSyntax;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.Expression;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Binds calls of operators and of scalar, aggregate, window and set-returning functions. */
+final class CallBinder {
+    private static final List<String> MAKE_INTERVAL_PARAMETERS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+    private static final Map<String, SqlType> CAST_FUNCTIONS = Map.of(
+            "date",
+            SqlType.DATE,
+            "text",
+            SqlType.TEXT,
+            "bool",
+            SqlType.BOOLEAN,
+            "int2",
+            SqlType.SMALLINT,
+            "int4",
+            SqlType.INTEGER,
+            "int8",
+            SqlType.BIGINT,
+            "float4",
+            SqlType.REAL,
+            "float8",
+            SqlType.DOUBLE,
+            "timestamptz",
+            SqlType.TIMESTAMPTZ,
+            "uuid",
+            SqlType.UUID);
+
+    private final ExpressionBinder binder;
+    private final BindContext context;
+    private final Clause clause;
+    private final Coercions coercions;
+
+    CallBinder(ExpressionBinder binder) {
+        this.binder = binder;
+        this.context = binder.getContext();
+        this.clause = binder.getClause();
+        this.coercions = context.getCoercions();
+    }
+
+    /** Returns the name of a built-in function, without its schema. */
+    static String resolveName(FunctionCall call) {
+        String schemaName = call.name().getQualifier();
+        if (schemaName != null && !RelationResolver.isSystemSchema(schemaName)) {
+            throw new WharfException(SqlState.UNDEFINED_FUNCTION, "function " + call.name() + " does not exist");
+        }
+        return call.name().getLastPart();
+    }
+
+    Expression bindCall(FunctionCall call) {
+        String name = resolveName(call);
+        CallModifiers modifiers = Objects.requireNonNullElse(call.modifiers(), CallModifiers.NONE);
+        if (modifiers.window() != null) {
+            return bindWindowCall(name, call, modifiers, modifiers.window());
+        } else if (FunctionCatalog.isWindowFunction(name)) {
+            throw modifiers.withinGroup()
+                    ? WharfException.createUnsupported("the hypothetical-set aggregate " + name)
+                    : new WharfException(
+                            SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
+        } else if (FunctionCatalog.isAggregate(name)) {
+            return bindAggregateCall(name, call, modifiers);
+        }
+        Expression result = bindPlainCall(name, call);
+        if (call.modifiers() != null) {
+            throw new WharfException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "aggregate syntax specified, but " + name + " is not an aggregate function");
+        }
+        return result;
+    }
+
+    private Expression bindPlainCall(String name, FunctionCall call) {
+        if (FunctionCatalog.isTableFunction(name)) {
+            if (clause.setCalls() == null) {
+                throw new WharfException(
+                        SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + clause.name());
+            }
+            return clause.setCalls().addCall(name, binder.bindAll(call.arguments()));
+        }
+        if (call.arguments().size() == 1 && CAST_FUNCTIONS.containsKey(name)) {
+            return binder.bind(new ExpressionSyntax.TypeCast(
+                    call.arguments().getFirst(), CAST_FUNCTIONS.get(name), call.offset()));
+        }
+        return switch (name) {
+            case "coalesce" -> new ConditionalBinder(binder).bindCoalesce(call.arguments());
+            case "nullif" -> new ConditionalBinder(binder).createNullIf(binder.bindAll(call.arguments()));
+            case "make_interval" -> createFunctionCall(name, bindIntervalArguments(call.arguments()));
+            case "merge_action" ->
+                Optional.ofNullable(clause.mergeAction())
+                        .orElseThrow(() -> new WharfException(
+                                SqlState.SYNTAX_ERROR,
+                                "MERGE_ACTION() can only be used in the RETURNING list of a MERGE command"));
+            default -> createFunctionCall(name, binder.bindAll(call.arguments()));
+        };
+    }
+
+    private List<Expression> bindIntervalArguments(List<ExpressionSyntax> syntaxes) {
+        List<Expression> arguments = new ArrayList<>(Collections.nCopies(
+                Math.max(MAKE_INTERVAL_PARAMETERS.size(), syntaxes.size()),
+                new Expression.Constant(SqlType.INTEGER, 0L)));
+        for (int index = 0; index < syntaxes.size(); index++) {
+            if (syntaxes.get(index) instanceof ExpressionSyntax.NamedArgument named
+                    && MAKE_INTERVAL_PARAMETERS.contains(named.name())) {
+                arguments.set(MAKE_INTERVAL_PARAMETERS.indexOf(named.name()), binder.bind(named.value()));
+            } else {
+                arguments.set(index, binder.bind(syntaxes.get(index)));
+            }
+        }
+        return arguments;
+    }
+
+    Expression createFunctionCall(String name, List<Expression> arguments) {
+        return createCall(FunctionCatalog.resolveScalar(name, Coercions.getTypes(arguments)), arguments);
+    }
+
+    Expression createOperatorCall(String symbol, List<Expression> operands) {
+        return createCall(FunctionCatalog.resolveOperator(symbol, Coercions.getTypes(operands)), operands);
+    }
+
+    private Expression createCall(ScalarFunction function, List<Expression> arguments) {
+        if (function.volatility() == Volatility.VOLATILE) {
+            context.markUnrepeatable();
+        }
+        return FunctionCatalog.createCall(function, coercions.coerceArguments(arguments, function.argumentTypes()));
+    }
+
+    private Expression bindAggregateCall(String name, FunctionCall call, CallModifiers modifiers) {
+        if (clause.aggregation() == null) {
+            throw new WharfException(
+                    SqlState.GROUPING_ERROR,
+                    clause.name().equals(Aggregation.ARGUMENT_CLAUSE)
+                            ? "aggregate function calls cannot be nested"
+                            : (name.equals(Aggregation.GROUPING) ? "grouping operations" : "aggregate functions")
+                                    + " are not allowed in " + clause.name());
+        }
+        if (modifiers.withinGroup() != FunctionCatalog.isOrderedSetAggregate(name)) {
+            throw new WharfException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    modifiers.withinGroup()
+                            ? name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
+                            : "WITHIN GROUP is required for ordered-set aggregate " + name);
+        }
+        ExpressionBinder argumentBinder = binder.withClause(Clause.of(Aggregation.ARGUMENT_CLAUSE));
+        List<Expression> arguments = argumentBinder.bindAll(call.arguments());
+        List<SortExpression> orderBy = argumentBinder.bindSortItems(modifiers.orderBy());
+        if (modifiers.withinGroup()) {
+            orderBy.forEach(key -> arguments.add(key.expression()));
+        }
+        AggregateFunction function = resolveAggregate(name, arguments, modifiers);
+        List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
+        if (modifiers.distinct()) {
+            coerced.forEach(argument -> Comparisons.checkComparable(argument.type(), false));
+            if (!orderBy.stream().allMatch(key -> arguments.contains(key.expression()))) {
+                throw new WharfException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+            }
+        }
+        if (modifiers.distinct() || modifiers.withinGroup()) {
+            orderBy = SortExpression.mapAll(orderBy, key -> coerced.get(arguments.lastIndexOf(key)));
+        }
+        return clause.aggregation()
+                .addCall(new Aggregation.Call(
+                        function,
+                        coerced,
+                        modifiers.distinct(),
+                        bindFilter(modifiers, binder.withClause(Clause.of("FILTER"))),
+                        orderBy));
+    }
+
+    private static AggregateFunction resolveAggregate(
+            String name, List<Expression> arguments, CallModifiers modifiers) {
+        if (name.equals("count") && arguments.isEmpty() && !modifiers.star()) {
+            throw new WharfException(
+                    SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+        }
+        return FunctionCatalog.resolveAggregate(name, Coercions.getTypes(arguments));
+    }
+
+    private static @Nullable Expression bindFilter(CallModifiers modifiers, ExpressionBinder filterBinder) {
+        return modifiers.filter() == null ? null : filterBinder.bindCondition(modifiers.filter(), "FILTER");
+    }
+
+    private Expression bindWindowCall(String name, FunctionCall call, CallModifiers modifiers, WindowSyntax window) {
+        if (clause.windows() == null) {
+            throw new WharfException(
+                    clause.name().equals(Aggregation.ARGUMENT_CLAUSE)
+                            ? SqlState.GROUPING_ERROR
+                            : SqlState.WINDOWING_ERROR,
+                    "window functions are not allowed in " + clause.name());
+        }
+        ExpressionBinder argumentBinder =
+                binder.withClause(clause.allowOnlyAggregates("the arguments or the window of a window function"));
+        List<Expression> arguments = argumentBinder.bindAll(call.arguments());
+        if (!FunctionCatalog.isAggregate(name) && !FunctionCatalog.isWindowFunction(name)) {
+            createFunctionCall(name, arguments);
+            throw new WharfException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "OVER specified, but " + name + " is not a window function nor an aggregate function");
+        }
+        if (modifiers.distinct()
+                || !modifiers.orderBy().isEmpty()
+                || (modifiers.filter() != null && !FunctionCatalog.isAggregate(name))) {
+            throw WharfException.createUnsupported(
+                    (modifiers.distinct() ? "DISTINCT" : modifiers.orderBy().isEmpty() ? "FILTER" : "ORDER BY")
+                            + " in a call of window function " + name);
+        }
+        AggregateFunction function = resolveAggregate(name, arguments, modifiers);
+        return clause.windows()
+                .addCall(
+                        function,
+                        coercions.coerceArguments(arguments, function.argumentTypes()),
+                        bindFilter(modifiers, argumentBinder),
+                        window,
+                        argumentBinder);
+    }
+}

@@ -1,0 +1,194 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.CastContext;
+import io.wharf.data.Casts;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.format.TextFormat;
+import io.wharf.sql.function.TypeResolution;
+import io.wharf.sql.plan.Expression;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives literals and parameters their types, and inserts casts. A cast of a constant is evaluated at once. */
+final class Coercions {
+    private final BindContext context;
+
+    Coercions(BindContext context) {
+        this.context = context;
+    }
+
+    static boolean isUnknown(Expression expression) {
+        return expression.type().kind() == TypeKind.UNKNOWN;
+    }
+
+    static SqlType removeModifiers(SqlType type) {
+        if (type.elementType() != null) {
+            return SqlType.createArray(removeModifiers(type.elementType()));
+        }
+        return type.precision() == SqlType.UNSPECIFIED ? type : SqlType.of(type.kind());
+    }
+
+    /** Returns the narrowest numeric type that holds {@code value} with its scale. */
+    static SqlType findLiteralType(BigDecimal value) {
+        int precision = Math.max(value.precision(), value.scale());
+        return precision > SqlType.MAX_NUMERIC_PRECISION || value.scale() < 0
+                ? SqlType.NUMERIC
+                : SqlType.createNumeric(precision, value.scale());
+    }
+
+    static List<SqlType> getTypes(List<Expression> expressions) {
+        return expressions.stream().map(Expression::type).toList();
+    }
+
+    static Expression createNull(SqlType type) {
+        return new Expression.Constant(type, null);
+    }
+
+    /** Returns {@code expression} with exactly the type {@code target}, or null if {@code castContext} has no such cast. */
+    @Nullable
+    Expression findCoercion(Expression expression, SqlType target, CastContext castContext) {
+        SqlType source = expression.type();
+        if (source.equals(target)) {
+            return expression;
+        }
+        if (source.kind() == TypeKind.UNKNOWN) {
+            return coerceUnknown(expression, target, castContext);
+        }
+        boolean allowed = source.getOid() == target.getOid()
+                || Casts.findCastContext(source, target)
+                        .filter(required -> required.compareTo(castContext) <= 0)
+                        .isPresent();
+        return allowed ? createCast(expression, target, castContext) : null;
+    }
+
+    Expression coerce(Expression expression, SqlType target, CastContext castContext) {
+        Expression coerced = findCoercion(expression, target, castContext);
+        if (coerced == null) {
+            throw new WharfException(
+                    SqlState.CANNOT_COERCE,
+                    "cannot cast type " + removeModifiers(expression.type()) + " to " + removeModifiers(target));
+        }
+        return coerced;
+    }
+
+    /** Coerces the arguments of a resolved function, whose parameter types may be narrower than an implicit cast's. */
+    List<Expression> coerceArguments(List<Expression> arguments, List<SqlType> parameterTypes) {
+        List<Expression> coerced = new ArrayList<>(arguments.size());
+        for (int index = 0; index < arguments.size(); index++) {
+            coerced.add(coerce(arguments.get(index), parameterTypes.get(index), CastContext.ASSIGNMENT));
+        }
+        return coerced;
+    }
+
+    /** Coerces the argument of {@code construct}, such as WHERE or LIMIT, that requires the type {@code target}. */
+    Expression coerceOperand(Expression expression, SqlType target, String construct, int offset) {
+        Expression coerced = findCoercion(expression, target, CastContext.ASSIGNMENT);
+        if (coerced == null) {
+            throw context.createError(
+                    SqlState.DATATYPE_MISMATCH,
+                    "argument of " + construct + " must be type " + target + ", not type "
+                            + removeModifiers(expression.type()),
+                    offset);
+        }
+        return coerced;
+    }
+
+    Expression coerceToColumn(Expression expression, ColumnDefinition column, int offset) {
+        Expression coerced;
+        try {
+            coerced = findCoercion(expression, column.type(), CastContext.ASSIGNMENT);
+        } catch (WharfException error) {
+            throw context.locateError(error, offset);
+        }
+        if (coerced == null) {
+            throw context.createError(
+                            SqlState.DATATYPE_MISMATCH,
+                            "column \"" + column.name() + "\" is of type " + removeModifiers(column.type())
+                                    + " but expression is of type " + removeModifiers(expression.type()),
+                            offset)
+                    .withHint("You will need to rewrite or cast the expression.");
+        }
+        return coerced;
+    }
+
+    /** Makes an untyped literal or parameter text, as a select list does. */
+    Expression resolveUnknown(Expression expression) {
+        return isUnknown(expression) ? coerceUnknown(expression, SqlType.TEXT, CastContext.IMPLICIT) : expression;
+    }
+
+    /** Returns the type that {@code construct}, such as CASE or UNION, gives {@code alternatives}. */
+    SqlType selectCommonType(List<Expression> alternatives, String construct) {
+        // A NULL fits any modifiers, so it does not take part.
+        List<SqlType> types = alternatives.stream()
+                .filter(alternative -> !(isUnknown(alternative)
+                        && alternative instanceof Expression.Constant constant
+                        && constant.value() == null))
+                .map(Expression::type)
+                .distinct()
+                .toList();
+        return TypeResolution.findCommonType(types).orElseThrow(() -> {
+            List<SqlType> known = types.stream()
+                    .filter(type -> type.kind() != TypeKind.UNKNOWN)
+                    .map(Coercions::removeModifiers)
+                    .toList();
+            SqlType other = known.stream()
+                    .filter(type -> TypeResolution.findCommonType(List.of(known.getFirst(), type))
+                            .isEmpty())
+                    .findFirst()
+                    .orElse(known.getLast());
+            return new WharfException(
+                    SqlState.DATATYPE_MISMATCH,
+                    construct + " types " + known.getFirst() + " and " + other + " cannot be matched");
+        });
+    }
+
+    List<Expression> coerceAll(List<Expression> expressions, SqlType target, CastContext castContext) {
+        return expressions.stream()
+                .map(expression -> coerce(expression, target, castContext))
+                .toList();
+    }
+
+    private Expression coerceUnknown(Expression expression, SqlType target, CastContext castContext) {
+        SqlType baseType = removeModifiers(target);
+        Expression typed;
+        if (expression instanceof Expression.Parameter parameter) {
+            typed = context.getParameters().inferType(parameter.index(), baseType);
+        } else if (((Expression.Constant) expression).value() instanceof String text) {
+            try {
+                typed = new Expression.Constant(
+                        baseType,
+                        TextFormat.parseValue(
+                                text, baseType, context.getEnvironment().timeZone()));
+            } catch (WharfException error) {
+                throw context.locateError(error, context.findOffset(expression));
+            }
+        } else {
+            return createNull(target);
+        }
+        return baseType.equals(target) ? typed : createCast(typed, target, castContext);
+    }
+
+    private Expression createCast(Expression operand, SqlType target, CastContext castContext) {
+        if (operand instanceof Expression.Constant constant) {
+            try {
+                return new Expression.Constant(
+                        target,
+                        Casts.castValue(
+                                constant.value(),
+                                constant.type(),
+                                target,
+                                castContext,
+                                context.getEnvironment().timeZone()));
+            } catch (WharfException _) {
+                // The cast fails at run time instead, and only if its branch is evaluated.
+            }
+        }
+        return new Expression.Cast(target, operand, castContext);
+    }
+}

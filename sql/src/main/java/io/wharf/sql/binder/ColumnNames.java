@@ -1,0 +1,84 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.QuerySyntax;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Names the result column of an expression without an alias, as PostgreSQL does. */
+final class ColumnNames {
+    private ColumnNames() {}
+
+    static String deriveName(ExpressionSyntax expression) {
+        String name = findOwnName(expression);
+        if (name != null) {
+            return name;
+        }
+        return switch (expression) {
+            case ExpressionSyntax.TypeCast cast ->
+                Objects.requireNonNullElse(cast.type().elementType(), cast.type())
+                        .kind()
+                        .getCatalogName();
+            case ExpressionSyntax.ObjectIdentifierCast cast -> cast.typeName();
+            case ExpressionSyntax.Collate collate -> deriveName(collate.operand());
+            case ExpressionSyntax.Conditional _ -> "case";
+            default -> "?column?";
+        };
+    }
+
+    /** Returns the name that takes priority over that of an enclosing cast or CASE. */
+    private static @Nullable String findOwnName(ExpressionSyntax expression) {
+        return switch (expression) {
+            case ExpressionSyntax.ColumnReference column -> column.name().getLastPart();
+            case ExpressionSyntax.FieldSelection selection -> selection.fieldName();
+            case ExpressionSyntax.FunctionCall call ->
+                Set.of("array_subscript", "array_slice").contains(call.name().getLastPart())
+                                && !call.arguments().isEmpty()
+                        ? deriveName(call.arguments().getFirst())
+                        : call.name().getLastPart();
+            case ExpressionSyntax.TypeCast cast -> findOwnName(cast.operand());
+            case ExpressionSyntax.ObjectIdentifierCast cast -> findOwnName(cast.operand());
+            case ExpressionSyntax.Collate collate -> findOwnName(collate.operand());
+            case ExpressionSyntax.Conditional conditional ->
+                conditional.otherwise() == null ? null : findOwnName(conditional.otherwise());
+            case ExpressionSyntax.ArrayLiteral _ -> "array";
+            case ExpressionSyntax.Subquery subquery ->
+                subquery.kind() == ExpressionSyntax.SubqueryKind.SCALAR
+                        ? findFirstName(subquery.query())
+                        : subquery.kind().name().toLowerCase(Locale.ROOT);
+            default -> null;
+        };
+    }
+
+    private static @Nullable String findFirstName(QuerySyntax query) {
+        return switch (query.body()) {
+            case QuerySyntax.Select select ->
+                select.items().stream().findFirst().map(ColumnNames::deriveName).orElse(null);
+            case QuerySyntax.ValuesList _ -> "column1";
+            case QuerySyntax.Combination combination -> findFirstName(combination.left());
+        };
+    }
+
+    static String deriveName(QuerySyntax.SelectItem item) {
+        return item.alias() != null ? item.alias() : deriveName(item.expression());
+    }
+
+    /** Returns {@code names} with the first ones replaced by {@code aliases}. {@code owner} is for the error. */
+    static List<String> applyAliases(List<String> names, List<Identifier> aliases, String owner) {
+        if (aliases.size() > names.size()) {
+            throw new WharfException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    owner + " has " + names.size() + " columns available but " + aliases.size() + " columns specified");
+        }
+        return Stream.concat(
+                        aliases.stream().map(Identifier::name), names.stream().skip(aliases.size()))
+                .toList();
+    }
+}

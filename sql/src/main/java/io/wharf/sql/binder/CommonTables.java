@@ -1,0 +1,168 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.CastContext;
+import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of one WITH clause. */
+final class CommonTables {
+    /** One common table, which counts the references to it. */
+    static final class Entry {
+        private final int id;
+        private final QuerySyntax.NamedQuery syntax;
+        private List<String> columnNames = List.of();
+        private @Nullable Plan query;
+        private boolean recursive;
+        private int referenceCount;
+
+        private Entry(int id, QuerySyntax.NamedQuery syntax) {
+            this.id = id;
+            this.syntax = syntax;
+        }
+
+        BoundQuery createScan(BindContext context) {
+            if (query == null) {
+                throw new WharfException(
+                        SqlState.INVALID_RECURSION,
+                        "recursive query \"" + syntax.name().name()
+                                + "\" does not have the form non-recursive-term UNION [ALL] recursive-term");
+            }
+            referenceCount++;
+            return BoundQuery.of(
+                    new Plan.CommonTableScan(id, context.createSymbols(query.getOutputTypes())), columnNames);
+        }
+
+        private void define(Plan plan, List<String> names) {
+            query = plan;
+            columnNames = ColumnNames.applyAliases(
+                    names, syntax.columnNames(), "WITH query \"" + syntax.name().name() + "\"");
+        }
+    }
+
+    private final BindContext context;
+    private final Map<String, Entry> entries = new LinkedHashMap<>();
+    private final Scope scope;
+
+    CommonTables(BindContext context, QuerySyntax.@Nullable WithClause with, Scope outer) {
+        this.context = context;
+        this.scope = with == null ? outer : new Scope(outer, Namespace.EMPTY, entries);
+        if (with != null) {
+            with.queries().forEach(query -> bindEntry(query, with.recursive()));
+            with.queries().forEach(_ -> context.leaveNode());
+        }
+    }
+
+    /** Returns the scope in which the tables are visible. */
+    Scope getScope() {
+        return scope;
+    }
+
+    private void bindEntry(QuerySyntax.NamedQuery syntax, boolean mayRecurse) {
+        Identifier name = syntax.name();
+        if (entries.containsKey(name.name())) {
+            throw context.createError(
+                    SqlState.DUPLICATE_ALIAS,
+                    "WITH query name \"" + name.name() + "\" specified more than once",
+                    name.offset());
+        }
+        // Inlining can chain all tables of the clause, so each counts as a level of nesting.
+        context.enterNode();
+        Entry entry = new Entry(context.createCommonTableId(), syntax);
+        if (mayRecurse) {
+            entries.put(name.name(), entry);
+        }
+        BoundQuery query = mayRecurse
+                        && syntax.query().isBare()
+                        && syntax.query().body() instanceof QuerySyntax.Combination union
+                        && union.operator() == Plan.SetOperator.UNION
+                ? bindRecursiveUnion(entry, union)
+                : QueryBinder.bindQuery(context, syntax.query(), scope);
+        entry.define(query.toPlan(context), query.names());
+        entries.put(name.name(), entry);
+    }
+
+    private BoundQuery bindRecursiveUnion(Entry entry, QuerySyntax.Combination union) {
+        BoundQuery seed = QueryBinder.bindQuery(context, union.left(), scope);
+        // Later rows may have other lengths and scales than the first.
+        List<Expression> outputs = seed.outputs().stream()
+                .map(context.getCoercions()::resolveUnknown)
+                .map(output -> context.getCoercions()
+                        .coerce(output, Coercions.removeModifiers(output.type()), CastContext.IMPLICIT))
+                .toList();
+        Plan seedPlan = Projection.projectOutputs(context, seed.input(), outputs);
+        entry.define(seedPlan, seed.names());
+        BoundQuery step = QueryBinder.bindQuery(context, union.right(), scope);
+        if (entry.referenceCount == 0) {
+            return QueryBinder.combineQueries(context, union, seed, step);
+        }
+        String subject = "recursive query \"" + entry.syntax.name().name() + "\"";
+        if (entry.referenceCount > 1) {
+            throw new WharfException(
+                    SqlState.INVALID_RECURSION, "reference to " + subject + " must not appear more than once");
+        }
+        entry.recursive = true;
+        entry.referenceCount = 0;
+        BoundQuery combined = QueryBinder.combineQueries(context, union, BoundQuery.of(seedPlan, seed.names()), step);
+        for (int index = 0; index < outputs.size(); index++) {
+            if (!outputs.get(index).type().equals(combined.outputs().get(index).type())) {
+                throw new WharfException(
+                                SqlState.DATATYPE_MISMATCH,
+                                subject + " column " + (index + 1) + " has type "
+                                        + outputs.get(index).type() + " in non-recursive term but type "
+                                        + combined.outputs().get(index).type() + " overall")
+                        .withHint("Cast the output of the non-recursive term to the correct type.");
+            }
+        }
+        return combined;
+    }
+
+    /** Returns {@code plan} with the tables that are used once inlined, below a node that defines the others. */
+    Plan attachTo(Plan plan) {
+        Map<Integer, Plan> inlined = new HashMap<>();
+        List<Plan.CommonTable> tables = new ArrayList<>();
+        for (Entry entry : entries.values()) {
+            Plan query = inlineTables(Objects.requireNonNull(entry.query), inlined);
+            if (entry.referenceCount == 1
+                    && !entry.recursive
+                    && !entry.syntax.materialized()
+                    && !Plans.isVolatile(query)) {
+                inlined.put(entry.id, query);
+            } else if (entry.referenceCount > 0) {
+                tables.add(new Plan.CommonTable(entry.id, query, entry.recursive));
+            }
+        }
+        Plan body = inlineTables(plan, inlined);
+        return tables.isEmpty() ? body : new Plan.With(tables, body);
+    }
+
+    private static Plan inlineTables(Plan plan, Map<Integer, Plan> queries) {
+        return queries.isEmpty()
+                ? plan
+                : Plans.rewrite(plan, node -> {
+                    Plan query = node instanceof Plan.CommonTableScan scan ? queries.get(scan.id()) : null;
+                    if (query == null) {
+                        return node;
+                    }
+                    List<Expression> columns = Field.referenceSymbols(query.outputs());
+                    return new Plan.Project(
+                            query,
+                            IntStream.range(0, columns.size())
+                                    .mapToObj(index ->
+                                            new Plan.Assignment(node.outputs().get(index), columns.get(index)))
+                                    .toList());
+                });
+    }
+}

@@ -1,0 +1,214 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.CastContext;
+import io.wharf.data.Casts;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.function.TypeResolution;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Builds comparisons of scalars and rows, with the operand types that PostgreSQL's operator resolution picks. */
+final class Comparisons {
+    private static final Map<String, ComparisonOperator> OPERATORS = Map.of(
+            "=",
+            ComparisonOperator.EQUAL,
+            "<>",
+            ComparisonOperator.NOT_EQUAL,
+            "<",
+            ComparisonOperator.LESS,
+            "<=",
+            ComparisonOperator.LESS_OR_EQUAL,
+            ">",
+            ComparisonOperator.GREATER,
+            ">=",
+            ComparisonOperator.GREATER_OR_EQUAL,
+            ExpressionSyntax.IS_DISTINCT_FROM,
+            ComparisonOperator.DISTINCT,
+            ExpressionSyntax.IS_NOT_DISTINCT_FROM,
+            ComparisonOperator.NOT_DISTINCT);
+    private static final Set<TypeKind> INTEGER_KINDS = Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
+    private static final Set<TypeKind> STRING_KINDS =
+            Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR, TypeKind.NAME);
+
+    private final BindContext context;
+    private final Coercions coercions;
+
+    Comparisons(BindContext context) {
+        this.context = context;
+        this.coercions = context.getCoercions();
+    }
+
+    static boolean isComparison(String symbol) {
+        return OPERATORS.containsKey(symbol);
+    }
+
+    static ComparisonOperator getOperator(String symbol) {
+        return Objects.requireNonNull(OPERATORS.get(symbol));
+    }
+
+    /** Returns whether values of the two types compare without a cast. */
+    static boolean isDirectlyComparable(SqlType source, SqlType target) {
+        return source.getOid() == target.getOid()
+                || (INTEGER_KINDS.contains(source.kind()) && INTEGER_KINDS.contains(target.kind()))
+                || (STRING_KINDS.contains(source.kind())
+                        && STRING_KINDS.contains(target.kind())
+                        && target.kind() != TypeKind.CHAR);
+    }
+
+    /** Throws unless values of {@code type} can be grouped or, if {@code ordered}, sorted. */
+    static void checkComparable(SqlType type, boolean ordered) {
+        TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
+        if (kind == TypeKind.JSON) {
+            throw new WharfException(
+                    SqlState.UNDEFINED_FUNCTION,
+                    "could not identify an " + (ordered ? "ordering" : "equality") + " operator for type " + type);
+        }
+        if (kind == TypeKind.JSONB && ordered) {
+            throw WharfException.createUnsupported("ordering of jsonb values");
+        }
+    }
+
+    Expression compareValues(String symbol, Expression left, Expression right) {
+        SqlType type = selectOperandType(symbol, left.type(), right.type());
+        return new Expression.Comparison(getOperator(symbol), coerceOperand(left, type), coerceOperand(right, type));
+    }
+
+    Expression compareRows(String symbol, List<Expression> left, List<Expression> right) {
+        if (left.size() != right.size() || left.isEmpty()) {
+            throw new WharfException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        if (left.size() == 1) {
+            return compareValues(symbol, left.getFirst(), right.getFirst());
+        }
+        List<Expression> terms = new ArrayList<>();
+        List<Expression> equalPrefix = new ArrayList<>();
+        for (int index = 0; index < left.size(); index++) {
+            boolean decidesOrder = isOrdering(symbol) && index < left.size() - 1;
+            Expression term =
+                    compareValues(decidesOrder ? symbol.substring(0, 1) : symbol, left.get(index), right.get(index));
+            terms.add(Expressions.combineConjuncts(
+                    Stream.concat(equalPrefix.stream().map(context::repeatExpression), Stream.of(term))
+                            .toList()));
+            if (decidesOrder) {
+                equalPrefix.add(compareValues("=", left.get(index), right.get(index)));
+            }
+        }
+        return symbol.equals("=") || symbol.equals(ExpressionSyntax.IS_NOT_DISTINCT_FROM)
+                ? new Expression.And(terms)
+                : new Expression.Or(terms);
+    }
+
+    Expression createInList(Expression operand, List<Expression> items) {
+        Optional<SqlType> common = TypeResolution.findCommonType(Stream.concat(Stream.of(operand), items.stream())
+                .map(Expression::type)
+                .distinct()
+                .toList());
+        if (items.size() == 1 || common.isEmpty()) {
+            return combineAlternatives(items.stream()
+                    .map(item -> compareValues("=", context.repeatExpression(operand), item))
+                    .toList());
+        }
+        SqlType type = selectOperandType("=", common.get(), common.get());
+        return new Expression.InList(
+                coerceOperand(operand, type),
+                items.stream().map(item -> coerceOperand(item, type)).toList());
+    }
+
+    static Expression combineAlternatives(List<Expression> conditions) {
+        return conditions.size() == 1 ? conditions.getFirst() : new Expression.Or(conditions);
+    }
+
+    Expression compareWithArray(String symbol, boolean all, Expression operand, Expression array) {
+        SqlType elementType =
+                Coercions.isUnknown(array) ? SqlType.UNKNOWN : array.type().elementType();
+        if (elementType == null) {
+            throw new WharfException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+        }
+        SqlType type = selectOperandType(symbol, operand.type(), elementType);
+        Expression elements = isDirectlyComparable(elementType, type)
+                ? array
+                : coercions.coerce(
+                        array, SqlType.createArray(TypeResolution.widenType(elementType, type)), CastContext.IMPLICIT);
+        return new Expression.ArrayComparison(getOperator(symbol), all, coerceOperand(operand, type), elements);
+    }
+
+    Expression compareWithQuery(String symbol, boolean all, List<Expression> operands, BoundQuery query) {
+        if (operands.size() != query.outputs().size()) {
+            throw new WharfException(
+                    SqlState.SYNTAX_ERROR,
+                    "subquery has too " + (operands.size() < query.outputs().size() ? "many" : "few") + " columns");
+        }
+        List<Expression> left = new ArrayList<>();
+        List<Expression> right = new ArrayList<>();
+        for (int index = 0; index < operands.size(); index++) {
+            Expression output = coercions.resolveUnknown(query.outputs().get(index));
+            SqlType type = selectOperandType(symbol, operands.get(index).type(), output.type());
+            left.add(coerceOperand(operands.get(index), type));
+            right.add(coerceOperand(output, type));
+        }
+        return new Expression.SubqueryComparison(
+                getOperator(symbol), all, left, Projection.projectOutputs(context, query.input(), right));
+    }
+
+    private static boolean isOrdering(String symbol) {
+        return !symbol.equals("<>") && (symbol.startsWith("<") || symbol.startsWith(">"));
+    }
+
+    private static SqlType selectOperandType(String symbol, SqlType left, SqlType right) {
+        SqlType type = Coercions.removeModifiers(
+                TypeResolution.findCommonType(List.of(left, right))
+                        .or(() -> Stream.of(right, left)
+                                .filter(candidate -> isImplicit(left, candidate) && isImplicit(right, candidate))
+                                .findFirst())
+                        .filter(common -> common.kind() != TypeKind.JSON)
+                        .orElseThrow(
+                                () -> new WharfException(
+                                                SqlState.UNDEFINED_FUNCTION,
+                                                "operator does not exist: " + Coercions.removeModifiers(left) + " "
+                                                        + (symbol.length() > 2 ? "=" : symbol) + " "
+                                                        + Coercions.removeModifiers(right))
+                                        .withHint(
+                                                "No operator matches the given name and argument types. You might need to add explicit type casts.")));
+        checkComparable(type, isOrdering(symbol));
+        List<TypeKind> kinds = List.of(left.kind(), right.kind());
+        if (type.kind() == TypeKind.REAL && left.kind() != right.kind() && !kinds.contains(TypeKind.UNKNOWN)) {
+            return SqlType.DOUBLE;
+        }
+        if (type.kind() == TypeKind.VARCHAR || type.kind() == TypeKind.CHAR) {
+            return kinds.contains(TypeKind.CHAR) && !kinds.contains(TypeKind.TEXT) && !kinds.contains(TypeKind.NAME)
+                    ? SqlType.of(TypeKind.CHAR)
+                    : SqlType.TEXT;
+        }
+        return type;
+    }
+
+    private static boolean isImplicit(SqlType source, SqlType target) {
+        return Casts.findCastContext(source, target).orElse(CastContext.EXPLICIT) == CastContext.IMPLICIT;
+    }
+
+    private Expression coerceOperand(Expression operand, SqlType type) {
+        if (isDirectlyComparable(operand.type(), type)) {
+            return operand;
+        }
+        Expression coerced = coercions.coerce(
+                operand,
+                Coercions.isUnknown(operand) ? type : TypeResolution.widenType(operand.type(), type),
+                CastContext.IMPLICIT);
+        return coerced instanceof Expression.Constant constant && constant.value() instanceof BigDecimal value
+                ? new Expression.Constant(Coercions.findLiteralType(value), value)
+                : coerced;
+    }
+}

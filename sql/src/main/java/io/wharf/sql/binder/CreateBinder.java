@@ -1,0 +1,238 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.plan.Plan;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/** Binds CREATE SCHEMA, CREATE TABLE and CREATE VIEW. */
+final class CreateBinder {
+    private static final SecureRandom RELATION_IDS = new SecureRandom();
+
+    private final BindContext context;
+    private final SchemaCatalog catalog;
+    private final RelationResolver relations;
+
+    CreateBinder(BindContext context) {
+        this.context = context;
+        this.catalog = context.getEnvironment().catalog();
+        this.relations = context.getRelations();
+    }
+
+    private static long createRelationId() {
+        return RELATION_IDS.nextLong(1, Long.MAX_VALUE);
+    }
+
+    Command bindCreateSchema(SchemaSyntax.CreateSchema create) {
+        String name = create.name();
+        if (name.startsWith("pg_")) {
+            throw new WharfException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"")
+                    .withDetail("The prefix \"pg_\" is reserved for system schemas.");
+        }
+        if (catalog.getSchemaNames().contains(name) || RelationResolver.isSystemSchema(name)) {
+            return skipExisting(
+                    "CREATE SCHEMA",
+                    create.ifNotExists(),
+                    new WharfException(SqlState.DUPLICATE_SCHEMA, "schema \"" + name + "\" already exists"));
+        }
+        return new Command.ChangeSchema("CREATE SCHEMA", List.of(new SchemaChange.CreateSchema(name)), List.of());
+    }
+
+    private static Command.ChangeSchema skipExisting(String commandTag, boolean ifNotExists, WharfException error) {
+        if (!ifNotExists) {
+            throw error;
+        }
+        return new Command.ChangeSchema(commandTag, List.of(), List.of(error.getMessage() + ", skipping"));
+    }
+
+    static WharfException createDuplicateRelationError(String name) {
+        return new WharfException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+    }
+
+    private String selectSchema(QualifiedName name, boolean temporary) {
+        String schemaName = relations.findSchemaName(name);
+        if (temporary || (schemaName != null && RelationResolver.isTemporarySchema(schemaName))) {
+            if (schemaName != null && !RelationResolver.isTemporarySchema(schemaName)) {
+                throw context.createError(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "cannot create temporary relation in non-temporary schema",
+                        name.offset());
+            }
+            return relations.getTemporarySchemaName();
+        }
+        if (schemaName == null) {
+            return context.getEnvironment().searchPath().stream()
+                    .filter(candidate -> !RelationResolver.isTemporarySchema(candidate)
+                            && catalog.getSchemaNames().contains(candidate))
+                    .findFirst()
+                    .orElseThrow(() -> context.createError(
+                            SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in", name.offset()));
+        }
+        RelationResolver.checkUserSchema(schemaName);
+        if (!catalog.getSchemaNames().contains(schemaName)) {
+            throw context.createError(
+                    SqlState.INVALID_SCHEMA_NAME, "schema \"" + schemaName + "\" does not exist", name.offset());
+        }
+        return schemaName;
+    }
+
+    /** Returns the command that creates {@code relation}, or that skips it if its name is taken. */
+    private Command.ChangeSchema createRelation(String commandTag, RelationDefinition relation, boolean ifNotExists) {
+        if (catalog.findRelation(relation.schemaName(), relation.name()).isPresent()) {
+            return skipExisting(commandTag, ifNotExists, createDuplicateRelationError(relation.name()));
+        }
+        SchemaChange create = new SchemaChange.CreateRelation(relation);
+        return new Command.ChangeSchema(
+                commandTag,
+                catalog.getSchemaNames().contains(relation.schemaName())
+                        ? List.of(create)
+                        : List.of(new SchemaChange.CreateSchema(relation.schemaName()), create),
+                List.of());
+    }
+
+    private TableBuilder startTable(SchemaSyntax.NewRelation relation) {
+        return new TableBuilder(
+                context,
+                new TableDefinition(
+                        createRelationId(),
+                        selectSchema(relation.name(), relation.temporary()),
+                        relation.name().getLastPart(),
+                        List.of(),
+                        List.of(),
+                        1));
+    }
+
+    Command bindCreateTable(SchemaSyntax.CreateTable create) {
+        TableBuilder builder = startTable(create.relation());
+        List<SchemaSyntax.PrimaryKeyElement> keys = new ArrayList<>();
+        for (SchemaSyntax.TableElement element : create.elements()) {
+            switch (element) {
+                case SchemaSyntax.ColumnElement column -> builder.addColumn(column);
+                case SchemaSyntax.LikeElement like -> copyColumns(like, builder);
+                case SchemaSyntax.PrimaryKeyElement key -> keys.add(key);
+            }
+        }
+        keys.forEach(key -> builder.setPrimaryKey(key.columnNames(), key.offset()));
+        return createRelation("CREATE TABLE", builder.build(), create.relation().ifNotExists());
+    }
+
+    private void copyColumns(SchemaSyntax.LikeElement like, TableBuilder builder) {
+        RelationDefinition source = relations.resolveScanned(like.source());
+        source.columns()
+                .forEach(column -> builder.addColumn(
+                        column.name(),
+                        column.type(),
+                        column.notNull(),
+                        like.withDefaults() ? column.defaultSql() : null));
+        if (like.withPrimaryKey()
+                && source instanceof TableDefinition table
+                && !table.primaryKey().isEmpty()) {
+            int offset = like.source().offset();
+            builder.setPrimaryKey(
+                    table.primaryKey().stream()
+                            .map(index ->
+                                    new Identifier(table.columns().get(index).name(), offset))
+                            .toList(),
+                    offset);
+        }
+    }
+
+    /** Returns the table that has the columns of {@code query}, whose names are {@code names}. */
+    private TableDefinition defineColumns(
+            SchemaSyntax.NewRelation relation, List<Identifier> aliases, List<String> names, Plan query) {
+        if (aliases.size() > names.size()) {
+            throw new WharfException(SqlState.SYNTAX_ERROR, "too many column names were specified");
+        }
+        TableBuilder builder = startTable(relation);
+        Iterator<SqlType> types = DeclaredTypes.findColumnTypes(query).iterator();
+        ColumnNames.applyAliases(names, aliases, "query")
+                .forEach(name -> builder.addColumn(name, types.next(), false, null));
+        return builder.build();
+    }
+
+    Command bindCreateTableAs(SchemaSyntax.CreateTableAs create) {
+        BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
+        Plan plan = query.toPlan(context);
+        TableDefinition table = defineColumns(create.relation(), create.columnNames(), query.names(), plan);
+        Command.ChangeSchema change =
+                createRelation("CREATE TABLE AS", table, create.relation().ifNotExists());
+        boolean inserts = create.withData() && !change.changes().isEmpty();
+        return new Command.CreateTableAs(
+                change,
+                inserts
+                        ? InsertBinder.createInsert(context, table, List.of(), BoundQuery.of(plan, query.names()))
+                        : null);
+    }
+
+    Command bindCreateView(SchemaSyntax.CreateView create) {
+        BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
+        Plan plan = query.toPlan(context);
+        if (!context.getParameters().getResolvedTypes().isEmpty()) {
+            throw new WharfException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
+        }
+        List<RelationDefinition> dependencies = relations.getScannedRelations();
+        boolean temporary = create.relation().temporary()
+                || dependencies.stream()
+                        .anyMatch(relation -> RelationResolver.isTemporarySchema(relation.schemaName()));
+        TableDefinition shape = defineColumns(
+                new SchemaSyntax.NewRelation(create.relation().name(), temporary, false),
+                create.columnNames(),
+                query.names(),
+                plan);
+        RelationDefinition replaced = create.orReplace()
+                ? catalog.findRelation(shape.schemaName(), shape.name()).orElse(null)
+                : null;
+        ViewDefinition view = new ViewDefinition(
+                replaced == null ? shape.id() : replaced.id(),
+                shape.schemaName(),
+                shape.name(),
+                shape.columns(),
+                create.querySql(),
+                context.getEnvironment().searchPath(),
+                dependencies.stream().map(RelationDefinition::id).toList());
+        if (replaced == null) {
+            return createRelation("CREATE VIEW", view, false);
+        }
+        checkReplacement(replaced, view);
+        return new Command.ChangeSchema("CREATE VIEW", List.of(new SchemaChange.AlterRelation(view)), List.of());
+    }
+
+    private void checkReplacement(RelationDefinition replaced, ViewDefinition view) {
+        DropBinder.checkKind(replaced, SchemaSyntax.ObjectKind.VIEW);
+        if (view.columns().size() < replaced.columns().size()) {
+            throw new WharfException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+        }
+        for (int index = 0; index < replaced.columns().size(); index++) {
+            ColumnDefinition before = replaced.columns().get(index);
+            ColumnDefinition after = view.columns().get(index);
+            if (!before.name().equals(after.name())) {
+                throw new WharfException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "cannot change name of view column \"" + before.name() + "\" to \"" + after.name() + "\"");
+            } else if (!before.type().equals(after.type())) {
+                throw new WharfException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "cannot change data type of view column \"" + before.name() + "\" from " + before.type()
+                                + " to " + after.type());
+            }
+        }
+        if (DropBinder.addDependentViews(catalog, List.of(replaced)).stream()
+                .anyMatch(dependent -> view.dependencyIds().contains(dependent.id()))) {
+            throw WharfException.createUnsupported("a view that refers to itself");
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.ast.SchemaSyntax.ObjectKind;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.parser.Keywords;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Binds DROP and TRUNCATE. */
+final class DropBinder {
+    private final BindContext context;
+    private final SchemaCatalog catalog;
+    private final List<String> notices = new ArrayList<>();
+
+    DropBinder(BindContext context) {
+        this.context = context;
+        this.catalog = context.getEnvironment().catalog();
+    }
+
+    static String describeRelation(RelationDefinition relation) {
+        return (relation instanceof TableDefinition ? "table " : "view ") + Keywords.quoteIdentifier(relation.name());
+    }
+
+    static void checkKind(RelationDefinition relation, ObjectKind kind) {
+        if ((relation instanceof TableDefinition) != (kind == ObjectKind.TABLE)) {
+            throw new WharfException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "\"" + relation.name() + "\" is not a " + kind.name().toLowerCase(Locale.ROOT));
+        }
+        RelationResolver.checkUserSchema(relation.schemaName());
+    }
+
+    /** Returns {@code roots}, followed by the views that depend on them directly or indirectly. */
+    static List<RelationDefinition> addDependentViews(SchemaCatalog catalog, List<? extends RelationDefinition> roots) {
+        List<RelationDefinition> closure =
+                new ArrayList<>(roots.stream().distinct().toList());
+        for (int index = 0; index < closure.size(); index++) {
+            long id = closure.get(index).id();
+            catalog.getRelations().stream()
+                    .filter(relation -> relation instanceof ViewDefinition view
+                            && view.dependencyIds().contains(id)
+                            && !closure.contains(view))
+                    .sorted(Comparator.comparing(RelationDefinition::name))
+                    .toList()
+                    .forEach(closure::add);
+        }
+        return closure;
+    }
+
+    /** Returns the changes that drop {@code dependents}, which is error 2BP01 unless there is none or {@code cascade}. */
+    static List<SchemaChange> dropDependents(
+            String subject, List<RelationDefinition> dependents, boolean cascade, List<String> notices) {
+        if (!dependents.isEmpty() && !cascade) {
+            throw new WharfException(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "cannot drop " + subject + " because other objects depend on it")
+                    .withDetail(dependents.stream()
+                            .map(dependent -> describeRelation(dependent) + " depends on " + subject)
+                            .collect(Collectors.joining("\n")))
+                    .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
+        }
+        dependents.forEach(dependent -> notices.add("drop cascades to " + describeRelation(dependent)));
+        return dependents.reversed().stream()
+                .<SchemaChange>map(dependent -> new SchemaChange.DropRelation(dependent.id()))
+                .toList();
+    }
+
+    Command bindDrop(SchemaSyntax.Drop drop) {
+        return new Command.ChangeSchema(
+                "DROP " + drop.kind(),
+                drop.kind() == ObjectKind.SCHEMA ? dropSchemas(drop) : dropRelations(drop),
+                notices);
+    }
+
+    private void reportMissing(SchemaSyntax.Drop drop, SqlState sqlState, String name) {
+        String message = drop.kind().name().toLowerCase(Locale.ROOT) + " \"" + name + "\" does not exist";
+        if (!drop.ifExists()) {
+            throw new WharfException(sqlState, message);
+        }
+        notices.add(message + ", skipping");
+    }
+
+    private List<SchemaChange> dropSchemas(SchemaSyntax.Drop drop) {
+        Set<String> names = new LinkedHashSet<>();
+        for (QualifiedName name : drop.names()) {
+            RelationResolver.checkUserSchema(name.toString());
+            if (catalog.getSchemaNames().contains(name.toString())) {
+                names.add(name.toString());
+            } else {
+                reportMissing(drop, SqlState.INVALID_SCHEMA_NAME, name.toString());
+            }
+        }
+        List<RelationDefinition> contents = catalog.getRelations().stream()
+                .filter(relation -> names.contains(relation.schemaName()))
+                .sorted(Comparator.comparing(RelationDefinition::name))
+                .toList();
+        List<SchemaChange> changes = new ArrayList<>(dropDependents(
+                "schema " + String.join(", ", names), addDependentViews(catalog, contents), drop.cascade(), notices));
+        names.forEach(name -> changes.add(new SchemaChange.DropSchema(name)));
+        return changes;
+    }
+
+    private List<SchemaChange> dropRelations(SchemaSyntax.Drop drop) {
+        Set<RelationDefinition> named = new LinkedHashSet<>();
+        for (QualifiedName name : drop.names()) {
+            context.getRelations()
+                    .findRelation(name)
+                    .ifPresentOrElse(
+                            named::add, () -> reportMissing(drop, SqlState.UNDEFINED_TABLE, name.getLastPart()));
+        }
+        named.forEach(relation -> checkKind(relation, drop.kind()));
+        List<RelationDefinition> closure = addDependentViews(catalog, List.copyOf(named));
+        String subject = named.stream().map(DropBinder::describeRelation).collect(Collectors.joining(", "));
+        List<SchemaChange> changes = new ArrayList<>(
+                dropDependents(subject, closure.subList(named.size(), closure.size()), drop.cascade(), notices));
+        named.forEach(relation -> changes.add(new SchemaChange.DropRelation(relation.id())));
+        return changes;
+    }
+
+    Command bindTruncate(SchemaSyntax.Truncate truncate) {
+        List<RelationDefinition> tables = truncate.names().stream()
+                .map(context.getRelations()::resolveRelation)
+                .distinct()
+                .toList();
+        tables.forEach(table -> checkKind(table, ObjectKind.TABLE));
+        return new Command.ChangeSchema(
+                "TRUNCATE TABLE",
+                tables.stream()
+                        .<SchemaChange>map(table -> new SchemaChange.TruncateTable(table.id()))
+                        .toList(),
+                List.of());
+    }
+}

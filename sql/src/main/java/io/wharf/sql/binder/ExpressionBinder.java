@@ -1,0 +1,372 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.CastContext;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.ExpressionSyntax.SubqueryKind;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.parser.Collations;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the names and types of the expressions of one clause. */
+final class ExpressionBinder {
+    private final BindContext context;
+    private final Scope scope;
+    private final Clause clause;
+    private final Coercions coercions;
+    private final Comparisons comparisons;
+
+    ExpressionBinder(BindContext context, Scope scope, Clause clause) {
+        this.context = context;
+        this.scope = scope;
+        this.clause = clause;
+        this.coercions = context.getCoercions();
+        this.comparisons = new Comparisons(context);
+    }
+
+    BindContext getContext() {
+        return context;
+    }
+
+    Clause getClause() {
+        return clause;
+    }
+
+    ExpressionBinder withClause(Clause otherClause) {
+        return new ExpressionBinder(context, scope, otherClause);
+    }
+
+    /** Returns the bound expression. A quoted literal or a parameter may still have the type UNKNOWN. */
+    Expression bind(ExpressionSyntax syntax) {
+        context.enterNode();
+        try {
+            return bindNode(syntax);
+        } catch (WharfException error) {
+            throw context.locateError(error, syntax.offset());
+        } finally {
+            context.leaveNode();
+        }
+    }
+
+    List<Expression> bindAll(List<ExpressionSyntax> syntaxes) {
+        List<Expression> expressions = new ArrayList<>(syntaxes.size());
+        for (ExpressionSyntax syntax : syntaxes) {
+            expressions.add(bind(syntax));
+        }
+        return expressions;
+    }
+
+    Expression bindTyped(ExpressionSyntax syntax) {
+        return coercions.resolveUnknown(bind(syntax));
+    }
+
+    /** Binds the boolean argument of {@code construct}; TRUE if there is none. */
+    Expression bindCondition(@Nullable ExpressionSyntax syntax, String construct) {
+        return syntax == null
+                ? Expressions.TRUE
+                : coercions.coerceOperand(bind(syntax), SqlType.BOOLEAN, construct, syntax.offset());
+    }
+
+    /** Binds a value that is stored in {@code column}. */
+    Expression bindAssigned(ExpressionSyntax syntax, ColumnDefinition column) {
+        Expression value = syntax instanceof ExpressionSyntax.UntypedLiteral literal
+                ? new Expression.Constant(SqlType.UNKNOWN, literal.value())
+                : bind(syntax);
+        return coercions.coerceToColumn(value, column, syntax.offset());
+    }
+
+    List<SortExpression> bindSortItems(List<QuerySyntax.SortItem> items) {
+        List<SortExpression> keys = new ArrayList<>();
+        for (QuerySyntax.SortItem item : items) {
+            Expression key = bindTyped(item.expression());
+            Comparisons.checkComparable(key.type(), true);
+            keys.add(new SortExpression(key, item.descending(), item.nullsFirst()));
+        }
+        return keys;
+    }
+
+    /** Binds a select list or a RETURNING list. */
+    List<Field> bindSelectItems(List<QuerySyntax.SelectItem> items) {
+        List<Field> fields = new ArrayList<>();
+        for (QuerySyntax.SelectItem item : items) {
+            if (item.expression() instanceof ExpressionSyntax.Star star) {
+                try {
+                    scope.expandStar(star.qualifier())
+                            .forEach(field ->
+                                    fields.add(new Field(field.name(), referenceField(field.value(), star.offset()))));
+                } catch (WharfException error) {
+                    throw context.locateError(error, star.offset());
+                }
+            } else {
+                Expression value = bind(item.expression());
+                fields.add(new Field(ColumnNames.deriveName(item), value));
+            }
+        }
+        return fields;
+    }
+
+    private Expression referenceField(Expression value, int offset) {
+        context.repeatExpression(value);
+        return value instanceof Expression.Column column
+                ? context.recordOffset(new Expression.Column(column.symbol()), offset)
+                : value;
+    }
+
+    private Expression bindNode(ExpressionSyntax syntax) {
+        return switch (syntax) {
+            case ExpressionSyntax.ParameterReference parameter ->
+                context.getParameters().referenceParameter(parameter.number());
+            case ExpressionSyntax.IntegerLiteral literal ->
+                new Expression.Constant(
+                        literal.value() == (int) literal.value() ? SqlType.INTEGER : SqlType.BIGINT, literal.value());
+            case ExpressionSyntax.DecimalLiteral literal ->
+                new Expression.Constant(Coercions.findLiteralType(literal.value()), literal.value());
+            case ExpressionSyntax.BooleanLiteral literal -> literal.value() ? Expressions.TRUE : Expressions.FALSE;
+            case ExpressionSyntax.TypeCast cast -> bindCast(cast);
+            case ExpressionSyntax.UntypedLiteral literal ->
+                context.recordOffset(new Expression.Constant(SqlType.UNKNOWN, literal.value()), literal.offset());
+            case ExpressionSyntax.ColumnReference column ->
+                referenceField(scope.resolveColumn(column.name()), column.offset());
+            case ExpressionSyntax.Operator operator -> bindOperator(operator);
+            case ExpressionSyntax.FunctionCall call -> new CallBinder(this).bindCall(call);
+            case ExpressionSyntax.Logical logical -> bindLogical(logical);
+            case ExpressionSyntax.Negation negation -> new Expression.Not(bindCondition(negation.operand(), "NOT"));
+            case ExpressionSyntax.NullTest test -> bindNullTest(test);
+            case ExpressionSyntax.BooleanTest test -> bindBooleanTest(test);
+            case ExpressionSyntax.In in -> bindIn(in);
+            case ExpressionSyntax.Quantified quantified -> bindQuantified(quantified);
+            case ExpressionSyntax.Subquery subquery -> bindSubquery(subquery);
+            case ExpressionSyntax.SubqueryColumn column -> bindSubqueryColumn(column);
+            case ExpressionSyntax.Conditional conditional -> new ConditionalBinder(this).bindCase(conditional);
+            case ExpressionSyntax.ArrayLiteral array -> bindArray(array, null);
+            case ExpressionSyntax.Collate collate -> bindCollate(collate);
+            case ExpressionSyntax.ObjectIdentifierCast cast ->
+                throw WharfException.createUnsupported("type " + cast.typeName());
+            case ExpressionSyntax.FieldSelection _, ExpressionSyntax.Row _ ->
+                throw WharfException.createUnsupported("a composite value outside a comparison");
+            case ExpressionSyntax.Star _ -> throw WharfException.createUnsupported("a whole-row reference");
+            case ExpressionSyntax.NamedArgument _ ->
+                throw WharfException.createUnsupported("a named argument of this function");
+            case ExpressionSyntax.Default _ ->
+                throw new WharfException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+        };
+    }
+
+    private Expression bindCast(ExpressionSyntax.TypeCast cast) {
+        SqlType elementType = cast.type().elementType();
+        if (cast.operand() instanceof ExpressionSyntax.ArrayLiteral array && elementType != null) {
+            return bindArray(array, elementType);
+        }
+        if (cast.operand() instanceof ExpressionSyntax.UntypedLiteral literal) {
+            try {
+                return coercions.coerce(
+                        new Expression.Constant(SqlType.UNKNOWN, literal.value()), cast.type(), CastContext.EXPLICIT);
+            } catch (WharfException error) {
+                throw context.locateError(error, literal.offset());
+            }
+        }
+        return coercions.coerce(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
+    }
+
+    private Expression bindArray(ExpressionSyntax.ArrayLiteral array, @Nullable SqlType declaredType) {
+        if (array.elements().isEmpty() && declaredType == null) {
+            throw new WharfException(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array")
+                    .withHint("Explicitly cast to the desired type, for example ARRAY[]::integer[].");
+        }
+        List<Expression> elements = bindAll(array.elements());
+        SqlType elementType = declaredType != null ? declaredType : coercions.selectCommonType(elements, "ARRAY");
+        return new Expression.ArrayConstructor(
+                createArrayType(elementType), coercions.coerceAll(elements, elementType, CastContext.EXPLICIT));
+    }
+
+    private static SqlType createArrayType(SqlType elementType) {
+        if (elementType.elementType() != null) {
+            throw WharfException.createUnsupported("a multidimensional array");
+        }
+        return SqlType.createArray(elementType);
+    }
+
+    private Expression bindCollate(ExpressionSyntax.Collate collate) {
+        Collations.checkCollation(collate.collationName());
+        Expression operand = bind(collate.operand());
+        if (!Coercions.isUnknown(operand) && !Comparisons.isDirectlyComparable(operand.type(), SqlType.TEXT)) {
+            throw new WharfException(
+                    SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + operand.type());
+        }
+        return operand;
+    }
+
+    private Expression bindLogical(ExpressionSyntax.Logical logical) {
+        List<Expression> operands = new ArrayList<>();
+        for (ExpressionSyntax operand : logical.operands()) {
+            operands.add(bindCondition(operand, logical.conjunction() ? "AND" : "OR"));
+        }
+        return logical.conjunction() ? Expressions.combineConjuncts(operands) : new Expression.Or(operands);
+    }
+
+    private Expression bindOperator(ExpressionSyntax.Operator operator) {
+        ExpressionSyntax left = operator.left();
+        String symbol = operator.symbol();
+        if (left == null || !Comparisons.isComparison(symbol)) {
+            return new CallBinder(this)
+                    .createOperatorCall(
+                            symbol,
+                            left == null
+                                    ? List.of(bind(operator.right()))
+                                    : List.of(bind(left), bind(operator.right())));
+        }
+        List<Expression> leftFields = bindFields(left);
+        if (left instanceof ExpressionSyntax.Row
+                && operator.right() instanceof ExpressionSyntax.Subquery subquery
+                && subquery.kind() == SubqueryKind.SCALAR) {
+            return comparisons.compareRows(
+                    symbol,
+                    leftFields,
+                    IntStream.range(0, leftFields.size())
+                            .mapToObj(index -> bind(new ExpressionSyntax.SubqueryColumn(
+                                    subquery.query(), index, leftFields.size(), subquery.offset())))
+                            .toList());
+        }
+        return comparisons.compareRows(symbol, leftFields, bindFields(operator.right()));
+    }
+
+    /** Binds the fields of a row constructor, or a scalar as a single field. */
+    private List<Expression> bindFields(ExpressionSyntax syntax) {
+        return syntax instanceof ExpressionSyntax.Row row ? bindAll(row.fields()) : List.of(bind(syntax));
+    }
+
+    private Expression bindNullTest(ExpressionSyntax.NullTest test) {
+        List<Expression> tests = new ArrayList<>();
+        for (Expression field : bindFields(test.operand())) {
+            boolean isUntypedParameter = field instanceof Expression.Parameter && Coercions.isUnknown(field);
+            if (isUntypedParameter) {
+                context.getParameters().markUsedWithoutType();
+            }
+            Expression isNull = new Expression.IsNull(isUntypedParameter ? field : coercions.resolveUnknown(field));
+            tests.add(test.negated() ? new Expression.Not(isNull) : isNull);
+        }
+        return Expressions.combineConjuncts(tests);
+    }
+
+    private Expression bindBooleanTest(ExpressionSyntax.BooleanTest test) {
+        String construct = (test.negated() ? "IS NOT " : "IS ")
+                + Objects.toString(test.value(), "unknown").toUpperCase(Locale.ROOT);
+        return new Expression.Comparison(
+                test.negated() ? ComparisonOperator.DISTINCT : ComparisonOperator.NOT_DISTINCT,
+                bindCondition(test.operand(), construct),
+                new Expression.Constant(SqlType.BOOLEAN, test.value()));
+    }
+
+    private Expression bindIn(ExpressionSyntax.In in) {
+        if (!(in.operand() instanceof ExpressionSyntax.Row)) {
+            return comparisons.createInList(bind(in.operand()), bindAll(in.items()));
+        }
+        return Comparisons.combineAlternatives(in.items().stream()
+                .map(item -> comparisons.compareRows("=", bindFields(in.operand()), bindFields(item)))
+                .toList());
+    }
+
+    private Expression bindQuantified(ExpressionSyntax.Quantified quantified) {
+        String symbol = quantified.symbol();
+        if (!Comparisons.isComparison(symbol)) {
+            return bindQuantifiedOperator(quantified);
+        }
+        if (quantified.right() instanceof ExpressionSyntax.Subquery subquery
+                && subquery.kind() == SubqueryKind.SCALAR) {
+            return comparisons.compareWithQuery(
+                    symbol,
+                    quantified.all(),
+                    bindFields(quantified.left()),
+                    QueryBinder.bindQuery(context, subquery.query(), scope));
+        }
+        return comparisons.compareWithArray(
+                symbol, quantified.all(), bind(quantified.left()), bind(quantified.right()));
+    }
+
+    /** Binds, for example, {@code a LIKE ANY (patterns)} as {@code TRUE = ANY (SELECT a LIKE p FROM unnest(patterns) p)}. */
+    private Expression bindQuantifiedOperator(ExpressionSyntax.Quantified quantified) {
+        CallBinder calls = new CallBinder(this);
+        Expression left = coercions.resolveUnknown(bind(quantified.left()));
+        if (quantified.right() instanceof ExpressionSyntax.ArrayLiteral array
+                && !array.elements().isEmpty()) {
+            List<Expression> terms = bindAll(array.elements()).stream()
+                    .map(element -> coercions.coerce(
+                            calls.createOperatorCall(
+                                    quantified.symbol(), List.of(context.repeatExpression(left), element)),
+                            SqlType.BOOLEAN,
+                            CastContext.IMPLICIT))
+                    .toList();
+            return quantified.all() ? Expressions.combineConjuncts(terms) : Comparisons.combineAlternatives(terms);
+        }
+        if (quantified.right() instanceof ExpressionSyntax.Subquery subquery
+                && subquery.kind() == SubqueryKind.SCALAR) {
+            return testEachRow(quantified, left, bindSingleColumnQuery(subquery.query()));
+        }
+        Expression bound = bind(quantified.right());
+        Expression array = Coercions.isUnknown(bound)
+                ? coercions.coerce(bound, SqlType.createArray(SqlType.TEXT), CastContext.IMPLICIT)
+                : bound;
+        Expression test = testEachRow(
+                quantified, left, SetReturningCalls.createTableFunction(context, "unnest", List.of(array), false));
+        return new Expression.Case(
+                SqlType.BOOLEAN,
+                List.of(new Expression.When(
+                        new Expression.IsNull(context.repeatExpression(array)), Coercions.createNull(SqlType.BOOLEAN))),
+                test);
+    }
+
+    private Expression testEachRow(ExpressionSyntax.Quantified quantified, Expression left, Plan rows) {
+        Expression test = new CallBinder(this)
+                .createOperatorCall(
+                        quantified.symbol(),
+                        List.of(left, new Expression.Column(rows.outputs().getFirst())));
+        return comparisons.compareWithQuery(
+                "=", quantified.all(), List.of(Expressions.TRUE), new BoundQuery(rows, List.of("test"), List.of(test)));
+    }
+
+    private Expression bindSubquery(ExpressionSyntax.Subquery subquery) {
+        if (subquery.kind() == SubqueryKind.EXISTS) {
+            return new Expression.Exists(
+                    QueryBinder.bindQuery(context, subquery.query(), scope).toPlan(context));
+        }
+        Plan query = bindSingleColumnQuery(subquery.query());
+        SqlType type = query.outputs().getFirst().type();
+        return subquery.kind() == SubqueryKind.ARRAY
+                ? new Expression.ArraySubquery(createArrayType(type), query)
+                : new Expression.ScalarSubquery(type, query);
+    }
+
+    private Plan bindSingleColumnQuery(QuerySyntax syntax) {
+        Plan query = QueryBinder.bindQuery(context, syntax, scope).toPlan(context);
+        if (query.outputs().size() != 1) {
+            throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+        }
+        return query;
+    }
+
+    private Expression bindSubqueryColumn(ExpressionSyntax.SubqueryColumn column) {
+        BoundQuery query = QueryBinder.bindQuery(context, column.query(), scope);
+        if (query.outputs().size() != column.columnCount()) {
+            throw new WharfException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+        }
+        if (column.columnCount() > 1 && Plans.isVolatile(query.input())) {
+            throw WharfException.createUnsupported("a volatile function in a subquery that yields a row");
+        }
+        Expression output = coercions.resolveUnknown(query.outputs().get(column.columnIndex()));
+        return new Expression.ScalarSubquery(
+                output.type(), Projection.projectOutputs(context, query.input(), List.of(output)));
+    }
+}

@@ -1,0 +1,213 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.TableSyntax;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.SetFunction;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the items of a FROM clause. */
+final class FromBinder {
+    /** The rows of some FROM items and the names of their columns. */
+    record Source(Plan plan, Namespace namespace) {}
+
+    private static final Plan SINGLE_ROW = new Plan.Values(List.of(), List.of(List.of()));
+
+    private final BindContext context;
+    private final Scope outer;
+
+    FromBinder(BindContext context, Scope outer) {
+        this.context = context;
+        this.outer = outer;
+    }
+
+    static Plan createCrossJoin(Plan left, Plan right) {
+        return left.equals(SINGLE_ROW)
+                ? right
+                : new Plan.Join(Plan.JoinKind.INNER, left, right, Expressions.TRUE, isLateral(left, right));
+    }
+
+    private static boolean isLateral(Plan left, Plan right) {
+        return !(right instanceof Plan.TableScan) && !Collections.disjoint(Plans.getFreeSymbols(right), left.outputs());
+    }
+
+    Source bindTables(List<TableSyntax> tables) {
+        Source source = new Source(SINGLE_ROW, Namespace.EMPTY);
+        for (TableSyntax table : tables) {
+            context.enterNode();
+            Source next = bindTable(table, source.namespace());
+            source = new Source(
+                    createCrossJoin(source.plan(), next.plan()),
+                    source.namespace().concatenate(next.namespace()));
+        }
+        tables.forEach(_ -> context.leaveNode());
+        return source;
+    }
+
+    /** {@code preceding} holds the items to the left, which a lateral item may refer to. */
+    private Source bindTable(TableSyntax table, Namespace preceding) {
+        return switch (table) {
+            case TableSyntax.NamedTable named -> bindNamedTable(named);
+            case TableSyntax.DerivedTable derived -> {
+                BoundQuery query = QueryBinder.bindQuery(
+                        context, derived.query(), derived.lateral() ? outer.createChild(preceding) : outer);
+                Plan plan = query.toPlan(context);
+                yield new Source(
+                        plan,
+                        nameColumns(
+                                Field.createAll(query.names(), Field.referenceSymbols(plan.outputs())),
+                                derived.alias(),
+                                "unnamed_subquery_" + preceding.relations().size()));
+            }
+            case TableSyntax.FunctionTable function -> bindFunctionTable(function, preceding);
+            case TableSyntax.JoinedTable join -> bindJoin(join, preceding);
+            case TableSyntax.AliasedJoin aliased -> {
+                Source join = bindTable(aliased.join(), preceding);
+                yield new Source(
+                        join.plan(),
+                        nameColumns(
+                                join.namespace().fields(),
+                                aliased.alias(),
+                                aliased.alias().name()));
+            }
+        };
+    }
+
+    private static Namespace nameColumns(List<Field> fields, TableSyntax.@Nullable Alias alias, String defaultName) {
+        return Namespace.of(alias == null ? defaultName : alias.name(), renameFields(fields, alias));
+    }
+
+    private static List<Field> renameFields(List<Field> fields, TableSyntax.@Nullable Alias alias) {
+        return alias == null || alias.columnNames().isEmpty()
+                ? fields
+                : Field.createAll(
+                        ColumnNames.applyAliases(
+                                fields.stream().map(Field::name).toList(),
+                                alias.columnNames(),
+                                "table \"" + alias.name() + "\""),
+                        fields.stream().map(Field::value).toList());
+    }
+
+    private Source bindNamedTable(TableSyntax.NamedTable table) {
+        QualifiedName name = table.name();
+        TableSyntax.Alias alias = table.alias();
+        CommonTables.Entry commonTable = name.getQualifier() == null ? outer.findCommonTable(name.getLastPart()) : null;
+        if (commonTable != null) {
+            BoundQuery scan = commonTable.createScan(context);
+            return new Source(
+                    scan.input(),
+                    nameColumns(Field.createAll(scan.names(), scan.outputs()), alias, name.getLastPart()));
+        }
+        RelationResolver relations = context.getRelations();
+        RelationDefinition relation = relations.resolveScanned(name);
+        Plan plan = switch (relation) {
+            case TableDefinition definition ->
+                RelationResolver.isSystemSchema(definition.schemaName())
+                        ? context.createSystemScan(definition)
+                        : context.createScan(definition, false);
+            case ViewDefinition view -> relations.expandView(view);
+        };
+        List<Expression> columns = Field.referenceSymbols(plan.outputs());
+        List<Expression> primaryKey = relation instanceof TableDefinition definition
+                ? definition.primaryKey().stream().map(columns::get).toList()
+                : List.of();
+        List<Field> fields = renameFields(relations.nameColumns(relation, columns), alias);
+        return new Source(
+                plan,
+                Namespace.of(
+                        alias == null
+                                ? new Namespace.Relation(
+                                        name.getLastPart(),
+                                        Objects.requireNonNullElse(name.getQualifier(), relation.schemaName()),
+                                        fields,
+                                        primaryKey)
+                                : new Namespace.Relation(alias.name(), null, fields, primaryKey)));
+    }
+
+    private Source bindFunctionTable(TableSyntax.FunctionTable table, Namespace preceding) {
+        ExpressionBinder binder =
+                new ExpressionBinder(context, outer.createChild(preceding), Clause.of("functions in FROM"));
+        String name = CallBinder.resolveName(table.call());
+        List<String> names = new ArrayList<>(List.of(name));
+        Plan plan;
+        if (FunctionCatalog.isTableFunction(name)) {
+            List<Expression> arguments = binder.bindAll(table.call().arguments());
+            if (name.equals("unnest") && arguments.size() > 1) {
+                plan = unnestArrays(arguments, table.withOrdinality());
+                names.addAll(Collections.nCopies(arguments.size() - 1, name));
+            } else {
+                plan = SetReturningCalls.createTableFunction(context, name, arguments, table.withOrdinality());
+                names = new ArrayList<>(
+                        FunctionCatalog.resolveTableFunction(name, Coercions.getTypes(arguments)).columns().stream()
+                                .map(SetFunction.Column::name)
+                                .toList());
+            }
+        } else {
+            Expression value = binder.bindTyped(table.call());
+            plan = Projection.projectOutputs(
+                    context,
+                    SINGLE_ROW,
+                    table.withOrdinality()
+                            ? List.of(value, new Expression.Constant(SqlType.BIGINT, 1L))
+                            : List.of(value));
+        }
+        if (table.alias() != null && names.equals(List.of(name))) {
+            names.set(0, table.alias().name());
+        }
+        if (table.withOrdinality()) {
+            names.add("ordinality");
+        }
+        return new Source(
+                plan, nameColumns(Field.createAll(names, Field.referenceSymbols(plan.outputs())), table.alias(), name));
+    }
+
+    private Plan unnestArrays(List<Expression> arrays, boolean withOrdinality) {
+        if (withOrdinality) {
+            throw WharfException.createUnsupported("unnest of several arrays WITH ORDINALITY");
+        }
+        SetReturningCalls calls = new SetReturningCalls(context);
+        List<Expression> elements = arrays.stream()
+                .map(array -> calls.addCall("unnest", List.of(array)))
+                .toList();
+        return Projection.projectOutputs(context, calls.buildPlan(SINGLE_ROW, elements), elements);
+    }
+
+    private Source bindJoin(TableSyntax.JoinedTable join, Namespace preceding) {
+        context.enterNode();
+        Source left = bindTable(join.left(), preceding);
+        Source right = bindTable(join.right(), preceding.concatenate(left.namespace()));
+        context.leaveNode();
+        boolean lateral = isLateral(left.plan(), right.plan());
+        if (lateral && (join.kind() == Plan.JoinKind.RIGHT || join.kind() == Plan.JoinKind.FULL)) {
+            throw new WharfException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+        }
+        Namespace namespace = left.namespace().concatenate(right.namespace());
+        Expression condition;
+        if (join.natural() || !join.usingColumns().isEmpty()) {
+            UsingColumns using = new UsingColumns(
+                    context, join, left.namespace().fields(), right.namespace().fields());
+            condition = using.getCondition();
+            namespace = new Namespace(namespace.relations(), using.getFields());
+        } else {
+            condition = new ExpressionBinder(context, outer.createChild(namespace), Clause.of("JOIN conditions"))
+                    .bindCondition(join.condition(), "JOIN/ON");
+        }
+        return new Source(new Plan.Join(join.kind(), left.plan(), right.plan(), condition, lateral), namespace);
+    }
+}

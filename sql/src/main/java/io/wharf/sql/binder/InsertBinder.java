@@ -1,0 +1,169 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.WriteSyntax;
+import io.wharf.sql.binder.WriteBinder.Operation;
+import io.wharf.sql.binder.WriteTarget.RowChange;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Binds INSERT. ON CONFLICT is a left join of the proposed rows to the table on its primary key. */
+final class InsertBinder {
+    private final BindContext context;
+    private final WriteTarget target;
+    private final TableDefinition table;
+    private final Scope outer;
+
+    InsertBinder(BindContext context, WriteTarget target, Scope outer) {
+        this.context = context;
+        this.target = target;
+        this.table = target.getTable();
+        this.outer = outer;
+    }
+
+    /** Returns the plain insert of {@code rows} into the columns {@code columnNames} of {@code table}. */
+    static Write createInsert(
+            BindContext context, TableDefinition table, List<Identifier> columnNames, BoundQuery rows) {
+        InsertBinder binder = new InsertBinder(context, new WriteTarget(context, table, null), Scope.EMPTY);
+        return WriteBinder.createWrite(
+                context, table, binder.insertRows(binder.completeRows(columnNames, rows), List.of()), plan -> plan);
+    }
+
+    Operation bindInsert(WriteSyntax.Insert insert, List<QuerySyntax.SelectItem> returning) {
+        BoundQuery rows = bindRows(insert);
+        WriteSyntax.OnConflict onConflict = insert.onConflict();
+        if (onConflict != null) {
+            checkConflictTarget(onConflict);
+        }
+        return onConflict == null || table.primaryKey().isEmpty()
+                ? insertRows(rows, returning)
+                : upsertRows(rows.toPlan(context), onConflict, returning);
+    }
+
+    /** Returns the proposed rows, with exactly the table's columns. */
+    private BoundQuery bindRows(WriteSyntax.Insert insert) {
+        QuerySyntax source = insert.source();
+        if (source == null) {
+            return bindValues(List.of(), List.of(List.of()));
+        }
+        if (source.isBare() && source.body() instanceof QuerySyntax.ValuesList values) {
+            return bindValues(insert.columnNames(), values.rows());
+        }
+        return completeRows(insert.columnNames(), QueryBinder.bindQuery(context, source, outer));
+    }
+
+    private BoundQuery bindValues(List<Identifier> columnNames, List<List<ExpressionSyntax>> syntaxRows) {
+        ExpressionBinder binder = new ExpressionBinder(context, outer, Clause.of("VALUES"));
+        List<Integer> indexes =
+                target.resolveInsertColumns(columnNames, syntaxRows.getFirst().size());
+        List<List<Expression>> rows = new ArrayList<>(syntaxRows.size());
+        for (List<ExpressionSyntax> row : syntaxRows) {
+            QueryBinder.checkRowLength(context, row, indexes.size());
+            rows.add(target.bindRow(indexes, row, binder));
+        }
+        return BoundQuery.of(new Plan.Values(context.createSymbols(table.getColumnTypes()), rows), List.of());
+    }
+
+    private BoundQuery completeRows(List<Identifier> columnNames, BoundQuery query) {
+        List<Integer> indexes =
+                target.resolveInsertColumns(columnNames, query.outputs().size());
+        return new BoundQuery(query.input(), List.of(), target.completeRow(indexes, position -> {
+            Expression value = query.outputs().get(position);
+            return context.getCoercions()
+                    .coerceToColumn(value, table.columns().get(indexes.get(position)), context.findOffset(value));
+        }));
+    }
+
+    private Operation insertRows(BoundQuery rows, List<QuerySyntax.SelectItem> returning) {
+        RowChange change = new RowChange(
+                rows.input(),
+                Coercions.createNull(SqlType.BIGINT),
+                Expressions.TRUE,
+                target.createNullRow(),
+                rows.outputs());
+        return new Operation(
+                Write.Kind.INSERT,
+                Write.RepeatPolicy.FAIL,
+                target.projectChange(change, returning, outer, namespace -> namespace, null),
+                null);
+    }
+
+    private void checkConflictTarget(WriteSyntax.OnConflict onConflict) {
+        String constraintName = onConflict.constraintName();
+        if (constraintName != null
+                && (table.primaryKey().isEmpty() || !constraintName.equals(table.name() + "_pkey"))) {
+            throw new WharfException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "constraint \"" + constraintName + "\" for table \"" + table.name() + "\" does not exist");
+        }
+        Set<Integer> indexes =
+                onConflict.columnNames().stream().map(target::resolveColumn).collect(Collectors.toSet());
+        if (!indexes.isEmpty() && !indexes.equals(Set.copyOf(table.primaryKey()))) {
+            throw new WharfException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+        }
+    }
+
+    private Operation upsertRows(
+            Plan source, WriteSyntax.OnConflict onConflict, List<QuerySyntax.SelectItem> returning) {
+        Plan.TableScan scan = context.createScan(table, true);
+        List<Expression> proposedRow = Field.referenceSymbols(source.outputs());
+        List<Expression> oldRow = Field.referenceSymbols(scan.columns());
+        Expression keyEquality = Expressions.combineConjuncts(table.primaryKey().stream()
+                .<Expression>map(index ->
+                        new Expression.Comparison(ComparisonOperator.EQUAL, proposedRow.get(index), oldRow.get(index)))
+                .toList());
+        Plan join = new Plan.Join(Plan.JoinKind.LEFT, source, scan, keyEquality, false);
+        Expression isNew = new Expression.IsNull(WriteTarget.getAddress(scan));
+        KeyRestriction restriction = new KeyRestriction(source, KeyRestriction.selectKey(table, proposedRow));
+        if (onConflict.assignments().isEmpty()) {
+            RowChange change = new RowChange(
+                    new Plan.Filter(join, isNew),
+                    Coercions.createNull(SqlType.BIGINT),
+                    Expressions.TRUE,
+                    oldRow,
+                    proposedRow);
+            return new Operation(
+                    Write.Kind.INSERT,
+                    Write.RepeatPolicy.SKIP_REPEATED_KEY,
+                    target.projectChange(change, returning, outer, namespace -> namespace, null),
+                    restriction);
+        }
+        context.getRelations().recordScan(table);
+        Scope scope = outer.createChild(target.nameRow(oldRow).concatenate(target.nameRow("excluded", proposedRow)));
+        List<Expression> updatedRow = target.bindUpdatedRow(
+                onConflict.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
+        Expression condition =
+                new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(onConflict.where(), "WHERE");
+        List<Expression> newRow = IntStream.range(0, oldRow.size())
+                .mapToObj(index -> target.isExactKeyColumn(index)
+                                && updatedRow.get(index).equals(oldRow.get(index))
+                        ? proposedRow.get(index)
+                        : WriteTarget.selectValue(
+                                List.of(new Expression.When(isNew, proposedRow.get(index))), updatedRow.get(index)))
+                .toList();
+        Plan rows = SelectBinder.createFilter(
+                join, WriteTarget.selectValue(List.of(new Expression.When(isNew, Expressions.TRUE)), condition));
+        RowChange change = new RowChange(rows, WriteTarget.getAddress(scan), Expressions.TRUE, oldRow, newRow);
+        return new Operation(
+                Write.Kind.INSERT,
+                Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION,
+                target.projectChange(change, returning, outer, namespace -> namespace, null),
+                KeyRestriction.keepsKey(table, updatedRow, oldRow, restriction.keys()) ? restriction : null);
+    }
+}

@@ -1,0 +1,252 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.WriteSyntax;
+import io.wharf.sql.ast.WriteSyntax.MatchKind;
+import io.wharf.sql.ast.WriteSyntax.MergeClause;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds MERGE as a join of the source to the target, over which CASE expressions pick each row's action. */
+final class MergeBinder {
+    /** One WHEN clause other than DO NOTHING. {@code condition} holds for exactly the rows that it handles. */
+    private record Action(Expression condition, String name, List<Expression> row) {}
+
+    private final BindContext context;
+    private final WriteTarget target;
+    private final TableDefinition table;
+    private final Scope outer;
+    private final WriteSyntax.Merge merge;
+    private final FromBinder.Source source;
+    private final Plan.TableScan scan;
+    private final List<Expression> oldRow;
+
+    MergeBinder(BindContext context, WriteTarget target, Scope outer, WriteSyntax.Merge merge) {
+        this.context = context;
+        this.target = target;
+        this.table = target.getTable();
+        this.outer = outer;
+        this.merge = merge;
+        this.source = new FromBinder(context, outer).bindTables(List.of(merge.source()));
+        this.scan = context.createScan(table, true);
+        this.oldRow = Field.referenceSymbols(scan.columns());
+    }
+
+    WriteBinder.Operation bindMerge(List<QuerySyntax.SelectItem> returning) {
+        context.getRelations().recordScan(table);
+        Expression condition =
+                createBinder(MatchKind.MATCHED, "JOIN conditions").bindCondition(merge.condition(), "JOIN/ON");
+        Map<MatchKind, Expression> matchTests = new HashMap<>();
+        Plan rows = joinSourceToTarget(condition, matchTests);
+        List<Expression> conditions = bindClauseConditions(matchTests);
+        boolean everyRowActs = matchTests.keySet().stream().allMatch(this::hasClause)
+                && merge.clauses().stream().allMatch(clause -> clause.condition() == null && clause.action() != null);
+        if (!everyRowActs) {
+            rows = selectActingRows(rows, conditions);
+        }
+        List<Action> actions = IntStream.range(0, conditions.size())
+                .filter(index -> merge.clauses().get(index).action() != null)
+                .mapToObj(index -> bindAction(merge.clauses().get(index), conditions.get(index)))
+                .toList();
+        List<Expression> sourceKey = findSourceKey(condition);
+        boolean keepsKey = sourceKey != null
+                && actions.stream().allMatch(action -> KeyRestriction.keepsKey(table, action.row(), oldRow, sourceKey));
+        // The row of a DELETE is needed only by RETURNING. An INSERT comes first, as in the plan of an upsert.
+        List<Action> rowActions = actions.stream()
+                .filter(action -> !returning.isEmpty() || !action.name().equals("DELETE"))
+                .sorted(Comparator.comparing(action -> !action.name().equals("INSERT")))
+                .toList();
+        List<Expression> newRow = IntStream.range(0, oldRow.size())
+                .mapToObj(index -> selectByAction(
+                        rowActions,
+                        action -> action.row().get(index),
+                        Coercions.createNull(oldRow.get(index).type())))
+                .toList();
+        Expression insertsRow = selectByAction(
+                actions,
+                action -> action.name().equals("DELETE") ? Expressions.FALSE : Expressions.TRUE,
+                Expressions.FALSE);
+        Expression actionName = selectByAction(
+                actions,
+                action -> new Expression.Constant(SqlType.TEXT, action.name()),
+                Coercions.createNull(SqlType.TEXT));
+        BoundQuery query = target.projectChange(
+                new WriteTarget.RowChange(rows, WriteTarget.getAddress(scan), insertsRow, oldRow, newRow),
+                returning,
+                outer,
+                source.namespace()::concatenate,
+                actionName);
+        return new WriteBinder.Operation(
+                Write.Kind.MERGE,
+                Write.RepeatPolicy.FAIL,
+                query,
+                keepsKey && sourceKey != null ? new KeyRestriction(source.plan(), sourceKey) : null);
+    }
+
+    private boolean hasClause(MatchKind matchKind) {
+        return merge.clauses().stream().anyMatch(clause -> clause.matchKind() == matchKind);
+    }
+
+    private ExpressionBinder createBinder(MatchKind matchKind, String clauseName) {
+        Namespace namespace = switch (matchKind) {
+            case MATCHED -> source.namespace().concatenate(target.nameRow(oldRow));
+            case NOT_MATCHED_BY_TARGET -> source.namespace();
+            case NOT_MATCHED_BY_SOURCE -> target.nameRow(oldRow);
+        };
+        return new ExpressionBinder(context, outer.createChild(namespace), Clause.of(clauseName));
+    }
+
+    /** Builds the join, and puts into {@code matchTests} the test for each kind of row that it yields. */
+    private Plan joinSourceToTarget(Expression condition, Map<MatchKind, Expression> matchTests) {
+        Plan left = source.plan();
+        boolean keepsSourceRows = hasClause(MatchKind.NOT_MATCHED_BY_TARGET);
+        boolean keepsTargetRows = hasClause(MatchKind.NOT_MATCHED_BY_SOURCE);
+        if (keepsSourceRows) {
+            matchTests.put(MatchKind.NOT_MATCHED_BY_TARGET, new Expression.IsNull(WriteTarget.getAddress(scan)));
+        }
+        if (keepsTargetRows) {
+            Projection marked = Projection.extendInput(context, left);
+            matchTests.put(
+                    MatchKind.NOT_MATCHED_BY_SOURCE,
+                    new Expression.IsNull(new Expression.Column(marked.add(Expressions.TRUE))));
+            left = marked.build();
+        }
+        matchTests.put(
+                MatchKind.MATCHED,
+                Expressions.combineConjuncts(Arrays.stream(MatchKind.values())
+                        .filter(matchTests::containsKey)
+                        .map(matchTests::get)
+                        .<Expression>map(Expression.Not::new)
+                        .toList()));
+        return new Plan.Join(
+                keepsTargetRows ? Plan.JoinKind.FULL : keepsSourceRows ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER,
+                left,
+                scan,
+                condition,
+                false);
+    }
+
+    private List<Expression> bindClauseConditions(Map<MatchKind, Expression> matchTests) {
+        Set<MatchKind> exhaustedKinds = new HashSet<>();
+        List<Expression> conditions = new ArrayList<>();
+        for (MergeClause clause : merge.clauses()) {
+            if (exhaustedKinds.contains(clause.matchKind())) {
+                throw new WharfException(
+                        SqlState.SYNTAX_ERROR, "unreachable WHEN clause specified after unconditional WHEN clause");
+            }
+            Expression matchTest = Objects.requireNonNull(matchTests.get(clause.matchKind()));
+            if (clause.condition() == null) {
+                exhaustedKinds.add(clause.matchKind());
+                conditions.add(matchTest);
+            } else {
+                // CASE, unlike AND, keeps the condition from raising an error on rows of another kind.
+                Expression condition = createBinder(clause.matchKind(), "MERGE WHEN conditions")
+                        .bindCondition(clause.condition(), "WHEN");
+                conditions.add(
+                        WriteTarget.selectValue(List.of(new Expression.When(matchTest, condition)), Expressions.FALSE));
+            }
+        }
+        return conditions;
+    }
+
+    /** Computes each row's first applicable clause, drops the rows with no action, and makes {@code conditions} exclusive. */
+    private Plan selectActingRows(Plan rows, List<Expression> conditions) {
+        List<Expression.When> whens = new ArrayList<>();
+        for (int index = 0; index < conditions.size(); index++) {
+            whens.add(new Expression.When(
+                    conditions.get(index),
+                    new Expression.Constant(
+                            SqlType.INTEGER,
+                            merge.clauses().get(index).action() == null ? null : (Object) (long) index)));
+        }
+        Projection projection = Projection.extendInput(context, rows);
+        Expression clauseIndex = new Expression.Column(
+                projection.add(new Expression.Case(SqlType.INTEGER, whens, Coercions.createNull(SqlType.INTEGER))));
+        for (int index = 0; index < conditions.size(); index++) {
+            conditions.set(
+                    index,
+                    new Expression.Comparison(
+                            ComparisonOperator.EQUAL,
+                            clauseIndex,
+                            whens.get(index).result()));
+        }
+        return new Plan.Filter(projection.build(), new Expression.Not(new Expression.IsNull(clauseIndex)));
+    }
+
+    private Action bindAction(MergeClause clause, Expression condition) {
+        if (clause.action() instanceof WriteSyntax.Update update) {
+            return new Action(
+                    condition,
+                    "UPDATE",
+                    target.bindUpdatedRow(update.assignments(), oldRow, createBinder(clause.matchKind(), "UPDATE")));
+        }
+        if (clause.action() instanceof WriteSyntax.Insert insert) {
+            List<ExpressionSyntax> values =
+                    insert.source() != null && insert.source().body() instanceof QuerySyntax.ValuesList list
+                            ? list.rows().getFirst()
+                            : List.of();
+            return new Action(
+                    condition,
+                    "INSERT",
+                    target.bindRow(
+                            target.resolveInsertColumns(insert.columnNames(), values.size()),
+                            values,
+                            createBinder(clause.matchKind(), "VALUES")));
+        }
+        return new Action(condition, "DELETE", oldRow);
+    }
+
+    private static Expression selectByAction(
+            List<Action> actions, Function<Action, Expression> value, Expression valueWithoutActions) {
+        return actions.isEmpty()
+                ? valueWithoutActions
+                : WriteTarget.selectValue(
+                        actions.subList(0, actions.size() - 1).stream()
+                                .map(action -> new Expression.When(action.condition(), value.apply(action)))
+                                .toList(),
+                        value.apply(actions.getLast()));
+    }
+
+    /** Returns the source expressions that {@code condition} equates with the key columns; null unless all have one. */
+    private @Nullable List<Expression> findSourceKey(Expression condition) {
+        Map<Expression, Expression> partners = new HashMap<>();
+        for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+            if (conjunct instanceof Expression.Comparison comparison
+                    && comparison.operator() == ComparisonOperator.EQUAL) {
+                if (dependsOnlyOnSource(comparison.left())) {
+                    partners.putIfAbsent(comparison.right(), comparison.left());
+                } else if (dependsOnlyOnSource(comparison.right())) {
+                    partners.putIfAbsent(comparison.left(), comparison.right());
+                }
+            }
+        }
+        List<Expression> key = KeyRestriction.selectKey(table, oldRow);
+        return hasClause(MatchKind.NOT_MATCHED_BY_SOURCE) || !partners.keySet().containsAll(key)
+                ? null
+                : key.stream().map(partners::get).toList();
+    }
+
+    private boolean dependsOnlyOnSource(Expression expression) {
+        return source.plan().outputs().containsAll(Expressions.getReferencedSymbols(expression));
+    }
+}

@@ -1,0 +1,61 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.sql.plan.Expression;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that some FROM items make visible.
+ *
+ * @param relations what a qualified name can refer to
+ * @param fields what an unqualified name can refer to, in the order of {@code *}
+ */
+record Namespace(List<Relation> relations, List<Field> fields) {
+    static final Namespace EMPTY = new Namespace(List.of(), List.of());
+
+    /**
+     * A table, subquery or function under its alias.
+     *
+     * @param schemaName present only for a table or view without an alias
+     * @param primaryKey the key columns of a table; otherwise empty
+     */
+    record Relation(String name, @Nullable String schemaName, List<Field> fields, List<Expression> primaryKey) {}
+
+    static Namespace of(Relation relation) {
+        return new Namespace(List.of(relation), relation.fields());
+    }
+
+    static Namespace of(String relationName, List<Field> fields) {
+        return of(new Relation(relationName, null, fields, List.of()));
+    }
+
+    /** Returns these relations with their columns reachable only by qualified names. */
+    Namespace hideFields() {
+        return new Namespace(relations, List.of());
+    }
+
+    boolean hasRelation(String name) {
+        return relations.stream().anyMatch(relation -> relation.name().equals(name));
+    }
+
+    Namespace concatenate(Namespace other) {
+        for (Relation relation : relations) {
+            for (Relation otherRelation : other.relations) {
+                boolean inDifferentSchemas = relation.schemaName() != null
+                        && otherRelation.schemaName() != null
+                        && !relation.schemaName().equals(otherRelation.schemaName());
+                if (relation.name().equals(otherRelation.name()) && !inDifferentSchemas) {
+                    throw new WharfException(
+                            SqlState.DUPLICATE_ALIAS,
+                            "table name \"" + relation.name() + "\" specified more than once");
+                }
+            }
+        }
+        return new Namespace(
+                Stream.concat(relations.stream(), other.relations.stream()).toList(),
+                Stream.concat(fields.stream(), other.fields.stream()).toList());
+    }
+}

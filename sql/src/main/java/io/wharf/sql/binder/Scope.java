@@ -1,0 +1,96 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.plan.Expression;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The columns and common tables that are visible at one query level, and those of the levels around it. */
+record Scope(@Nullable Scope parent, Namespace namespace, Map<String, CommonTables.Entry> commonTables) {
+    static final Scope EMPTY = new Scope(null, Namespace.EMPTY, Map.of());
+
+    Scope createChild(Namespace childNamespace) {
+        return new Scope(this, childNamespace, Map.of());
+    }
+
+    CommonTables.@Nullable Entry findCommonTable(String name) {
+        CommonTables.Entry entry = commonTables.get(name);
+        return entry != null || parent == null ? entry : parent.findCommonTable(name);
+    }
+
+    Expression resolveColumn(QualifiedName name) {
+        String columnName = name.getLastPart();
+        if (name.getQualifier() != null) {
+            Field field = findField(
+                    resolveRelation(name.parts().subList(0, name.parts().size() - 1))
+                            .fields(),
+                    columnName);
+            if (field == null) {
+                throw new WharfException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column " + name.getQualifier() + "." + columnName + " does not exist");
+            }
+            return field.value();
+        }
+        boolean namesRelation = false;
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            Field field = findField(scope.namespace.fields(), columnName);
+            if (field != null) {
+                return field.value();
+            }
+            namesRelation |= scope.namespace.hasRelation(columnName);
+        }
+        throw namesRelation
+                ? WharfException.createUnsupported("a whole-row reference")
+                : new WharfException(SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" does not exist");
+    }
+
+    /** Returns the columns that {@code qualifier.*} stands for. */
+    List<Field> expandStar(List<String> qualifier) {
+        if (!qualifier.isEmpty()) {
+            return resolveRelation(qualifier).fields();
+        }
+        if (namespace.equals(Namespace.EMPTY)) {
+            throw new WharfException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+        }
+        return namespace.fields();
+    }
+
+    private Namespace.Relation resolveRelation(List<String> qualifier) {
+        String name = qualifier.getLast();
+        String schemaName = qualifier.size() < 2 ? null : qualifier.get(qualifier.size() - 2);
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            Namespace.Relation found = null;
+            for (Namespace.Relation relation : scope.namespace.relations()) {
+                if (relation.name().equals(name) && (schemaName == null || schemaName.equals(relation.schemaName()))) {
+                    if (found != null) {
+                        throw new WharfException(
+                                SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");
+                    }
+                    found = relation;
+                }
+            }
+            if (found != null) {
+                return found;
+            }
+        }
+        throw new WharfException(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + name + "\"");
+    }
+
+    static @Nullable Field findField(List<Field> fields, String name) {
+        Field found = null;
+        for (Field field : fields) {
+            if (field.name().equals(name)) {
+                if (found != null) {
+                    throw new WharfException(
+                            SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+                }
+                found = field;
+            }
+        }
+        return found;
+    }
+}

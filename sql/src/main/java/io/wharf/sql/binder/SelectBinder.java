@@ -1,0 +1,119 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Binds one SELECT. Its nodes are, bottom up: FROM, WHERE, grouping, HAVING, windows, set-returning calls, the rest. */
+final class SelectBinder {
+    private static final int MAX_OUTPUT_COUNT = 1664;
+
+    private final BindContext context;
+    private final QuerySyntax.Select select;
+    private final Scope outer;
+    private final FromBinder.Source source;
+    private final Aggregation aggregation;
+    private final Windows windows;
+    private final SetReturningCalls setCalls;
+    private final ExpressionBinder binder;
+
+    SelectBinder(BindContext context, QuerySyntax.Select select, Scope outer) {
+        this.context = context;
+        this.select = select;
+        this.outer = outer;
+        this.source = new FromBinder(context, outer).bindTables(select.from());
+        this.aggregation = new Aggregation(context, source.namespace(), source.plan());
+        this.windows = new Windows(context, select.windows());
+        this.setCalls = new SetReturningCalls(context);
+        this.binder = new ExpressionBinder(
+                context,
+                outer.createChild(source.namespace()),
+                new Clause("SELECT", aggregation, windows, setCalls, null));
+    }
+
+    static Plan createFilter(Plan input, Expression condition) {
+        return condition.equals(Expressions.TRUE) ? input : new Plan.Filter(input, condition);
+    }
+
+    /** {@code query} supplies ORDER BY and LIMIT. */
+    BoundQuery bindSelect(QuerySyntax query) {
+        SelectList selectList = new SelectList(context, binder.bindSelectItems(select.items()));
+        if (selectList.getExpressions().size() > MAX_OUTPUT_COUNT) {
+            throw new WharfException(
+                    SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + MAX_OUTPUT_COUNT + " entries");
+        }
+        Plan plan = createFilter(
+                source.plan(), binder.withClause(Clause.of("WHERE")).bindCondition(select.where(), "WHERE"));
+        Expression having = binder.withClause(binder.getClause().allowOnlyAggregates("HAVING"))
+                .bindCondition(select.having(), "HAVING");
+        selectList.bindOrderBy(query.orderBy(), binder);
+        if (select.distinctOn() != null) {
+            selectList.bindDistinct(select.distinctOn(), binder);
+        }
+        if (select.groupingSets() != null || select.having() != null || aggregation.hasCalls()) {
+            plan = groupRows(plan, selectList, having);
+        }
+        plan = setCalls.buildPlan(windows.buildPlan(plan), selectList.getExpressions());
+        return selectList.buildQuery(plan, query, outer);
+    }
+
+    private Plan groupRows(Plan rows, SelectList selectList, Expression having) {
+        List<List<Expression>> sets = bindGroupingSets(selectList);
+        Projection projection = new Projection(
+                context,
+                setCalls.buildPlan(rows, sets.stream().flatMap(List::stream).toList()));
+        aggregation.setGroupingSets(sets, projection);
+        selectList.getExpressions().replaceAll(aggregation::rewriteOverGroups);
+        windows.mapExpressions(aggregation::rewriteOverGroups);
+        setCalls.mapExpressions(aggregation::rewriteOverGroups);
+        Expression groupCondition = aggregation.rewriteOverGroups(having);
+        return createFilter(aggregation.buildPlan(projection), groupCondition);
+    }
+
+    private List<List<Expression>> bindGroupingSets(SelectList selectList) {
+        // The expansion of ROLLUP and CUBE repeats syntax nodes, each of which must be bound once.
+        IdentityHashMap<ExpressionSyntax, Expression> keys = new IdentityHashMap<>();
+        Set<Set<Expression>> seenSets = new HashSet<>();
+        List<List<Expression>> sets = new ArrayList<>();
+        for (List<ExpressionSyntax> syntaxes :
+                Objects.requireNonNullElse(select.groupingSets(), List.of(List.<ExpressionSyntax>of()))) {
+            List<Expression> set = syntaxes.stream()
+                    .map(syntax -> keys.computeIfAbsent(syntax, _ -> bindGroupingKey(syntax, selectList)))
+                    .toList();
+            if (seenSets.add(Set.copyOf(set)) || !select.distinctGroupingSets()) {
+                sets.add(set);
+            }
+        }
+        return sets;
+    }
+
+    private Expression bindGroupingKey(ExpressionSyntax syntax, SelectList selectList) {
+        boolean namesInputColumn = syntax instanceof ExpressionSyntax.ColumnReference column
+                && source.namespace().fields().stream()
+                        .anyMatch(field -> field.name().equals(column.name().getLastPart()));
+        Expression output = namesInputColumn ? null : selectList.findOutput(syntax, "GROUP BY");
+        Expression key = output != null
+                ? output
+                : binder.withClause(new Clause("GROUP BY", null, null, setCalls, null))
+                        .bindTyped(syntax);
+        if (aggregation.isReferencedBy(key)) {
+            throw context.createError(
+                    SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY", syntax.offset());
+        } else if (windows.isReferencedBy(key)) {
+            throw context.createError(
+                    SqlState.WINDOWING_ERROR, "window functions are not allowed in GROUP BY", syntax.offset());
+        }
+        Comparisons.checkComparable(key.type(), false);
+        return key;
+    }
+}

@@ -1,0 +1,178 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.data.SqlType;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output expressions of a query, followed by those that only ORDER BY or DISTINCT ON need. It resolves output
+ * names and positions, and builds the nodes for DISTINCT, ORDER BY and LIMIT.
+ */
+final class SelectList {
+    private record SortIndex(int index, boolean descending, boolean nullsFirst) {}
+
+    private final BindContext context;
+    private final List<String> names;
+    private final List<Expression> expressions;
+    private final List<SortIndex> orderBy = new ArrayList<>();
+    private @Nullable List<Integer> distinctOn;
+
+    SelectList(BindContext context, List<Field> fields) {
+        this.context = context;
+        this.names = fields.stream().map(Field::name).toList();
+        this.expressions = new ArrayList<>(fields.stream().map(Field::value).toList());
+    }
+
+    List<Expression> getExpressions() {
+        return expressions;
+    }
+
+    boolean hasExtraExpressions() {
+        return expressions.size() > names.size();
+    }
+
+    /** Returns the output that {@code syntax} names or numbers, or null if it is any other expression. */
+    @Nullable
+    Expression findOutput(ExpressionSyntax syntax, String clauseName) {
+        int index = findOutputIndex(syntax, clauseName);
+        return index < 0 ? null : resolveType(index);
+    }
+
+    private int findOutputIndex(ExpressionSyntax syntax, String clauseName) {
+        return switch (syntax) {
+            case ExpressionSyntax.IntegerLiteral position -> {
+                if (position.value() < 1 || position.value() > names.size()) {
+                    throw context.createError(
+                            SqlState.INVALID_COLUMN_REFERENCE,
+                            clauseName + " position " + position.value() + " is not in select list",
+                            syntax.offset());
+                }
+                yield (int) position.value() - 1;
+            }
+            case ExpressionSyntax.UntypedLiteral _,
+                    ExpressionSyntax.DecimalLiteral _,
+                    ExpressionSyntax.BooleanLiteral _ ->
+                throw context.createError(
+                        SqlState.SYNTAX_ERROR, "non-integer constant in " + clauseName, syntax.offset());
+            case ExpressionSyntax.ColumnReference column
+            when column.name().getQualifier() == null -> {
+                String name = column.name().getLastPart();
+                int firstIndex = names.indexOf(name);
+                if (IntStream.range(0, names.size())
+                        .anyMatch(index -> names.get(index).equals(name)
+                                && !expressions.get(index).equals(expressions.get(firstIndex)))) {
+                    throw context.createError(
+                            SqlState.AMBIGUOUS_COLUMN, clauseName + " \"" + name + "\" is ambiguous", syntax.offset());
+                }
+                yield firstIndex;
+            }
+            default -> -1;
+        };
+    }
+
+    private Expression resolveType(int index) {
+        expressions.set(index, context.getCoercions().resolveUnknown(expressions.get(index)));
+        return expressions.get(index);
+    }
+
+    private int addKey(ExpressionSyntax syntax, ExpressionBinder binder, String clauseName, boolean ordered) {
+        int index = findOutputIndex(syntax, clauseName);
+        if (index < 0) {
+            Expression key = binder.bindTyped(syntax);
+            if (!expressions.contains(key)) {
+                expressions.add(key);
+            }
+            index = expressions.indexOf(key);
+        }
+        Comparisons.checkComparable(resolveType(index).type(), ordered);
+        return index;
+    }
+
+    void bindOrderBy(List<QuerySyntax.SortItem> items, ExpressionBinder binder) {
+        items.forEach(item -> orderBy.add(new SortIndex(
+                addKey(item.expression(), binder, "ORDER BY", true), item.descending(), item.nullsFirst())));
+    }
+
+    /** Binds DISTINCT ON, or a plain DISTINCT if {@code keys} is empty. Must follow {@link #bindOrderBy}. */
+    void bindDistinct(List<ExpressionSyntax> keys, ExpressionBinder binder) {
+        List<Integer> indexes = keys.stream()
+                .map(key -> addKey(key, binder, "DISTINCT ON", false))
+                .distinct()
+                .toList();
+        distinctOn = indexes;
+        if (keys.isEmpty()) {
+            if (hasExtraExpressions()) {
+                throw context.createError(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list",
+                        context.findOffset(expressions.getLast()));
+            }
+            IntStream.range(0, names.size())
+                    .forEach(index ->
+                            Comparisons.checkComparable(resolveType(index).type(), false));
+        } else if (!orderBy.stream()
+                .map(SortIndex::index)
+                .distinct()
+                .limit(indexes.size())
+                .allMatch(indexes::contains)) {
+            throw context.createError(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions",
+                    keys.getFirst().offset());
+        }
+    }
+
+    /** Builds the query from the rows over which the expressions are evaluated. LIMIT may refer to {@code outer}. */
+    BoundQuery buildQuery(Plan input, QuerySyntax syntax, Scope outer) {
+        BoundQuery unordered = new BoundQuery(input, names, expressions);
+        boolean limited = syntax.limit() != null || syntax.skip() != null;
+        if (orderBy.isEmpty() && distinctOn == null && !limited) {
+            return unordered;
+        }
+        Projection projection = new Projection(context, input);
+        List<Expression> columns = unordered.projectTypedOutputs(projection);
+        IntFunction<Symbol> symbolAt = index -> ((Expression.Column) columns.get(index)).symbol();
+        List<SortKey> sortKeys = orderBy.stream()
+                .map(key -> new SortKey(symbolAt.apply(key.index()), key.descending(), key.nullsFirst()))
+                .toList();
+        Plan plan = projection.build();
+        if (distinctOn != null && distinctOn.isEmpty()) {
+            List<Symbol> keys = IntStream.range(0, names.size())
+                    .mapToObj(symbolAt)
+                    .distinct()
+                    .toList();
+            plan = new Plan.Aggregate(plan, keys, List.of(keys), List.of());
+        } else if (distinctOn != null) {
+            plan = new Plan.DistinctOn(
+                    plan, distinctOn.stream().map(symbolAt::apply).toList(), sortKeys);
+        }
+        plan = sortKeys.isEmpty() ? plan : new Plan.Sort(plan, sortKeys);
+        if (limited) {
+            context.markUnrepeatable();
+            plan = new Plan.Limit(
+                    plan, bindRowCount(syntax.limit(), "LIMIT", outer), bindRowCount(syntax.skip(), "OFFSET", outer));
+        }
+        return new BoundQuery(plan, names, columns.subList(0, names.size()));
+    }
+
+    private Expression bindRowCount(@Nullable ExpressionSyntax syntax, String clauseName, Scope outer) {
+        return syntax == null
+                ? Coercions.createNull(SqlType.BIGINT)
+                : context.getCoercions()
+                        .coerceOperand(
+                                new ExpressionBinder(context, outer, Clause.of(clauseName)).bind(syntax),
+                                SqlType.BIGINT,
+                                clauseName,
+                                syntax.offset());
+    }
+}

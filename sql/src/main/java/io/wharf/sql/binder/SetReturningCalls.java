@@ -1,0 +1,117 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.SetFunction;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Collects the set-returning calls of one select list. Several calls advance in lockstep, as in PostgreSQL. */
+final class SetReturningCalls {
+    private record Call(SetFunction function, List<Expression> arguments) {}
+
+    private final BindContext context;
+    private Map<Call, Symbol> calls = new LinkedHashMap<>();
+
+    SetReturningCalls(BindContext context) {
+        this.context = context;
+    }
+
+    static Plan createTableFunction(
+            BindContext context, String name, List<Expression> arguments, boolean withOrdinality) {
+        SetFunction function = FunctionCatalog.resolveTableFunction(name, Coercions.getTypes(arguments));
+        List<SqlType> types = Stream.concat(
+                        function.columns().stream().map(SetFunction.Column::type),
+                        withOrdinality ? Stream.of(SqlType.BIGINT) : Stream.empty())
+                .toList();
+        return new Plan.TableFunction(
+                name,
+                context.getCoercions().coerceArguments(arguments, function.argumentTypes()),
+                withOrdinality,
+                context.createSymbols(types));
+    }
+
+    Expression addCall(String name, List<Expression> arguments) {
+        SetFunction function = FunctionCatalog.resolveTableFunction(name, Coercions.getTypes(arguments));
+        if (function.columns().size() > 1) {
+            throw WharfException.createUnsupported("function " + name + " outside FROM");
+        }
+        if (arguments.stream().anyMatch(this::isReferencedBy)) {
+            throw WharfException.createUnsupported("a set-returning function in the arguments of another");
+        }
+        Call call = new Call(function, context.getCoercions().coerceArguments(arguments, function.argumentTypes()));
+        return new Expression.Column(calls.computeIfAbsent(
+                call, _ -> context.createSymbol(function.columns().getFirst().type())));
+    }
+
+    boolean isReferencedBy(Expression expression) {
+        return !calls.isEmpty() && !Collections.disjoint(Expressions.getReferencedSymbols(expression), calls.values());
+    }
+
+    void mapExpressions(UnaryOperator<Expression> mapper) {
+        Map<Call, Symbol> mapped = new LinkedHashMap<>();
+        calls.forEach((call, symbol) -> mapped.put(
+                new Call(call.function(), call.arguments().stream().map(mapper).toList()), symbol));
+        calls = mapped;
+    }
+
+    /** Joins {@code input} to the results of the calls that {@code users} refer to, and removes those calls. */
+    Plan buildPlan(Plan input, List<Expression> users) {
+        if (calls.isEmpty()) {
+            return input;
+        }
+        Map<Call, Symbol> used = new LinkedHashMap<>(calls);
+        used.values()
+                .retainAll(users.stream()
+                        .flatMap(user -> Expressions.getReferencedSymbols(user).stream())
+                        .toList());
+        calls.keySet().removeAll(used.keySet());
+        if (used.size() != 1) {
+            return used.isEmpty() ? input : zipCalls(input, used);
+        }
+        Call call = used.keySet().iterator().next();
+        return FromBinder.createCrossJoin(
+                input,
+                new Plan.TableFunction(call.function().name(), call.arguments(), false, List.copyOf(used.values())));
+    }
+
+    private Plan zipCalls(Plan input, Map<Call, Symbol> used) {
+        CallBinder builder = new CallBinder(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));
+        Projection projection = Projection.extendInput(context, input);
+        List<Expression> arrays = Field.referenceSymbols(projection.addAll(used.keySet().stream()
+                .<Expression>map(call ->
+                        new Expression.Call(call.function().columns().getFirst().values(), call.arguments()))
+                .toList()));
+        Expression rowCount = builder.createFunctionCall(
+                "greatest",
+                arrays.stream()
+                        .map(array -> builder.createFunctionCall("cardinality", List.of(array)))
+                        .toList());
+        Plan positions = createTableFunction(
+                context, "generate_series", List.of(new Expression.Constant(SqlType.INTEGER, 1L), rowCount), false);
+        List<Plan.Assignment> assignments = new ArrayList<>();
+        input.outputs().forEach(symbol -> assignments.add(new Plan.Assignment(symbol, new Expression.Column(symbol))));
+        Iterator<Expression> array = arrays.iterator();
+        for (Symbol symbol : used.values()) {
+            assignments.add(new Plan.Assignment(
+                    symbol,
+                    builder.createFunctionCall(
+                            "array_subscript",
+                            List.of(
+                                    array.next(),
+                                    new Expression.Column(positions.outputs().getFirst())))));
+        }
+        return new Plan.Project(FromBinder.createCrossJoin(projection.build(), positions), assignments);
+    }
+}

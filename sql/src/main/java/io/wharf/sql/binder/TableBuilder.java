@@ -1,0 +1,209 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
+import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A table definition that CREATE TABLE or ALTER TABLE is editing. */
+final class TableBuilder {
+    private static final int MAX_COLUMN_COUNT = 1600;
+
+    private final BindContext context;
+    private final TableDefinition original;
+    private final List<ColumnDefinition> columns;
+    private List<Integer> keyColumnIds;
+    private int nextColumnId;
+
+    TableBuilder(BindContext context, TableDefinition original) {
+        this.context = context;
+        this.original = original;
+        this.columns = new ArrayList<>(original.columns());
+        this.keyColumnIds = original.primaryKey().stream()
+                .map(index -> original.columns().get(index).id())
+                .toList();
+        this.nextColumnId = original.nextColumnId();
+    }
+
+    TableDefinition build() {
+        if (columns.isEmpty()) {
+            throw WharfException.createUnsupported("a table without columns");
+        }
+        List<Integer> columnIds = columns.stream().map(ColumnDefinition::id).toList();
+        return new TableDefinition(
+                original.id(),
+                original.schemaName(),
+                original.name(),
+                List.copyOf(columns),
+                keyColumnIds.stream().map(columnIds::indexOf).toList(),
+                nextColumnId);
+    }
+
+    Optional<ColumnDefinition> findColumn(String name) {
+        return columns.stream().filter(column -> column.name().equals(name)).findFirst();
+    }
+
+    ColumnDefinition getColumn(String name) {
+        return findColumn(name)
+                .orElseThrow(
+                        () -> new WharfException(SqlState.UNDEFINED_COLUMN, describeColumn(name) + " does not exist"));
+    }
+
+    String describeColumn(String name) {
+        return "column \"" + name + "\" of relation \"" + original.name() + "\"";
+    }
+
+    private void checkNameIsFree(String name) {
+        if (findColumn(name).isPresent()) {
+            throw new WharfException(
+                    SqlState.DUPLICATE_COLUMN,
+                    original.columns().isEmpty()
+                            ? "column \"" + name + "\" specified more than once"
+                            : describeColumn(name) + " already exists");
+        }
+    }
+
+    void addColumn(String name, SqlType type, boolean notNull, @Nullable String defaultSql) {
+        checkNameIsFree(name);
+        if (columns.size() == MAX_COLUMN_COUNT) {
+            throw new WharfException(
+                    SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
+        }
+        columns.add(new ColumnDefinition(nextColumnId++, name, type, notNull, defaultSql, null));
+    }
+
+    void addColumn(SchemaSyntax.ColumnElement element) {
+        addColumn(element.name().name(), element.type(), element.notNull(), null);
+        setDefault(element.name().name(), element.defaultClause());
+        if (element.primaryKey()) {
+            setPrimaryKey(List.of(element.name()), element.name().offset());
+        }
+    }
+
+    void dropColumn(String name) {
+        ColumnDefinition column = getColumn(name);
+        columns.remove(column);
+        if (keyColumnIds.contains(column.id())) {
+            dropPrimaryKey();
+        }
+    }
+
+    private void replaceColumn(String name, UnaryOperator<ColumnDefinition> change) {
+        ColumnDefinition column = getColumn(name);
+        columns.set(columns.indexOf(column), change.apply(column));
+    }
+
+    void renameColumn(String name, String newName) {
+        replaceColumn(name, column -> {
+            checkNameIsFree(newName);
+            return new ColumnDefinition(
+                    column.id(),
+                    newName,
+                    column.type(),
+                    column.notNull(),
+                    column.defaultSql(),
+                    column.missingValueText());
+        });
+    }
+
+    void setNotNull(String name, boolean notNull) {
+        if (!notNull && keyColumnIds.contains(getColumn(name).id())) {
+            throw new WharfException(SqlState.INVALID_TABLE_DEFINITION, "column \"" + name + "\" is in a primary key");
+        }
+        replaceColumn(
+                name,
+                column -> new ColumnDefinition(
+                        column.id(), name, column.type(), notNull, column.defaultSql(), column.missingValueText()));
+    }
+
+    void setDefault(String name, SchemaSyntax.@Nullable DefaultClause clause) {
+        if (clause != null) {
+            checkDefault(clause, getColumn(name));
+        }
+        replaceColumn(
+                name,
+                column -> new ColumnDefinition(
+                        column.id(),
+                        name,
+                        column.type(),
+                        column.notNull(),
+                        clause == null ? null : clause.sql(),
+                        column.missingValueText()));
+    }
+
+    private void checkDefault(SchemaSyntax.DefaultClause clause, ColumnDefinition column) {
+        Expression value;
+        try {
+            value = WriteTarget.bindDefault(context, clause.expression(), column);
+        } catch (WharfException error) {
+            throw error.getSqlState() == SqlState.UNDEFINED_COLUMN
+                    ? new WharfException(
+                            SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression", error)
+                    : error;
+        }
+        if (Expressions.anyMatch(
+                value, node -> Expressions.getSubquery(node) != null || node instanceof Expression.Parameter)) {
+            throw context.createError(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "cannot use subquery or parameter in DEFAULT expression",
+                    clause.expression().offset());
+        }
+    }
+
+    void setMissingValue(String name, @Nullable String valueText) {
+        replaceColumn(
+                name,
+                column -> new ColumnDefinition(
+                        column.id(), name, column.type(), column.notNull(), column.defaultSql(), valueText));
+    }
+
+    boolean hasPrimaryKey() {
+        return !keyColumnIds.isEmpty();
+    }
+
+    void dropPrimaryKey() {
+        keyColumnIds = List.of();
+    }
+
+    void setPrimaryKey(List<Identifier> columnNames, int offset) {
+        if (hasPrimaryKey()) {
+            throw context.createError(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "multiple primary keys for table \"" + original.name() + "\" are not allowed",
+                    offset);
+        }
+        List<Integer> columnIds = new ArrayList<>();
+        for (Identifier name : columnNames) {
+            ColumnDefinition column = findColumn(name.name())
+                    .orElseThrow(() -> context.createError(
+                            SqlState.UNDEFINED_COLUMN,
+                            "column \"" + name.name() + "\" named in key does not exist",
+                            offset));
+            if (columnIds.contains(column.id())) {
+                throw context.createError(
+                        SqlState.DUPLICATE_COLUMN,
+                        "column \"" + name.name() + "\" appears twice in primary key constraint",
+                        offset);
+            }
+            if (Set.of(TypeKind.JSON, TypeKind.JSONB, TypeKind.ARRAY, TypeKind.INTERVAL)
+                    .contains(column.type().kind())) {
+                throw WharfException.createUnsupported("a primary key column of type " + column.type());
+            }
+            columnIds.add(column.id());
+            setNotNull(name.name(), true);
+        }
+        keyColumnIds = columnIds;
+    }
+}

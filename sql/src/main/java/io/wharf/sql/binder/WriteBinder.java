@@ -1,0 +1,127 @@
+package io.wharf.sql.binder;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.WriteSyntax;
+import io.wharf.sql.binder.WriteTarget.RowChange;
+import io.wharf.sql.command.ResultColumn;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds INSERT, UPDATE, DELETE and MERGE to a {@link Write}. */
+final class WriteBinder {
+    /**
+     * What one kind of statement contributes.
+     *
+     * @param query the result of {@link WriteTarget#projectChange}
+     * @param restriction present if each change concerns one key and keeps it
+     */
+    record Operation(
+            Write.Kind kind,
+            Write.RepeatPolicy repeatPolicy,
+            BoundQuery query,
+            @Nullable KeyRestriction restriction) {}
+
+    private WriteBinder() {}
+
+    static Write bindWrite(BindContext context, WriteSyntax syntax) {
+        CommonTables commonTables = new CommonTables(context, syntax.with(), Scope.EMPTY);
+        Scope scope = commonTables.getScope();
+        WriteTarget target = new WriteTarget(
+                context,
+                context.getRelations().resolveWrittenTable(syntax.target().name()),
+                syntax.target().alias());
+        Operation operation = switch (syntax.operation()) {
+            case WriteSyntax.Insert insert ->
+                new InsertBinder(context, target, scope).bindInsert(insert, syntax.returning());
+            case WriteSyntax.Merge merge ->
+                new MergeBinder(context, target, scope, merge).bindMerge(syntax.returning());
+            case WriteSyntax.Update update -> bindUpdateOrDelete(context, target, scope, update, syntax.returning());
+            case WriteSyntax.Delete delete ->
+                bindUpdateOrDelete(
+                        context,
+                        target,
+                        scope,
+                        new WriteSyntax.Update(List.of(), delete.using(), delete.where()),
+                        syntax.returning());
+        };
+        return createWrite(context, target.getTable(), operation, commonTables::attachTo);
+    }
+
+    /** {@code addCommonTables} is applied to the plan of the changes. */
+    static Write createWrite(
+            BindContext context, TableDefinition table, Operation operation, UnaryOperator<Plan> addCommonTables) {
+        Plan changes = operation.query().toPlan(context);
+        List<String> names = operation.query().names();
+        List<SqlType> types = changes.getOutputTypes()
+                .subList(
+                        Write.FIRST_COLUMN_INDEX + table.columns().size(),
+                        changes.outputs().size());
+        List<ResultColumn> returning = IntStream.range(0, names.size())
+                .mapToObj(index -> new ResultColumn(names.get(index), types.get(index)))
+                .toList();
+        KeyRestriction restriction = operation.restriction();
+        boolean restrictable = !table.primaryKey().isEmpty()
+                && context.isRepeatable()
+                && Collections.frequency(context.getScannedTableIds(), table.id()) == 1;
+        Plan keyRestricted = restriction != null && restrictable
+                ? addCommonTables.apply(restriction.restrictPlan(context, table, changes))
+                : null;
+        return new Write(
+                operation.kind(),
+                table,
+                addCommonTables.apply(changes),
+                operation.repeatPolicy(),
+                returning,
+                keyRestricted);
+    }
+
+    /** Binds {@code update}, which stands for a DELETE if it has no assignments. */
+    private static Operation bindUpdateOrDelete(
+            BindContext context,
+            WriteTarget target,
+            Scope outer,
+            WriteSyntax.Update update,
+            List<QuerySyntax.SelectItem> returning) {
+        TableDefinition table = target.getTable();
+        boolean deletes = update.assignments().isEmpty();
+        Plan.TableScan scan = context.createScan(table, true);
+        List<Expression> oldRow = Field.referenceSymbols(scan.columns());
+        FromBinder.Source others = new FromBinder(context, outer).bindTables(update.from());
+        Scope scope = outer.createChild(target.nameRow(oldRow).concatenate(others.namespace()));
+        Expression condition =
+                new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(update.where(), "WHERE");
+        Plan rows = SelectBinder.createFilter(
+                update.from().isEmpty() ? scan : FromBinder.createCrossJoin(scan, others.plan()), condition);
+        List<Expression> newRow = target.bindUpdatedRow(
+                update.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
+        if (update.where() != null
+                || IntStream.range(0, oldRow.size())
+                        .anyMatch(index -> !newRow.get(index).equals(oldRow.get(index))
+                                && !Expressions.getReferencedSymbols(newRow.get(index))
+                                        .isEmpty())) {
+            context.getRelations().recordScan(table);
+        }
+        RowChange change = new RowChange(
+                rows,
+                WriteTarget.getAddress(scan),
+                deletes ? Expressions.FALSE : Expressions.TRUE,
+                oldRow,
+                deletes && returning.isEmpty() ? target.createNullRow() : newRow);
+        List<Expression> key = KeyRestriction.selectKey(table, oldRow);
+        return new Operation(
+                deletes ? Write.Kind.DELETE : Write.Kind.UPDATE,
+                update.from().isEmpty() ? Write.RepeatPolicy.FAIL : Write.RepeatPolicy.SKIP_REPEATED_ADDRESS,
+                target.projectChange(
+                        change, returning, outer, namespace -> namespace.concatenate(others.namespace()), null),
+                KeyRestriction.keepsKey(table, newRow, oldRow, key) ? new KeyRestriction(scan, key) : null);
+    }
+}

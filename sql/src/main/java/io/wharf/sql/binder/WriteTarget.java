@@ -1,0 +1,233 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.VectorKind;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.TableSyntax;
+import io.wharf.sql.ast.WriteSyntax;
+import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The table that a statement writes: binds the values of its columns and builds the outputs of a {@link Write}. */
+final class WriteTarget {
+    /**
+     * The change that each row of {@code input} makes.
+     *
+     * @param oldRow the replaced row; NULLs where there is none
+     * @param newRow the inserted row; where none is inserted, the values that RETURNING shows
+     */
+    record RowChange(
+            Plan input,
+            Expression deletedAddress,
+            Expression insertsRow,
+            List<Expression> oldRow,
+            List<Expression> newRow) {}
+
+    private final BindContext context;
+    private final TableDefinition table;
+    private final TableSyntax.@Nullable Alias alias;
+    private final Map<Integer, ExpressionSyntax> parsedDefaults = new HashMap<>();
+
+    WriteTarget(BindContext context, TableDefinition table, TableSyntax.@Nullable Alias alias) {
+        this.context = context;
+        this.table = table;
+        this.alias = alias;
+    }
+
+    TableDefinition getTable() {
+        return table;
+    }
+
+    static Expression getAddress(Plan.TableScan scan) {
+        return new Expression.Column(Objects.requireNonNull(scan.rowAddress()));
+    }
+
+    List<Expression> createNullRow() {
+        return table.getColumnTypes().stream().map(Coercions::createNull).toList();
+    }
+
+    /** Returns the namespace in which the target's name stands for {@code row}. */
+    Namespace nameRow(List<Expression> row) {
+        List<Field> fields = Field.createAll(Field.getColumnNames(table), row);
+        return alias != null
+                ? Namespace.of(alias.name(), fields)
+                : Namespace.of(new Namespace.Relation(table.name(), table.schemaName(), fields, List.of()));
+    }
+
+    Namespace nameRow(String relationName, List<Expression> row) {
+        return Namespace.of(relationName, Field.createAll(Field.getColumnNames(table), row));
+    }
+
+    /** Returns the indexes of {@code columnNames}, or of all columns if it is empty. */
+    List<Integer> resolveColumns(List<Identifier> columnNames) {
+        if (columnNames.isEmpty()) {
+            return IntStream.range(0, table.columns().size()).boxed().toList();
+        }
+        List<Integer> indexes = new ArrayList<>();
+        for (Identifier name : columnNames) {
+            int index = resolveColumn(name);
+            if (indexes.contains(index)) {
+                throw context.createError(
+                        SqlState.DUPLICATE_COLUMN,
+                        "column \"" + name.name() + "\" specified more than once",
+                        name.offset());
+            }
+            indexes.add(index);
+        }
+        return indexes;
+    }
+
+    int resolveColumn(Identifier name) {
+        for (int index = 0; index < table.columns().size(); index++) {
+            if (table.columns().get(index).name().equals(name.name())) {
+                return index;
+            }
+        }
+        throw context.createError(
+                SqlState.UNDEFINED_COLUMN,
+                "column \"" + name.name() + "\" of relation \"" + table.name() + "\" does not exist",
+                name.offset());
+    }
+
+    /** Returns the indexes of the columns that receive the {@code valueCount} values of each inserted row. */
+    List<Integer> resolveInsertColumns(List<Identifier> columnNames, int valueCount) {
+        List<Integer> indexes = resolveColumns(columnNames);
+        if (valueCount > indexes.size()) {
+            throw new WharfException(SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+        } else if (valueCount < columnNames.size()) {
+            throw context.createError(
+                    SqlState.SYNTAX_ERROR,
+                    "INSERT has more target columns than expressions",
+                    columnNames.get(valueCount).offset());
+        }
+        return indexes.subList(0, valueCount);
+    }
+
+    /** Returns the row that has {@code values} in the columns {@code indexes}, and defaults in the others. */
+    List<Expression> completeRow(List<Integer> indexes, IntFunction<Expression> values) {
+        Expression[] row = new Expression[table.columns().size()];
+        for (int position = 0; position < indexes.size(); position++) {
+            row[indexes.get(position)] = values.apply(position);
+        }
+        for (int index = 0; index < row.length; index++) {
+            row[index] = row[index] != null ? row[index] : bindDefault(index);
+        }
+        return Arrays.asList(row);
+    }
+
+    List<Expression> bindRow(List<Integer> indexes, List<ExpressionSyntax> values, ExpressionBinder binder) {
+        return completeRow(indexes, position -> bindValue(values.get(position), indexes.get(position), binder));
+    }
+
+    List<Expression> bindUpdatedRow(
+            List<WriteSyntax.SetClause> assignments, List<Expression> oldRow, ExpressionBinder binder) {
+        List<Expression> row = new ArrayList<>(oldRow);
+        BitSet assigned = new BitSet();
+        for (WriteSyntax.SetClause assignment : assignments) {
+            int index = resolveColumn(assignment.column());
+            if (assigned.get(index)) {
+                throw new WharfException(
+                        SqlState.SYNTAX_ERROR,
+                        "multiple assignments to same column \""
+                                + assignment.column().name() + "\"");
+            }
+            assigned.set(index);
+            row.set(index, bindValue(assignment.value(), index, binder));
+        }
+        return row;
+    }
+
+    private Expression bindValue(ExpressionSyntax syntax, int columnIndex, ExpressionBinder binder) {
+        return syntax instanceof ExpressionSyntax.Default
+                ? bindDefault(columnIndex)
+                : binder.bindAssigned(syntax, table.columns().get(columnIndex));
+    }
+
+    private Expression bindDefault(int columnIndex) {
+        ColumnDefinition column = table.columns().get(columnIndex);
+        String sql = column.defaultSql();
+        if (sql == null) {
+            return Coercions.createNull(column.type());
+        }
+        return context.bindStoredText(() -> bindDefault(
+                context, parsedDefaults.computeIfAbsent(columnIndex, _ -> Parser.parseExpression(sql)), column));
+    }
+
+    static Expression bindDefault(BindContext context, ExpressionSyntax syntax, ColumnDefinition column) {
+        return new ExpressionBinder(context, Scope.EMPTY, Clause.of("DEFAULT expressions"))
+                .bindAssigned(syntax, column);
+    }
+
+    /** Returns the query whose outputs are those of {@link Write#changes}, and whose names are those of RETURNING. */
+    BoundQuery projectChange(
+            RowChange change,
+            List<QuerySyntax.SelectItem> returning,
+            Scope outer,
+            UnaryOperator<Namespace> addSources,
+            @Nullable Expression mergeAction) {
+        List<Expression> outputs = new ArrayList<>(List.of(change.deletedAddress(), change.insertsRow()));
+        if (returning.isEmpty()) {
+            outputs.addAll(change.newRow());
+            return new BoundQuery(change.input(), List.of(), outputs);
+        }
+        context.getRelations().recordScan(table);
+        Projection projection = Projection.extendInput(context, change.input());
+        List<Expression> row = Field.referenceSymbols(projection.addAll(change.newRow()));
+        outputs.addAll(row);
+        Namespace namespace = addSources.apply(nameRow(row));
+        if (!namespace.hasRelation("old") && !namespace.hasRelation("new")) {
+            List<Expression> insertedRow = row.stream()
+                    .map(value -> selectValue(
+                            List.of(new Expression.When(change.insertsRow(), value)),
+                            Coercions.createNull(value.type())))
+                    .toList();
+            namespace = namespace.concatenate(nameRow("old", change.oldRow())
+                    .concatenate(nameRow("new", insertedRow))
+                    .hideFields());
+        }
+        List<Field> fields = new ExpressionBinder(
+                        context, outer.createChild(namespace), new Clause("RETURNING", null, null, null, mergeAction))
+                .bindSelectItems(returning);
+        fields.forEach(field -> outputs.add(field.value()));
+        return new BoundQuery(
+                projection.build(), fields.stream().map(Field::name).toList(), outputs);
+    }
+
+    /** Returns the CASE of {@code whens}, without the branches that make no difference. */
+    static Expression selectValue(List<Expression.When> whens, Expression otherwise) {
+        List<Expression.When> needed = new ArrayList<>(whens);
+        if (!needed.isEmpty() && needed.getFirst().condition().equals(Expressions.TRUE)) {
+            return needed.getFirst().result();
+        }
+        while (!needed.isEmpty() && needed.getLast().result().equals(otherwise)) {
+            needed.removeLast();
+        }
+        return needed.isEmpty() ? otherwise : new Expression.Case(otherwise.type(), needed, otherwise);
+    }
+
+    /** Returns whether equal values of the column are identical, so that a join partner can stand in for it. */
+    boolean isExactKeyColumn(int columnIndex) {
+        SqlType type = table.columns().get(columnIndex).type();
+        return table.primaryKey().contains(columnIndex)
+                && (type.getVectorKind() == VectorKind.LONG || type.getVectorKind() == VectorKind.BYTES);
+    }
+}
