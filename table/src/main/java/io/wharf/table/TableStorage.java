@@ -108,7 +108,7 @@ public final class TableStorage implements AutoCloseable {
         transferWorkers.close();
     }
 
-    Options getOptions() {
+    public Options getOptions() {
         return options;
     }
 

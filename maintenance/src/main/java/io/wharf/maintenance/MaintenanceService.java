@@ -1,0 +1,117 @@
+package io.wharf.maintenance;
+
+import com.google.common.base.Suppliers;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.commit.CommitService;
+import io.wharf.maintenance.collection.GarbageCollector;
+import io.wharf.maintenance.compaction.Compactor;
+import io.wharf.store.StoreUnavailableException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs flush, compaction and garbage collection. Every compute node starts it, and it works only on what the topology
+ * assigns to that node. Two nodes that briefly disagree on the assignment waste work, and nothing else.
+ */
+public final class MaintenanceService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MaintenanceService.class);
+    /** The groups that do the work, by preference. If none of them has a node, the first group by name does. */
+    private static final List<String> PREFERRED_GROUPS = List.of("maintenance", "etl", "dev");
+
+    private static final Duration COMPACTION_INTERVAL = Duration.ofMillis(100);
+    private static final Duration VERSION_READ_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(10);
+
+    private final CommitService commitService;
+    private final Compactor compactor;
+    private final GarbageCollector garbageCollector;
+    private final Supplier<Map<String, Long>> latestVersions;
+    private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("maintenance-", 0).daemon().factory());
+
+    private MaintenanceService(CommitService commitService, Duration retention) {
+        this.commitService = commitService;
+        this.compactor = new Compactor(commitService);
+        this.garbageCollector = new GarbageCollector(commitService, retention);
+        this.latestVersions = Suppliers.memoizeWithExpiration(commitService::readLatestVersions, VERSION_READ_INTERVAL);
+    }
+
+    public static MaintenanceService start(CommitService commitService) {
+        return start(commitService, GarbageCollector.DEFAULT_RETENTION);
+    }
+
+    /** Starts the service with the {@code retention} of replaced files and log entries. */
+    public static MaintenanceService start(CommitService commitService, Duration retention) {
+        MaintenanceService service = new MaintenanceService(commitService, retention);
+        service.repeatTask("compaction", service::scheduleCompaction, COMPACTION_INTERVAL);
+        service.repeatTask("garbage collection", service::collectGarbage, COLLECTION_INTERVAL);
+        return service;
+    }
+
+    @Override
+    public void close() {
+        scheduler.shutdownNow();
+        compactor.close();
+    }
+
+    /** Returns the node that is responsible for {@code subject}. */
+    static Optional<NodeRecord> chooseNode(Topology topology, String subject) {
+        return Stream.concat(
+                        PREFERRED_GROUPS.stream(),
+                        topology.getUpNodes().stream()
+                                .map(NodeRecord::getGroupName)
+                                .sorted())
+                .map(groupName -> topology.chooseNode(groupName, subject))
+                .filter(Optional::isPresent)
+                .findFirst()
+                .flatMap(node -> node);
+    }
+
+    private void scheduleCompaction() {
+        List<DatabaseRecord> databases = commitService.getTopology().getLiveDatabases().stream()
+                .filter(database -> isResponsible(database.id()))
+                .toList();
+        compactor.scheduleWork(databases, databases.isEmpty() ? Map.of() : latestVersions.get());
+    }
+
+    private void collectGarbage() {
+        if (isResponsible("garbage collection")) {
+            garbageCollector.collectGarbage();
+        }
+    }
+
+    private boolean isResponsible(String subject) {
+        return chooseNode(commitService.getTopology(), subject)
+                .filter(node -> node.getNodeId().equals(commitService.getNode().getNodeId()))
+                .isPresent();
+    }
+
+    private void repeatTask(String name, Runnable task, Duration interval) {
+        var _ = scheduler.scheduleWithFixedDelay(
+                () -> {
+                    try {
+                        task.run();
+                    } catch (StoreUnavailableException exception) {
+                        LOG.debug("{} waits for storage: {}", name, exception.getMessage());
+                    } catch (RuntimeException exception) {
+                        if (!scheduler.isShutdown()) {
+                            LOG.warn("{} failed", name, exception);
+                        }
+                    }
+                },
+                interval.toMillis(),
+                interval.toMillis(),
+                TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,130 @@
+package io.wharf.maintenance.compaction;
+
+import io.wharf.table.Changes;
+import io.wharf.table.DataFile;
+import io.wharf.table.MemoryRows;
+import io.wharf.table.Segment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the segments that the next flush or compaction of a table rewrites. See journal/compaction.md. */
+final class CompactionPolicy {
+    /** What the policy needs to know of a file. A full file is too large to be merged with others. */
+    record FileSize(int rowCount, int liveRowCount, boolean full) {}
+
+    /** The files from index {@code start} to {@code end - 1}. */
+    record Range(int start, int end, long liveRowCount) {}
+
+    private static final int MIN_MERGE_FILE_COUNT = 4;
+    private static final int MAX_MERGE_FILE_COUNT = 64;
+    /** A merge must at least triple its largest input, which bounds how often a row is rewritten. */
+    private static final int MIN_GROWTH_FACTOR = 3;
+
+    private static final double MAX_DELETED_FRACTION = 0.3;
+
+    private final int targetRowCount;
+
+    /** @param targetRowCount the row count at which a rewrite starts another output file */
+    CompactionPolicy(int targetRowCount) {
+        this.targetRowCount = targetRowCount;
+    }
+
+    /** Returns the oldest consecutive sealed chunks of the tail, up to about one file's worth. */
+    List<Segment> chooseFlush(List<Segment> segments) {
+        List<Segment> chunks = new ArrayList<>();
+        long rowCount = 0;
+        for (Segment segment : segments) {
+            if (segment.data() instanceof MemoryRows rows
+                    && rows.isSealed()
+                    && (chunks.isEmpty() || rowCount + rows.getRowCount() <= targetRowCount)) {
+                chunks.add(segment);
+                rowCount += rows.getRowCount();
+            } else if (!chunks.isEmpty()) {
+                break;
+            }
+        }
+        return chunks;
+    }
+
+    /**
+     * Returns the files of the cheapest merge or, if none is due, the file with the most deleted rows over the limit.
+     *
+     * @param fullObjectKeys the files that reached the writer's byte limit, whatever their row count
+     */
+    List<Segment> chooseCompaction(List<Segment> segments, Set<String> fullObjectKeys) {
+        List<FileSize> sizes = new ArrayList<>(segments.size());
+        for (int index = 0; index < segments.size(); index++) {
+            Segment segment = segments.get(index);
+            int rowCount = segment.data().getRowCount();
+            sizes.add(
+                    segment.data() instanceof DataFile file
+                            ? new FileSize(
+                                    rowCount,
+                                    rowCount - segment.deletions().getDeletedCount(),
+                                    fullObjectKeys.contains(file.getObjectKey()))
+                            : new FileSize(rowCount, rowCount, true));
+        }
+        int bulkStart = (int) segments.stream()
+                .takeWhile(segment -> !Changes.isBulkSegment(segment))
+                .count();
+        return Stream.of(findMerge(sizes, 0, bulkStart), findMerge(sizes, bulkStart, sizes.size()))
+                .flatMap(Optional::stream)
+                .min(Comparator.comparingLong(Range::liveRowCount))
+                .or(() -> findPurge(sizes))
+                .map(range -> segments.subList(range.start(), range.end()))
+                .orElse(List.of());
+    }
+
+    /** Returns the merge with the fewest live rows among the files from {@code start} to {@code end - 1}. */
+    Optional<Range> findMerge(List<FileSize> files, int start, int end) {
+        Range best = null;
+        for (int first = start; first < end; first++) {
+            Range merge = findLongestMerge(files, first, Math.min(end, first + MAX_MERGE_FILE_COUNT));
+            if (merge != null
+                    && (best == null || (merge.start() >= best.end() && merge.liveRowCount() < best.liveRowCount()))) {
+                best = merge;
+            }
+        }
+        return Optional.ofNullable(best);
+    }
+
+    static Optional<Range> findPurge(List<FileSize> files) {
+        ToDoubleFunction<Integer> getDeletedFraction = index ->
+                1 - (double) files.get(index).liveRowCount() / files.get(index).rowCount();
+        return IntStream.range(0, files.size())
+                .boxed()
+                .max(Comparator.comparingDouble(getDeletedFraction))
+                .filter(index -> getDeletedFraction.applyAsDouble(index) > MAX_DELETED_FRACTION)
+                .map(index -> new Range(index, index + 1, files.get(index).liveRowCount()));
+    }
+
+    private @Nullable Range findLongestMerge(List<FileSize> files, int first, int end) {
+        Range longest = null;
+        long totalRowCount = 0;
+        long largestRowCount = 0;
+        for (int index = first; index < end && isMergeable(files.get(index)); index++) {
+            int liveRowCount = files.get(index).liveRowCount();
+            if (totalRowCount + liveRowCount > targetRowCount) {
+                // No later file fits, so these are merged for the last time.
+                return new Range(first, index, totalRowCount);
+            }
+            totalRowCount += liveRowCount;
+            largestRowCount = Math.max(largestRowCount, liveRowCount);
+            if (index + 1 - first >= MIN_MERGE_FILE_COUNT && totalRowCount >= MIN_GROWTH_FACTOR * largestRowCount) {
+                longest = new Range(first, index + 1, totalRowCount);
+            }
+        }
+        return longest;
+    }
+
+    private boolean isMergeable(FileSize file) {
+        return !file.full() && file.liveRowCount() < targetRowCount / 2;
+    }
+}

@@ -1,0 +1,66 @@
+package io.wharf.maintenance.compaction;
+
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.commit.CommitService;
+import io.wharf.common.WharfException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Flushes and compacts the databases for which this node is responsible. One thread calls {@link #scheduleWork}. */
+public final class Compactor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
+    private final CommitService commitService;
+    /** Flushes have their own threads, because a late flush makes the owner refuse writes. */
+    private final ExecutorService flushExecutor = createPool("flush-", 2);
+
+    private final ExecutorService compactionExecutor = createPool("compaction-", 1);
+    private final Map<String, DatabaseCompactor> compactors = new HashMap<>();
+
+    public Compactor(CommitService commitService) {
+        this.commitService = commitService;
+    }
+
+    /** Starts the tasks that are due in {@code databases}, given their {@code latestVersions} by name. */
+    public void scheduleWork(List<DatabaseRecord> databases, Map<String, Long> latestVersions) {
+        compactors.keySet().retainAll(databases.stream().map(DatabaseRecord::id).collect(Collectors.toSet()));
+        for (DatabaseRecord database : databases) {
+            Long latestVersion = latestVersions.get(database.name());
+            if (latestVersion == null) {
+                continue;
+            }
+            try {
+                compactors
+                        .computeIfAbsent(
+                                database.id(),
+                                _ -> new DatabaseCompactor(
+                                        commitService.getDatabase(database),
+                                        commitService.getEnvironment(),
+                                        flushExecutor,
+                                        compactionExecutor))
+                        .scheduleWork(latestVersion);
+            } catch (WharfException exception) {
+                LOG.debug("cannot inspect database {}: {}", database.name(), exception.getMessage());
+            }
+        }
+    }
+
+    /** Abandons the running tasks. The garbage collector deletes their uploads. */
+    @Override
+    public void close() {
+        flushExecutor.shutdownNow();
+        compactionExecutor.shutdownNow();
+    }
+
+    private static ExecutorService createPool(String namePrefix, int minThreadCount) {
+        int threadCount = Math.max(minThreadCount, Runtime.getRuntime().availableProcessors() / 4);
+        return Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    }
+}

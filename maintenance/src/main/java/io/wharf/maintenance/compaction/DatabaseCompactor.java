@@ -1,0 +1,193 @@
+package io.wharf.maintenance.compaction;
+
+import com.google.common.base.Ticker;
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.TableDefinition;
+import io.wharf.table.Changes;
+import io.wharf.table.DataFile;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.MemoryRows;
+import io.wharf.table.Segment;
+import io.wharf.table.proto.TransactionChanges;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Flushes and compacts one database. A table has at most one flush and one compaction at a time; their inputs are
+ * disjoint, so they do not conflict. One thread calls {@link #scheduleWork}.
+ */
+final class DatabaseCompactor {
+    private enum TaskKind {
+        SEAL,
+        FLUSH,
+        COMPACT
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(DatabaseCompactor.class);
+    private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    /** A smaller idle tail stays in memory, where it is faster to read than a tiny file. */
+    private static final long MIN_SEALED_BYTES = 1 << 20;
+    /** Tails are sealed early when together they reach this fraction of the limit at which writes are refused. */
+    private static final double TAIL_PRESSURE_FRACTION = 0.25;
+
+    private static final class TableProgress {
+        final Map<TaskKind, Long> blockedUntilNanos = new ConcurrentHashMap<>();
+        final Set<String> fullObjectKeys = ConcurrentHashMap.newKeySet();
+        long tailEndRowId;
+        long tailChangeNanos;
+    }
+
+    private final Database database;
+    private final CompactionPolicy policy;
+    private final Executor flushExecutor;
+    private final Executor compactionExecutor;
+    private final Ticker ticker;
+    private final long maxTailBytes;
+    private final AtomicLong committedVersion = new AtomicLong();
+    private Map<Long, TableProgress> tables = Map.of();
+    private long inspectedVersion = -1;
+    private boolean workPending;
+
+    DatabaseCompactor(
+            Database database, CommitEnvironment environment, Executor flushExecutor, Executor compactionExecutor) {
+        this.database = database;
+        this.policy =
+                new CompactionPolicy(environment.tableStorage().getOptions().fileRowCount());
+        this.flushExecutor = flushExecutor;
+        this.compactionExecutor = compactionExecutor;
+        this.ticker = environment.ticker();
+        this.maxTailBytes = environment.options().maxTailBytes();
+    }
+
+    /** Starts the tasks that are due. It does not touch the database if that is idle at {@code latestVersion}. */
+    void scheduleWork(long latestVersion) {
+        if (!workPending && latestVersion <= inspectedVersion) {
+            return;
+        }
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
+            DatabaseState state = snapshot.getState();
+            Map<Long, TableProgress> currentTables = new HashMap<>();
+            for (RelationDefinition relation : state.getCatalog().getRelations()) {
+                if (relation instanceof TableDefinition table) {
+                    currentTables.put(
+                            table.id(), Objects.requireNonNullElseGet(tables.get(table.id()), TableProgress::new));
+                }
+            }
+            tables = currentTables;
+            // A database that has just changed is inspected again without waiting for its owner's next heartbeat.
+            workPending = state.getVersion() > inspectedVersion;
+            inspectedVersion = state.getVersion();
+            tables.forEach((tableId, progress) -> inspectTable(state, tableId, progress));
+        }
+    }
+
+    private void inspectTable(DatabaseState state, long tableId, TableProgress progress) {
+        List<Segment> segments = state.getTable(tableId).getSegments();
+        for (Segment segment : segments) {
+            if (segment.data() instanceof MemoryRows chunk && !chunk.isSealed()) {
+                inspectOpenChunk(state, tableId, progress, chunk);
+            }
+        }
+        if (!policy.chooseFlush(segments).isEmpty()) {
+            startTask(TaskKind.FLUSH, progress, () -> rewriteSegments(tableId, progress, policy::chooseFlush));
+        }
+        UnaryOperator<List<Segment>> chooseCompaction =
+                current -> policy.chooseCompaction(current, progress.fullObjectKeys);
+        if (!chooseCompaction.apply(segments).isEmpty()) {
+            startTask(TaskKind.COMPACT, progress, () -> rewriteSegments(tableId, progress, chooseCompaction));
+        }
+    }
+
+    private void inspectOpenChunk(DatabaseState state, long tableId, TableProgress progress, MemoryRows chunk) {
+        long endRowId = chunk.getFirstRowId() + chunk.getRowCount();
+        if (endRowId != progress.tailEndRowId) {
+            progress.tailEndRowId = endRowId;
+            progress.tailChangeNanos = ticker.read();
+        }
+        boolean large = chunk.getSizeBytes() >= MIN_SEALED_BYTES;
+        boolean idle = ticker.read() - progress.tailChangeNanos > IDLE_TAIL_TIMEOUT.toNanos();
+        long pressureBytes = (long) (maxTailBytes * TAIL_PRESSURE_FRACTION);
+        workPending |= large;
+        if ((large && idle)
+                || (state.getTailBytes() > pressureBytes && chunk.getSizeBytes() >= pressureBytes / tables.size())) {
+            startTask(TaskKind.SEAL, progress, () -> {
+                commitChanges(Changes.createSealTail(tableId));
+                return false;
+            });
+        }
+    }
+
+    /** @param task returns whether the next task of its kind should wait for as long as this one took */
+    private void startTask(TaskKind kind, TableProgress progress, BooleanSupplier task) {
+        workPending = true;
+        if (ticker.read() < progress.blockedUntilNanos.getOrDefault(kind, Long.MIN_VALUE)) {
+            return;
+        }
+        progress.blockedUntilNanos.put(kind, Long.MAX_VALUE);
+        (kind == TaskKind.COMPACT ? compactionExecutor : flushExecutor).execute(() -> {
+            long startNanos = ticker.read();
+            long delayNanos = RETRY_DELAY.toNanos();
+            try {
+                delayNanos = task.getAsBoolean() ? ticker.read() - startNanos : 0;
+            } catch (RuntimeException exception) {
+                LOG.warn(
+                        "{} in database {} failed and will be retried: {}",
+                        kind,
+                        database.getName(),
+                        exception.toString());
+            } finally {
+                progress.blockedUntilNanos.put(kind, ticker.read() + delayNanos);
+            }
+        });
+    }
+
+    /** Rewrites what {@code chooseInputs} selects in the newest state. Returns whether that was a purge of one file. */
+    private boolean rewriteSegments(long tableId, TableProgress progress, UnaryOperator<List<Segment>> chooseInputs) {
+        // The pin protects the uploads from the garbage collector until they are committed.
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
+            DatabaseState state = snapshot.getState();
+            boolean exists = state.getCatalog().getRelations().stream().anyMatch(relation -> relation.id() == tableId);
+            List<Segment> inputs =
+                    exists ? chooseInputs.apply(state.getTable(tableId).getSegments()) : List.of();
+            if (inputs.isEmpty()) {
+                return false;
+            }
+            long startNanos = ticker.read();
+            TransactionChanges changes = Changes.rewriteSegments(state, tableId, inputs);
+            commitChanges(changes);
+            List<DataFile> outputs = state.listNewFiles(changes).stream()
+                    .flatMap(files -> files.files().stream())
+                    .toList();
+            outputs.stream()
+                    .limit(Math.max(0, outputs.size() - 1))
+                    .forEach(file -> progress.fullObjectKeys.add(file.getObjectKey()));
+            LOG.debug(
+                    "rewrote {} segments of table {} in database {} as {} rows in {} ms",
+                    inputs.size(),
+                    tableId,
+                    database.getName(),
+                    outputs.stream().mapToLong(DataFile::getRowCount).sum(),
+                    (ticker.read() - startNanos) / 1_000_000);
+            return inputs.size() == 1 && inputs.getFirst().data() instanceof DataFile;
+        }
+    }
+
+    private void commitChanges(TransactionChanges changes) {
+        committedVersion.accumulateAndGet(database.commitMaintenance(changes), Math::max);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.maintenance.compaction;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,158 @@
+package io.wharf.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.commit.CommitService;
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.common.rpc.RpcTransport;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.store.InMemoryObjectStore;
+import io.wharf.store.ObjectStore;
+import io.wharf.table.DataFile;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableStorage;
+import io.wharf.table.TableWriter;
+import io.wharf.table.Workspace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MaintenanceServiceTest {
+    private static final long TABLE_ID = 7;
+    private static final int BATCH_ROW_COUNT = 4000;
+    private static final ColumnDefinition KEY = new ColumnDefinition(1, "id", SqlType.BIGINT, true);
+
+    @TempDir
+    Path directory;
+
+    private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
+    private final ObjectStore store = new InMemoryObjectStore();
+
+    @AfterEach
+    void closeResources() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void flushesMergesAndPurgesWhileRowsAreWritten() throws IOException {
+        CommitService ingest = startNode("ingest");
+        startNode("maintenance");
+        ingest.createDatabase("wharf");
+        Database database = ingest.openDatabase("wharf");
+        TableDefinition table = new TableDefinition(TABLE_ID, "public", "events", List.of(KEY), List.of(0), 2);
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true)) {
+            database.commitTransaction(
+                    Workspace.begin(snapshot.getState())
+                            .applySchemaChanges(List.of(new SchemaChange.CreateRelation(table))),
+                    Workspace::rebase);
+        }
+
+        int rowCount = 0;
+        for (int chunk = 0; chunk < 4; chunk++) {
+            for (int batch = 0; batch < 15; batch++, rowCount += BATCH_ROW_COUNT) {
+                RowBatch rows = createKeys(rowCount, BATCH_ROW_COUNT);
+                writeTable(database, (_, writer) -> writer.appendRows(rows));
+            }
+            await().until(() ->
+                    readTable(database).getSegments().stream().allMatch(segment -> segment.data() instanceof DataFile));
+        }
+        await().until(() -> readTable(database).getSegments().size() == 1);
+
+        int deletedCount = rowCount / 2;
+        writeTable(
+                database,
+                (snapshot, writer) -> writer.deleteRows(snapshot.findKeys(createKeys(0, deletedCount)), deletedCount));
+        await().until(() -> readTable(database).getSegments().getFirst().data().getRowCount() == deletedCount);
+        long[] addresses = readTable(database).findKeys(createKeys(0, rowCount));
+        assertThat(Arrays.copyOf(addresses, deletedCount)).containsOnly(TableSnapshot.ABSENT);
+        assertThat(Arrays.copyOfRange(addresses, deletedCount, rowCount))
+                .doesNotContain(TableSnapshot.ABSENT)
+                .isSorted();
+    }
+
+    @Test
+    void assignsWorkToAnotherGroupWhenTheMaintenanceGroupIsAbsent() {
+        Topology topology = Topology.EMPTY.registerNode(createAddress("ingest"));
+        assertThat(MaintenanceService.chooseNode(topology, "database"))
+                .map(NodeRecord::getGroupName)
+                .contains("ingest");
+        topology = topology.registerNode(createAddress("dashboards")).registerNode(createAddress("etl"));
+        assertThat(MaintenanceService.chooseNode(topology, "database"))
+                .map(NodeRecord::getGroupName)
+                .contains("etl");
+        topology = topology.registerNode(createAddress("maintenance"));
+        assertThat(MaintenanceService.chooseNode(topology, "database"))
+                .map(NodeRecord::getGroupName)
+                .contains("maintenance");
+    }
+
+    private CommitService startNode(String groupName) throws IOException {
+        Path nodeDirectory = Files.createDirectory(directory.resolve(groupName));
+        DuckDbInstance duckDb = addResource(DuckDbInstance.open(
+                new DuckDbSettings(1, 1L << 29, nodeDirectory.resolve("spill"), List.of(nodeDirectory), false)));
+        TableStorage storage = addResource(
+                new TableStorage(store, duckDb, TableStorage.Options.createDefault(nodeDirectory, 1L << 30)));
+        RpcTransport transport = addResource(new RpcTransport(groupName, 1, "secret"));
+        CommitService service = addResource(CommitService.start(
+                createAddress(groupName), CommitEnvironment.createDefault(store, storage, transport)));
+        addResource(MaintenanceService.start(service));
+        return service;
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    private static NodeAddress createAddress(String groupName) {
+        return new NodeAddress(groupName + "-0", groupName, "127.0.0.1", 0, 0);
+    }
+
+    private static RowBatch createKeys(long firstKey, int count) {
+        return new RowBatch(
+                List.of(new LongVector(
+                        SqlType.BIGINT,
+                        count,
+                        null,
+                        LongStream.range(firstKey, firstKey + count).toArray())),
+                count);
+    }
+
+    private static TableSnapshot readTable(Database database) {
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true)) {
+            return snapshot.getState().getTable(TABLE_ID);
+        }
+    }
+
+    private static void writeTable(Database database, BiConsumer<TableSnapshot, TableWriter> write) {
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true);
+                TableWriter writer = Workspace.begin(snapshot.getState())
+                        .openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            write.accept(snapshot.getState().getTable(TABLE_ID), writer);
+            database.commitTransaction(writer.finish(), Workspace::rebase);
+        }
+    }
+}

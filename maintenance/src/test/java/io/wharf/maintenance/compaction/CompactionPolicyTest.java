@@ -1,0 +1,71 @@
+package io.wharf.maintenance.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.maintenance.compaction.CompactionPolicy.FileSize;
+import io.wharf.maintenance.compaction.CompactionPolicy.Range;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CompactionPolicyTest {
+    private static final int TARGET_ROW_COUNT = 1 << 20;
+
+    private final CompactionPolicy policy = new CompactionPolicy(TARGET_ROW_COUNT);
+
+    @ParameterizedTest
+    @CsvSource({"60000, 60000, 2.1", "60000, 250000, 2.1", "1, 2000, 5", "1, 500000, 2.1"})
+    void boundsFileCountAndWriteAmplification(int minRowCount, int maxRowCount, double maxRewritesPerRow) {
+        Random random = new Random(1);
+        List<FileSize> files = new ArrayList<>();
+        long insertedRowCount = 0;
+        long rewrittenRowCount = 0;
+        for (int flush = 0; flush < 2000; flush++) {
+            files.add(createFile(random.nextInt(minRowCount, maxRowCount + 1)));
+            insertedRowCount += files.getLast().rowCount();
+            for (Optional<Range> merge = findMerge(files); merge.isPresent(); merge = findMerge(files)) {
+                Range range = merge.get();
+                assertThat(range.end() - range.start()).isGreaterThan(1);
+                assertThat(range.liveRowCount()).isLessThanOrEqualTo(TARGET_ROW_COUNT);
+                files.subList(range.start(), range.end()).clear();
+                files.add(range.start(), createFile((int) range.liveRowCount()));
+                rewrittenRowCount += range.liveRowCount();
+            }
+            assertThat((long) files.size()).isLessThan(2 * insertedRowCount / TARGET_ROW_COUNT + 25);
+        }
+        assertThat((double) rewrittenRowCount / insertedRowCount).isLessThan(maxRewritesPerRow);
+    }
+
+    @Test
+    void rewritesNothingAfterDeletesThatAreSpreadThinly() {
+        List<FileSize> files = Collections.nCopies(100, new FileSize(1_000_000, 950_000, false));
+        assertThat(findMerge(files)).isEmpty();
+        assertThat(CompactionPolicy.findPurge(files)).isEmpty();
+    }
+
+    @Test
+    void purgesTheMostDeletedFileFirst() {
+        List<FileSize> files = List.of(new FileSize(1000, 600, false), new FileSize(1000, 100, true), createFile(5));
+        assertThat(CompactionPolicy.findPurge(files)).contains(new Range(1, 2, 100));
+    }
+
+    @Test
+    void doesNotMergeAcrossAFullFile() {
+        assertThat(findMerge(List.of(
+                        createFile(10), createFile(10), new FileSize(10, 10, true), createFile(10), createFile(10))))
+                .isEmpty();
+    }
+
+    private Optional<Range> findMerge(List<FileSize> files) {
+        return policy.findMerge(files, 0, files.size());
+    }
+
+    private static FileSize createFile(int rowCount) {
+        return new FileSize(rowCount, rowCount, false);
+    }
+}
