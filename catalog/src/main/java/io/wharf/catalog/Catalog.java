@@ -16,7 +16,7 @@ public final class Catalog {
     private static final String TOPOLOGY_KEY = "catalog/topology";
     private static final String HEARTBEAT_PREFIX = "catalog/heartbeats/";
     private static final String PINS_PREFIX = "catalog/pins/";
-    private static final String ROLE_PREFIX = "catalog/roles/";
+    private static final String ACCESS_POLICY_KEY = "catalog/access-policy";
 
     /** The length of a prefix of the encoded topology that always includes its revision. */
     private static final int REVISION_PREFIX_BYTES = 64;
@@ -70,11 +70,20 @@ public final class Catalog {
 
     /** Creates or replaces a role. */
     public void putRole(Role role) {
-        objects.writeValue(createKey(ROLE_PREFIX, role.name()), role);
+        updateAccessPolicy(policy -> policy.putRole(role));
     }
 
     public Optional<Role> findRole(String name) {
-        return objects.readValue(createKey(ROLE_PREFIX, name), Role.class);
+        return readAccessPolicy().findRole(name);
+    }
+
+    public AccessPolicy readAccessPolicy() {
+        return objects.readValue(ACCESS_POLICY_KEY, AccessPolicy.class).orElse(AccessPolicy.EMPTY);
+    }
+
+    /** Applies {@code update} atomically. It may run again, also on its own result. */
+    public void updateAccessPolicy(UnaryOperator<AccessPolicy> update) {
+        objects.updateValue(ACCESS_POLICY_KEY, AccessPolicy.class, AccessPolicy.EMPTY, update);
     }
 
     /** Encodes {@code name} in hexadecimal, so that user input cannot address another key. */

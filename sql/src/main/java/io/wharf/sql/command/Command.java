@@ -45,7 +45,7 @@ public sealed interface Command
     record DeclareCursor(String name, Query query, boolean withHold) implements Command {}
 
     /** A statement that needs no schema. The parser produces it directly. */
-    sealed interface Utility extends Command {}
+    non-sealed interface Utility extends Command {}
 
     enum IsolationLevel {
         READ_UNCOMMITTED,

@@ -19,7 +19,7 @@ import java.util.function.Function;
  */
 public final class Parser {
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.splitWords(
-            "call cluster comment do grant import listen load lock notify reassign refresh reindex revoke security unlisten");
+            "call cluster comment do import listen load lock notify reassign refresh reindex security unlisten");
     private static final Set<String> IGNORED_EXPLAIN_OPTIONS =
             Set.of("verbose", "costs", "settings", "buffers", "wal", "timing", "summary", "memory");
     private static final Set<String> FALSE_WORDS = Set.of("false", "off", "0");
@@ -80,7 +80,8 @@ public final class Parser {
         if (tokens.peek().kind() != TokenKind.WORD) {
             return queries.parseQuery();
         }
-        Command.Utility utility = new SessionParser(tokens).parseUtility();
+        Command.Utility accessCommand = new AccessParser(tokens).parseAccessCommand();
+        Command.Utility utility = accessCommand != null ? accessCommand : new SessionParser(tokens).parseUtility();
         if (utility != null) {
             return new UtilityStatement(utility);
         } else if (tokens.accept("create")) {

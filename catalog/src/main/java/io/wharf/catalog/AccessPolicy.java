@@ -1,0 +1,66 @@
+package io.wharf.catalog;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The roles and grants of a cluster. Immutable. They form one conditional object, so that a change is atomic and a node
+ * learns of any change with one request.
+ *
+ * @param accessLists by object key; an object without an entry has the default list of its kind
+ */
+public record AccessPolicy(Map<String, Role> roles, Map<String, AccessList> accessLists) {
+    public static final AccessPolicy EMPTY = new AccessPolicy(Map.of(), Map.of());
+
+    public Optional<Role> findRole(String name) {
+        return Optional.ofNullable(roles.get(name));
+    }
+
+    /** Returns {@code roleName} and each role of which it is a direct or indirect member. */
+    public Set<String> getEffectiveRoles(String roleName) {
+        Set<String> roleNames = new HashSet<>();
+        ArrayDeque<String> pendingNames = new ArrayDeque<>(List.of(roleName));
+        while (!pendingNames.isEmpty()) {
+            Role role = roles.get(pendingNames.remove());
+            if (role != null && roleNames.add(role.name())) {
+                pendingNames.addAll(role.parentRoles());
+            }
+        }
+        return roleNames;
+    }
+
+    public AccessPolicy putRole(Role role) {
+        Map<String, Role> newRoles = new TreeMap<>(roles);
+        newRoles.put(role.name(), role);
+        return new AccessPolicy(newRoles, accessLists);
+    }
+
+    /** Removes a role and the memberships in it. */
+    public AccessPolicy removeRole(String name) {
+        Map<String, Role> newRoles = new TreeMap<>(roles);
+        newRoles.remove(name);
+        newRoles.replaceAll((_, role) -> role.withParentRoles(role.parentRoles().stream()
+                .filter(parentName -> !parentName.equals(name))
+                .collect(Collectors.toUnmodifiableSet())));
+        return new AccessPolicy(newRoles, accessLists);
+    }
+
+    public AccessPolicy putAccessList(String objectKey, AccessList accessList) {
+        Map<String, AccessList> newLists = new TreeMap<>(accessLists);
+        newLists.put(objectKey, accessList);
+        return new AccessPolicy(roles, newLists);
+    }
+
+    public AccessPolicy removeAccessLists(Predicate<String> objectKeyFilter) {
+        Map<String, AccessList> newLists = new TreeMap<>(accessLists);
+        newLists.keySet().removeIf(objectKeyFilter);
+        return new AccessPolicy(roles, newLists);
+    }
+}

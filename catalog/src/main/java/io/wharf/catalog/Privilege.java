@@ -1,0 +1,13 @@
+package io.wharf.catalog;
+
+public enum Privilege {
+    SELECT,
+    INSERT,
+    UPDATE,
+    DELETE,
+    TRUNCATE,
+    CREATE,
+    CONNECT,
+    TEMPORARY,
+    USAGE
+}

@@ -1,0 +1,79 @@
+package io.wharf.engine;
+
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.Role;
+import io.wharf.catalog.ScramVerifier;
+import io.wharf.commit.CommitService;
+import io.wharf.engine.access.PolicyCache;
+import io.wharf.engine.admission.WriteAdmission;
+import io.wharf.engine.api.SessionClient;
+import io.wharf.engine.api.SqlService;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.session.NodeServices;
+import io.wharf.engine.session.Session;
+import io.wharf.engine.session.SessionRegistry;
+import io.wharf.engine.session.StorageErrors;
+import io.wharf.engine.session.TemporarySchemas;
+import io.wharf.engine.statement.StatementCache;
+import io.wharf.engine.transaction.SessionDatabase;
+import io.wharf.engine.write.WriteCombiners;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.store.StoreUnavailableException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+
+/** The SQL service of one compute node. It does not own the services that it is given. */
+public final class Engine implements SqlService, AutoCloseable {
+    private final ScheduledThreadPoolExecutor timer;
+    private final NodeServices services;
+    private final WriteCombiners combiners = new WriteCombiners();
+
+    public Engine(Catalog catalog, CommitService commitService, QueryExecutor executor, EngineOptions options) {
+        timer = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name("statement-timer").daemon().factory());
+        timer.setRemoveOnCancelPolicy(true);
+        services = new NodeServices(
+                options.nodeId(),
+                options.groupName(),
+                catalog,
+                commitService,
+                executor,
+                new StatementCache(executor),
+                new WriteAdmission(options.writeLimits()),
+                new PolicyCache(catalog),
+                new TemporarySchemas(options.nodeId()),
+                new SessionRegistry(),
+                timer);
+    }
+
+    @Override
+    public Optional<ScramVerifier> findVerifier(String userName) {
+        try {
+            return services.policies()
+                    .readCurrentPolicy()
+                    .findRole(userName)
+                    .filter(Role::canLogin)
+                    .map(Role::verifier);
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        }
+    }
+
+    @Override
+    public SqlSession openSession(
+            String userName, String databaseName, int processId, Map<String, String> settings, SessionClient client) {
+        try {
+            SessionDatabase database =
+                    new SessionDatabase(services.commitService().openDatabase(databaseName), combiners);
+            return new Session(services, database, userName, processId, settings, client);
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+}

@@ -1,0 +1,84 @@
+package io.wharf.engine.access;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.catalog.AccessPolicy;
+import io.wharf.catalog.Catalog;
+import io.wharf.store.StoreUnavailableException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's copy of the cluster's {@link AccessPolicy}. It is read on demand, so an idle node sends no request, and a
+ * busy node refreshes it in the background before it expires. Thread-safe.
+ */
+public final class PolicyCache {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PolicyCache.class);
+    private static final long BACKGROUND_REFRESH_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Below the 5 s within which a revocation takes effect on every node. */
+    private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    private record Copy(AccessPolicy policy, long requestNanos) {}
+
+    private final Catalog catalog;
+    private final AtomicBoolean refreshing = new AtomicBoolean();
+    private final ReentrantLock readLock = new ReentrantLock();
+    private volatile Copy copy = new Copy(AccessPolicy.EMPTY, System.nanoTime() - MAX_AGE_NANOS);
+
+    public PolicyCache(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Returns a policy that was current at most 4 s ago. An unchanged policy keeps its identity. */
+    public AccessPolicy getPolicy() {
+        Copy current = copy;
+        long nowNanos = System.nanoTime();
+        long ageNanos = nowNanos - current.requestNanos();
+        if (ageNanos >= MAX_AGE_NANOS) {
+            return readPolicySince(nowNanos - BACKGROUND_REFRESH_AGE_NANOS);
+        }
+        if (ageNanos >= BACKGROUND_REFRESH_AGE_NANOS && !refreshing.get() && refreshing.compareAndSet(false, true)) {
+            Thread.startVirtualThread(this::refreshInBackground);
+        }
+        return current.policy();
+    }
+
+    /** Returns a policy that includes every change made before the call. Concurrent callers share one request. */
+    @CanIgnoreReturnValue
+    public AccessPolicy readCurrentPolicy() {
+        return readPolicySince(System.nanoTime());
+    }
+
+    /** Applies {@code update}, which must be idempotent, atomically. It is in effect on this node on return. */
+    public void updatePolicy(UnaryOperator<AccessPolicy> update) {
+        catalog.updateAccessPolicy(update);
+        readCurrentPolicy();
+    }
+
+    private AccessPolicy readPolicySince(long minRequestNanos) {
+        readLock.lock();
+        try {
+            if (copy.requestNanos() - minRequestNanos < 0) {
+                long requestNanos = System.nanoTime();
+                AccessPolicy policy = catalog.readAccessPolicy();
+                copy = new Copy(policy.equals(copy.policy()) ? copy.policy() : policy, requestNanos);
+            }
+            return copy.policy();
+        } finally {
+            readLock.unlock();
+        }
+    }
+
+    private void refreshInBackground() {
+        try {
+            readCurrentPolicy();
+        } catch (StoreUnavailableException e) {
+            LOGGER.debug("The access policy could not be refreshed", e);
+        } finally {
+            refreshing.set(false);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.wharf.engine.access;
+
+import io.wharf.catalog.AccessList;
+import io.wharf.catalog.AccessPolicy;
+import io.wharf.catalog.Role;
+import io.wharf.catalog.ScramVerifier;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.sql.command.AccessCommand;
+import io.wharf.sql.command.AccessCommand.RoleOptions;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Executes CREATE, ALTER and DROP ROLE and changes of membership on behalf of one user. */
+public final class RoleEditor {
+    private final PolicyCache policies;
+    private final Principal user;
+
+    /** {@code user} has the current policy. */
+    public RoleEditor(PolicyCache policies, Principal user) {
+        this.policies = policies;
+        this.user = user;
+    }
+
+    static Role getRole(AccessPolicy policy, String name) {
+        return policy.findRole(name)
+                .orElseThrow(() ->
+                        new WharfException(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name)));
+    }
+
+    public void createRole(AccessCommand.CreateRole command) {
+        user.requireSuperuser("create role");
+        String name = command.name();
+        if (name.equals(AccessList.PUBLIC) || name.startsWith("pg_")) {
+            throw new WharfException(SqlState.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
+        }
+        Role role = applyOptions(
+                new Role(name, false, false, false, null, Set.of()),
+                command.options(),
+                createVerifier(command.options()));
+        boolean existed = user.getPolicy().findRole(name).isPresent();
+        policies.updatePolicy(policy -> {
+            if (existed || !policy.findRole(name).orElse(role).equals(role)) {
+                throw new WharfException(SqlState.DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(name));
+            }
+            return policy.putRole(role);
+        });
+    }
+
+    /** Any user may change their own password. */
+    public void alterRole(AccessCommand.AlterRole command) {
+        RoleOptions options = command.options();
+        if (!command.name().equals(user.getRoleName())
+                || options.superuser() != null
+                || options.canLogin() != null
+                || options.canCreateDatabase() != null) {
+            user.requireSuperuser("alter role");
+        }
+        ScramVerifier verifier = createVerifier(options);
+        policies.updatePolicy(policy ->
+                requireAdministrator(policy.putRole(applyOptions(getRole(policy, command.name()), options, verifier))));
+    }
+
+    /** Drops all of the roles or none, and passes a notice for each absent one to {@code noticeConsumer}. */
+    public void dropRoles(AccessCommand.DropRoles command, Consumer<String> noticeConsumer) {
+        user.requireSuperuser("drop role");
+        for (String name : command.names()) {
+            if (command.ifExists() && user.getPolicy().findRole(name).isEmpty()) {
+                noticeConsumer.accept("role \"%s\" does not exist, skipping".formatted(name));
+            } else if (getRole(user.getPolicy(), name).name().equals(user.getRoleName())) {
+                throw new WharfException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+            }
+        }
+        policies.updatePolicy(policy -> {
+            AccessPolicy updated = policy;
+            for (String name : command.names()) {
+                rejectDependentObjects(policy, name);
+                updated = updated.removeRole(name);
+            }
+            return requireAdministrator(updated);
+        });
+    }
+
+    public void changeMembership(AccessCommand.ChangeMembership command) {
+        user.requireSuperuser(command.grant() ? "grant role" : "revoke role");
+        policies.updatePolicy(policy -> {
+            AccessPolicy updated = policy;
+            for (String memberName : command.memberNames()) {
+                for (String roleName : command.roleNames()) {
+                    updated = changeMembership(updated, getRole(updated, roleName), memberName, command.grant());
+                }
+            }
+            return updated;
+        });
+    }
+
+    private static AccessPolicy changeMembership(AccessPolicy policy, Role parent, String memberName, boolean grant) {
+        Role member = getRole(policy, memberName);
+        Set<String> parentRoles = new HashSet<>(member.parentRoles());
+        if (!grant) {
+            parentRoles.remove(parent.name());
+        } else if (policy.getEffectiveRoles(parent.name()).contains(memberName)) {
+            throw new WharfException(
+                    SqlState.INVALID_GRANT_OPERATION,
+                    "role \"%s\" is a member of role \"%s\"".formatted(parent.name(), memberName));
+        } else {
+            parentRoles.add(parent.name());
+        }
+        return policy.putRole(member.withParentRoles(parentRoles));
+    }
+
+    private static void rejectDependentObjects(AccessPolicy policy, String roleName) {
+        long objectCount = policy.accessLists().values().stream()
+                .filter(list -> roleName.equals(list.owner())
+                        || list.privilegesByGrantee().containsKey(roleName))
+                .count();
+        if (objectCount > 0) {
+            throw new WharfException(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "role \"%s\" cannot be dropped because some objects depend on it".formatted(roleName))
+                    .withDetail("It owns or has privileges on %d objects.".formatted(objectCount));
+        }
+    }
+
+    private static AccessPolicy requireAdministrator(AccessPolicy policy) {
+        if (policy.roles().values().stream()
+                .noneMatch(role -> role.superuser() && role.canLogin() && role.verifier() != null)) {
+            throw new WharfException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "at least one superuser must be able to log in");
+        }
+        return policy;
+    }
+
+    private static @Nullable ScramVerifier createVerifier(RoleOptions options) {
+        String password = options.password();
+        if (password == null || password.isEmpty()) {
+            return null;
+        }
+        return ScramVerifier.parseVerifier(password).orElseGet(() -> ScramVerifier.createFromPassword(password));
+    }
+
+    private static Role applyOptions(Role role, RoleOptions options, @Nullable ScramVerifier newVerifier) {
+        return new Role(
+                role.name(),
+                Objects.requireNonNullElse(options.superuser(), role.superuser()),
+                Objects.requireNonNullElse(options.canLogin(), role.canLogin()),
+                Objects.requireNonNullElse(options.canCreateDatabase(), role.canCreateDatabase()),
+                options.changesPassword() ? newVerifier : role.verifier(),
+                role.parentRoles());
+    }
+}

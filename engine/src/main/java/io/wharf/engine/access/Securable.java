@@ -1,0 +1,80 @@
+package io.wharf.engine.access;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import io.wharf.catalog.AccessList;
+import io.wharf.catalog.AccessPolicy;
+import io.wharf.catalog.Privilege;
+import io.wharf.data.RelationDefinition;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object on which privileges are granted.
+ *
+ * @param key identifies the object in {@link AccessPolicy#accessLists}. Those of a database's objects start with its key
+ * @param databaseKey for the schema {@code public}, the key of the database whose owner owns it by default
+ */
+public record Securable(
+        Kind kind, String name, String key, @Nullable String databaseKey) {
+    public enum Kind {
+        TABLE(Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE),
+        SCHEMA(Privilege.USAGE, Privilege.CREATE),
+        DATABASE(Privilege.CONNECT, Privilege.CREATE, Privilege.TEMPORARY),
+        COMPUTE_GROUP(Privilege.USAGE);
+
+        private final ImmutableSet<Privilege> privileges;
+
+        Kind(Privilege first, Privilege... others) {
+            privileges = Sets.immutableEnumSet(first, others);
+        }
+
+        Set<Privilege> getPrivileges() {
+            return privileges;
+        }
+
+        String getDisplayName() {
+            return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        }
+    }
+
+    public static Securable createForDatabase(String databaseId, String name) {
+        return new Securable(Kind.DATABASE, name, "database/" + databaseId, null);
+    }
+
+    static Securable createForGroup(String name) {
+        return new Securable(Kind.COMPUTE_GROUP, name, "group/" + name, null);
+    }
+
+    /** Returns a schema of this database. */
+    Securable getSchema(String schemaName) {
+        return new Securable(
+                Kind.SCHEMA, schemaName, key + "/schema/" + schemaName, schemaName.equals("public") ? key : null);
+    }
+
+    /** Returns a table or view of this database. */
+    Securable getRelation(RelationDefinition relation) {
+        return new Securable(Kind.TABLE, relation.name(), key + "/relation/" + relation.id(), null);
+    }
+
+    /** Returns the stored list, or else PostgreSQL's default. Every role may use a compute group by default. */
+    public AccessList getAccessList(AccessPolicy policy) {
+        AccessList stored = policy.accessLists().get(key);
+        if (stored != null) {
+            return stored;
+        }
+        AccessList databaseList =
+                databaseKey == null ? null : policy.accessLists().get(databaseKey);
+        Set<Privilege> publicPrivileges = switch (kind) {
+            case TABLE -> Set.of();
+            case SCHEMA -> databaseKey == null ? Set.of() : Set.of(Privilege.USAGE);
+            case DATABASE -> Set.of(Privilege.CONNECT, Privilege.TEMPORARY);
+            case COMPUTE_GROUP -> Set.of(Privilege.USAGE);
+        };
+        return new AccessList(
+                databaseList == null ? null : databaseList.owner(),
+                publicPrivileges.isEmpty() ? Map.of() : Map.of(AccessList.PUBLIC, publicPrivileges));
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.engine.access;
+
+import org.jspecify.annotations.NullMarked;

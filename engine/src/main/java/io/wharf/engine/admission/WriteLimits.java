@@ -1,0 +1,20 @@
+package io.wharf.engine.admission;
+
+import java.time.Duration;
+
+/**
+ * The bounds on one node's writes.
+ *
+ * @param maxBulkStatementCount how many bulk statements run at once
+ * @param bulkQueueTimeout how long a further bulk statement waits before error 53000
+ * @param maxBufferedBytes the heap for uncommitted small writes and RETURNING rows, over all sessions
+ */
+public record WriteLimits(int maxBulkStatementCount, Duration bulkQueueTimeout, long maxBufferedBytes) {
+    private static final long HEAP_BYTES_PER_BULK_STATEMENT = 1L << 30;
+
+    public static WriteLimits createDefault() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        int bulkStatementCount = Math.clamp(heapBytes / HEAP_BYTES_PER_BULK_STATEMENT, 2, 16);
+        return new WriteLimits(bulkStatementCount, Duration.ofSeconds(60), heapBytes / 8);
+    }
+}

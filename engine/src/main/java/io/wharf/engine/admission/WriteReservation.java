@@ -1,0 +1,70 @@
+package io.wharf.engine.admission;
+
+import io.wharf.common.Cancellation;
+import org.jspecify.annotations.Nullable;
+
+/** The heap and the bulk permit that one statement holds. One thread at a time uses it. */
+public final class WriteReservation {
+    private final WriteAdmission admission;
+    private long changeBytes;
+    private long retainedBytes;
+    private long acquiredBytes;
+    private boolean hasBulkPermit;
+
+    WriteReservation(WriteAdmission admission) {
+        this.admission = admission;
+    }
+
+    /** Accounts for changes, and waits for a bulk permit when they pass the bulk threshold. */
+    public void addChanges(long sizeBytes, Cancellation cancellation) {
+        changeBytes += sizeBytes;
+        if (changeBytes <= WriteAdmission.BULK_THRESHOLD_BYTES) {
+            acquireUsedBytes();
+        } else if (!hasBulkPermit) {
+            admission.acquireBulkPermit(cancellation);
+            hasBulkPermit = true;
+        }
+    }
+
+    /** Accounts for rows that stay on the heap however many they are. */
+    public void addRetainedRows(long sizeBytes) {
+        retainedBytes += sizeBytes;
+        acquireUsedBytes();
+    }
+
+    /** Starts the accounting of another run of the statement, which reuses what the earlier runs acquired. */
+    public void resetUsage() {
+        changeBytes = 0;
+        retainedBytes = 0;
+    }
+
+    /** Releases the bulk permit. The heap stays reserved, since the changes are still uncommitted. */
+    public void finishRun() {
+        if (hasBulkPermit) {
+            hasBulkPermit = false;
+            admission.releaseBulkPermit();
+        }
+    }
+
+    /** Moves the reserved heap to {@code total}, or to a new reservation if it is null, and returns that. */
+    public WriteReservation transferTo(@Nullable WriteReservation total) {
+        WriteReservation merged = total != null ? total : new WriteReservation(admission);
+        merged.acquiredBytes += acquiredBytes;
+        acquiredBytes = 0;
+        return merged;
+    }
+
+    public void releaseAll() {
+        finishRun();
+        admission.releaseBytes(acquiredBytes);
+        acquiredBytes = 0;
+    }
+
+    private void acquireUsedBytes() {
+        long usedBytes = Math.min(changeBytes, WriteAdmission.BULK_THRESHOLD_BYTES) + retainedBytes;
+        if (usedBytes > acquiredBytes) {
+            admission.acquireBytes(usedBytes - acquiredBytes);
+            acquiredBytes = usedBytes;
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.engine.admission;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,64 @@
+package io.wharf.engine.session;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The statement that a session is executing or fetching rows from, and its timeout. A suspended portal is not active, so
+ * neither a cancel request nor the timeout affects it.
+ */
+final class ActiveStatement {
+    private final ScheduledExecutorService timer;
+    private volatile @Nullable StatementRun run;
+    private @Nullable Future<?> timeout;
+
+    ActiveStatement(ScheduledExecutorService timer) {
+        this.timer = timer;
+    }
+
+    /** Makes {@code newRun} the active statement and starts its timeout, unless it is already active. */
+    void activateRun(StatementRun newRun) {
+        if (run == newRun) {
+            return;
+        }
+        deactivateRun();
+        run = newRun;
+        long timeoutMillis = newRun.getSettingValues().getStatementTimeoutMillis();
+        if (timeoutMillis > 0) {
+            timeout =
+                    timer.schedule(() -> cancelRun(newRun, "statement timeout"), timeoutMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    void deactivateRun() {
+        run = null;
+        if (timeout != null) {
+            timeout.cancel(false);
+            timeout = null;
+        }
+    }
+
+    /** Any thread may call this. */
+    @Nullable
+    StatementRun findRun() {
+        return run;
+    }
+
+    /** Any thread may call this. */
+    void cancelRun() {
+        StatementRun currentRun = run;
+        if (currentRun != null) {
+            cancelRun(currentRun, "user request");
+        }
+    }
+
+    private static void cancelRun(StatementRun cancelledRun, String reason) {
+        cancelledRun
+                .getCancellation()
+                .cancel(new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to " + reason));
+    }
+}

@@ -1,0 +1,110 @@
+package io.wharf.engine.session;
+
+import io.wharf.catalog.Topology;
+import io.wharf.commit.CommitService;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.engine.access.GrantEditor;
+import io.wharf.engine.access.PolicyCache;
+import io.wharf.engine.access.Principal;
+import io.wharf.engine.access.RoleEditor;
+import io.wharf.engine.access.Securable;
+import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.command.AccessCommand;
+import io.wharf.sql.command.Command;
+import io.wharf.store.StoreUnavailableException;
+
+/** Executes the statements that change the shared catalog. They take effect at once, outside any transaction. */
+final class ClusterCommands {
+    private final SessionState session;
+    private final CommitService commitService;
+    private final PolicyCache policies;
+
+    ClusterCommands(SessionState session) {
+        this.session = session;
+        this.commitService = session.services.commitService();
+        this.policies = session.services.policies();
+    }
+
+    /** Returns the command tag. */
+    String executeCommand(Command.Utility command) {
+        return switch (command) {
+            case Command.CreateDatabase create -> runCommand("CREATE DATABASE", () -> createDatabase(create.name()));
+            case Command.DropDatabase drop -> runCommand("DROP DATABASE", () -> dropDatabase(drop));
+            case Command.SetOwnerGroup set -> runCommand("ALTER DATABASE", () -> setOwnerGroup(set));
+            case AccessCommand.CreateRole create ->
+                runCommand("CREATE ROLE", () -> editRoles().createRole(create));
+            case AccessCommand.AlterRole alter ->
+                runCommand("ALTER ROLE", () -> editRoles().alterRole(alter));
+            case AccessCommand.DropRoles drop ->
+                runCommand("DROP ROLE", () -> editRoles().dropRoles(drop, session::sendNotice));
+            case AccessCommand.ChangeMembership change ->
+                runCommand(
+                        change.grant() ? "GRANT ROLE" : "REVOKE ROLE",
+                        () -> editRoles().changeMembership(change));
+            case AccessCommand.ChangePrivileges change ->
+                runCommand(change.grant() ? "GRANT" : "REVOKE", () -> changePrivileges(change));
+            default -> throw new IllegalArgumentException("command is not a cluster command: " + command);
+        };
+    }
+
+    private String runCommand(String commandTag, Runnable action) {
+        session.transactions.rejectBlock(commandTag);
+        session.transactions.requireWritable(commandTag);
+        try {
+            action.run();
+        } catch (StoreUnavailableException e) {
+            throw new WharfException(
+                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                    "the outcome of %s is unknown: %s".formatted(commandTag, e.getMessage()),
+                    e);
+        }
+        return commandTag;
+    }
+
+    private RoleEditor editRoles() {
+        return new RoleEditor(policies, session.access.getCurrentPrincipal());
+    }
+
+    private void changePrivileges(AccessCommand.ChangePrivileges command) {
+        BindEnvironment environment =
+                session.createEnvironment(session.database.getCatalog(true), session.settings.getValues());
+        new GrantEditor(
+                        policies,
+                        session.access,
+                        environment,
+                        session.services.catalog().readTopology())
+                .changePrivileges(command);
+    }
+
+    private void createDatabase(String name) {
+        session.access.getCurrentPrincipal().requireDatabaseCreation();
+        commitService.createDatabase(name);
+        Securable database = GrantEditor.resolveDatabase(commitService.getTopology(), name);
+        policies.updatePolicy(policy -> policy.putAccessList(
+                database.key(), database.getAccessList(policy).withOwner(session.userName)));
+    }
+
+    private void setOwnerGroup(Command.SetOwnerGroup command) {
+        Principal user = session.access.getCurrentPrincipal();
+        user.requireOwnership(
+                GrantEditor.resolveDatabase(session.services.catalog().readTopology(), command.databaseName()));
+        user.requireGroupUsage(command.groupName());
+        commitService.setOwnerGroup(command.databaseName(), command.groupName());
+    }
+
+    private void dropDatabase(Command.DropDatabase command) {
+        if (command.name().equals(session.getDatabaseName())) {
+            throw new WharfException(SqlState.OBJECT_IN_USE, "cannot drop the currently open database");
+        }
+        Topology topology = session.services.catalog().readTopology();
+        if (command.ifExists() && topology.findDatabase(command.name()).isEmpty()) {
+            session.sendNotice("database \"%s\" does not exist, skipping".formatted(command.name()));
+            return;
+        }
+        Securable database = GrantEditor.resolveDatabase(topology, command.name());
+        session.access.getCurrentPrincipal().requireOwnership(database);
+        commitService.dropDatabase(command.name());
+        policies.updatePolicy(policy -> policy.removeAccessLists(key -> key.startsWith(database.key())));
+    }
+}

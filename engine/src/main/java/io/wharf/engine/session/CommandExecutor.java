@@ -1,0 +1,241 @@
+package io.wharf.engine.session;
+
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.CastContext;
+import io.wharf.data.Casts;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.engine.api.SqlSession.StatementResult;
+import io.wharf.engine.statement.BoundPlan;
+import io.wharf.engine.statement.CommandQueries;
+import io.wharf.engine.statement.SharedStatement;
+import io.wharf.engine.statement.StatementHandle;
+import io.wharf.engine.transaction.Transaction;
+import io.wharf.engine.write.CopyInput;
+import io.wharf.engine.write.WriteOutcome;
+import io.wharf.engine.write.WriteStatement;
+import io.wharf.executor.PreparedQuery;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Write;
+import io.wharf.table.DatabaseSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the statements of one session that read or write its database. */
+final class CommandExecutor {
+    private static final Set<SqlState> MISSING_OBJECT_STATES = Set.of(
+            SqlState.UNDEFINED_TABLE,
+            SqlState.UNDEFINED_COLUMN,
+            SqlState.INVALID_SCHEMA_NAME,
+            SqlState.DUPLICATE_TABLE,
+            SqlState.DUPLICATE_COLUMN,
+            SqlState.DUPLICATE_SCHEMA);
+
+    private final SessionState session;
+
+    CommandExecutor(SessionState session) {
+        this.session = session;
+    }
+
+    /** An error that DDL on another node may just have resolved is reported only after a head confirmation. */
+    StatementHandle prepareStatement(SharedStatement statement, List<SqlType> parameterTypes) {
+        if (statement.createsTemporaryRelation()) {
+            session.enableTemporarySchema();
+        }
+        Transaction transaction = session.transactions.getTransaction();
+        try {
+            return bindStatement(statement, transaction.peekCatalog(false), parameterTypes);
+        } catch (WharfException e) {
+            if (!transaction.canAdvanceSnapshot() || !MISSING_OBJECT_STATES.contains(e.getSqlState())) {
+                throw e;
+            }
+        }
+        return bindStatement(statement, transaction.peekCatalog(true), parameterTypes);
+    }
+
+    private StatementHandle bindStatement(
+            SharedStatement statement, SchemaCatalog catalog, List<SqlType> parameterTypes) {
+        StatementHandle handle = new StatementHandle(
+                statement, session.createEnvironment(catalog, session.settings.getValues()), parameterTypes);
+        if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
+            handle.adoptResultColumns(session.namedStatements.getStatement(execute.name()));
+        }
+        return handle;
+    }
+
+    StatementResult executeStatement(
+            StatementHandle statement, List<@Nullable Object> parameters, boolean endsTransaction) {
+        StatementRun run = new StatementRun(session, statement, parameters);
+        session.activeStatement.activateRun(run);
+        return switch (statement.getLastPlan().getCommand()) {
+            case Command.Query _ -> Results.createCounted("SELECT", startQuery(run));
+            case Command.CopyTo _ -> executeCopyTo(run);
+            case Command.Explain explain -> executeExplain(run, explain);
+            case Command.DeclareCursor _ -> declareCursor(run);
+            case Command.Execute execute -> {
+                StatementHandle target = session.namedStatements.getStatement(execute.name());
+                statement.requireResultColumns(target.getResultColumns());
+                yield executeStatement(
+                        target, evaluateArguments(run, execute, target.getParameterTypes()), endsTransaction);
+            }
+            default -> {
+                WriteOutcome outcome = executeWrite(run, endsTransaction);
+                yield Results.createBuffered(outcome.commandTag(), outcome.returnedRows());
+            }
+        };
+    }
+
+    private RowStream startQuery(StatementRun run) {
+        Transaction transaction = session.transactions.getTransaction();
+        transaction.disableReplay();
+        DatabaseSnapshot snapshot = transaction.getStatementSnapshot(false);
+        BoundPlan plan = run.bindPlan(snapshot.getCatalog());
+        transaction.recordReads(plan);
+        RowStream rows = plan.getQueries().getMainQuery().execute(run.createContext(snapshot, Map.of()));
+        return new QueryStream(rows, run, session.activeStatement, transaction);
+    }
+
+    private StatementResult declareCursor(StatementRun run) {
+        SchemaCatalog catalog = session.transactions.getTransaction().peekCatalog(false);
+        Command.DeclareCursor cursor =
+                (Command.DeclareCursor) run.bindPlan(catalog).getCommand();
+        if (!cursor.withHold()) {
+            session.transactions.requireBlock("DECLARE CURSOR");
+        }
+        session.cursors.declareCursor(
+                cursor.name(), cursor.query().columns(), cursor.withHold(), () -> startQuery(run));
+        return Results.createEmpty("DECLARE CURSOR");
+    }
+
+    private List<@Nullable Object> evaluateArguments(StatementRun run, Command.Execute execute, List<SqlType> types) {
+        List<SqlType> argumentTypes = execute.arguments().plan().getOutputTypes();
+        if (argumentTypes.size() != types.size()) {
+            throw new WharfException(
+                            SqlState.SYNTAX_ERROR,
+                            "wrong number of parameters for prepared statement \"%s\"".formatted(execute.name()))
+                    .withDetail("Expected %d parameters but got %d.".formatted(types.size(), argumentTypes.size()));
+        }
+        if (!run.getStatement().getLastPlan().getBoundStatement().readTableIds().isEmpty()) {
+            throw WharfException.createUnsupported("a subquery in an EXECUTE parameter");
+        }
+        List<@Nullable Object> arguments;
+        try (PinnedSnapshot pin = session.database.acquireSnapshot(false)) {
+            PreparedQuery query = run.getStatement().getLastPlan().getQueries().getMainQuery();
+            RowStream rows = query.execute(run.createContext(pin.getState(), Map.of()));
+            arguments =
+                    RowBatch.concatenate(argumentTypes, rows.readAllBatches()).getRow(0);
+        }
+        for (int index = 0; index < types.size(); index++) {
+            SqlType sourceType =
+                    argumentTypes.get(index).equals(SqlType.TEXT) ? SqlType.UNKNOWN : argumentTypes.get(index);
+            if (Casts.findCastContext(sourceType, types.get(index)).orElse(CastContext.EXPLICIT)
+                    == CastContext.EXPLICIT) {
+                throw new WharfException(
+                        SqlState.DATATYPE_MISMATCH,
+                        "parameter $%d of type %s cannot be coerced to the expected type %s"
+                                .formatted(index + 1, sourceType, types.get(index)));
+            }
+            arguments.set(
+                    index,
+                    Casts.castValue(
+                            arguments.get(index),
+                            sourceType,
+                            types.get(index),
+                            CastContext.ASSIGNMENT,
+                            run.getTimeZone()));
+        }
+        return arguments;
+    }
+
+    private StatementResult executeCopyTo(StatementRun run) {
+        try (RowStream rows = startQuery(run)) {
+            Command.CopyTo copy =
+                    (Command.CopyTo) run.getStatement().getLastPlan().getCommand();
+            return Results.createEmpty(
+                    "COPY " + session.client.sendCopy(copy.query().columns(), copy.options(), rows));
+        }
+    }
+
+    private WriteOutcome executeWrite(StatementRun run, boolean endsTransaction) {
+        BoundPlan plan = run.getStatement().getLastPlan();
+        session.transactions.requireWritable(getCommandName(plan.getCommand()));
+        Transaction transaction = session.transactions.getTransaction();
+        WriteStatement statement;
+        try (CopyInput copyInput = plan.getCommand() instanceof Command.CopyFrom ? receiveCopy(run) : null) {
+            statement = new WriteStatement(
+                    plan,
+                    run,
+                    copyInput,
+                    session.services.admission().createReservation(),
+                    session.services.executor());
+            transaction.stageStatement(statement, endsTransaction);
+        }
+        if (endsTransaction) {
+            session.transactions.commitTransaction();
+        }
+        WriteOutcome outcome = statement.reportOutcome();
+        outcome.notices().forEach(session::sendNotice);
+        return outcome;
+    }
+
+    /** Receives the first rows before the statement takes its snapshot, which is then as recent as possible. */
+    private CopyInput receiveCopy(StatementRun run) {
+        SchemaCatalog catalog = session.transactions.getTransaction().peekCatalog(false);
+        Command.CopyFrom copy = (Command.CopyFrom) run.bindPlan(catalog).getCommand();
+        return new CopyInput(
+                copy.columns(),
+                session.client.receiveCopy(copy.insert().table().name(), copy.columns(), copy.options()));
+    }
+
+    private StatementResult executeExplain(StatementRun run, Command.Explain explain) {
+        Transaction transaction = session.transactions.getTransaction();
+        transaction.disableReplay();
+        DatabaseSnapshot snapshot = transaction.getStatementSnapshot(false);
+        BoundPlan plan = run.bindPlan(snapshot.getCatalog());
+        List<String> lines = new ArrayList<>();
+        Write write = CommandQueries.findWrite(plan.getCommand());
+        if (write != null) {
+            lines.add("%s on %s".formatted(write.kind(), write.table().name()));
+        }
+        if (CommandQueries.findMainPlan(plan.getCommand()) != null) {
+            lines.addAll(plan.getQueries().getMainQuery().explainPlan(run.createContext(snapshot, Map.of())));
+        }
+        if (explain.analyze()) {
+            long startNanos = System.nanoTime();
+            long rowCount = explain.command() instanceof Command.Query
+                    ? countRows(startQuery(run))
+                    : executeWrite(run, false).rowCount();
+            lines.add("Rows: " + rowCount);
+            lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - startNanos) / 1e6));
+        }
+        return Results.createText("EXPLAIN", 1, lines.stream().map(List::of).toList());
+    }
+
+    static long countRows(RowStream rows) {
+        try (rows) {
+            long rowCount = 0;
+            for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                rowCount += batch.rowCount();
+            }
+            return rowCount;
+        }
+    }
+
+    private static String getCommandName(Command command) {
+        return switch (command) {
+            case Write write -> write.kind().name();
+            case Command.ChangeSchema change -> change.commandTag();
+            case Command.Explain explain -> getCommandName(explain.command());
+            case Command.CopyFrom _ -> "COPY FROM";
+            default -> "CREATE TABLE AS";
+        };
+    }
+}

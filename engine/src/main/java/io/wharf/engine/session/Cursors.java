@@ -1,0 +1,155 @@
+package io.wharf.engine.session;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.engine.admission.WriteAdmission;
+import io.wharf.engine.admission.WriteReservation;
+import io.wharf.sql.command.ResultColumn;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The forward-only cursors of one session. A cursor WITH HOLD reads its remaining rows into memory at commit. */
+final class Cursors {
+    private static final int MAX_CURSOR_COUNT = 1000;
+
+    private static final class Cursor {
+        final List<ResultColumn> columns;
+        final boolean withHold;
+        RowStream rows;
+        /** Present once the cursor has outlived its transaction. */
+        @Nullable
+        WriteReservation heldRows;
+
+        RowBatch batch = new RowBatch(List.of(), 0);
+        int nextRowIndex;
+
+        Cursor(List<ResultColumn> columns, boolean withHold, RowStream rows) {
+            this.columns = columns;
+            this.withHold = withHold;
+            this.rows = rows;
+        }
+
+        @Nullable
+        RowBatch readRows(long maxRowCount) {
+            while (nextRowIndex == batch.rowCount()) {
+                RowBatch nextBatch = rows.readBatch();
+                if (nextBatch == null) {
+                    return null;
+                }
+                batch = nextBatch;
+                nextRowIndex = 0;
+            }
+            int rowCount = (int) Math.min(maxRowCount, batch.rowCount() - nextRowIndex);
+            int[] rowIndexes =
+                    IntStream.range(nextRowIndex, nextRowIndex + rowCount).toArray();
+            nextRowIndex += rowCount;
+            return rowCount == batch.rowCount() ? batch : batch.gather(rowIndexes, rowCount);
+        }
+
+        void close() {
+            rows.close();
+            if (heldRows != null) {
+                heldRows.releaseAll();
+            }
+        }
+    }
+
+    private final WriteAdmission admission;
+    private final Map<String, Cursor> cursorsByName = new HashMap<>();
+    private final Set<Cursor> uncommittedCursors = new HashSet<>();
+
+    Cursors(WriteAdmission admission) {
+        this.admission = admission;
+    }
+
+    void declareCursor(String name, List<ResultColumn> columns, boolean withHold, Supplier<RowStream> query) {
+        if (cursorsByName.containsKey(name)) {
+            throw new WharfException(SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(name));
+        }
+        if (cursorsByName.size() == MAX_CURSOR_COUNT) {
+            throw new WharfException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_CURSOR_COUNT + " cursors");
+        }
+        Cursor cursor = new Cursor(columns, withHold, query.get());
+        cursorsByName.put(name, cursor);
+        uncommittedCursors.add(cursor);
+    }
+
+    /** Returns null if there is no such cursor. */
+    @Nullable
+    List<ResultColumn> findColumns(String name) {
+        Cursor cursor = cursorsByName.get(name);
+        return cursor == null ? null : cursor.columns;
+    }
+
+    /** Returns the next {@code maxRowCount} rows. The cursor advances as they are read. */
+    RowStream fetchRows(String name, long maxRowCount) {
+        Cursor cursor = getCursor(name);
+        return new RowStream() {
+            private long remainingCount = maxRowCount;
+
+            @Override
+            public @Nullable RowBatch readBatch() {
+                RowBatch batch = remainingCount == 0 ? null : cursor.readRows(remainingCount);
+                remainingCount -= batch == null ? 0 : batch.rowCount();
+                return batch;
+            }
+        };
+    }
+
+    void closeCursor(String name) {
+        Cursor cursor = getCursor(name);
+        cursorsByName.remove(name);
+        uncommittedCursors.remove(cursor);
+        cursor.close();
+    }
+
+    void closeAllCursors() {
+        List.copyOf(cursorsByName.keySet()).forEach(this::closeCursor);
+    }
+
+    void prepareCommit() {
+        if (uncommittedCursors.isEmpty()) {
+            return;
+        }
+        for (Cursor cursor : uncommittedCursors) {
+            if (cursor.withHold) {
+                cursor.heldRows = admission.createReservation();
+                List<RowBatch> batches = new ArrayList<>();
+                for (RowBatch batch = cursor.rows.readBatch(); batch != null; batch = cursor.rows.readBatch()) {
+                    cursor.heldRows.addRetainedRows(batch.getSizeBytes());
+                    batches.add(batch);
+                }
+                cursor.rows = RowStream.of(batches);
+            }
+        }
+    }
+
+    void finishTransaction(boolean committed) {
+        if (uncommittedCursors.isEmpty()) {
+            return;
+        }
+        Map.copyOf(cursorsByName).forEach((name, cursor) -> {
+            if (uncommittedCursors.remove(cursor) && !(committed && cursor.withHold)) {
+                closeCursor(name);
+            }
+        });
+    }
+
+    private Cursor getCursor(String name) {
+        Cursor cursor = cursorsByName.get(name);
+        if (cursor == null) {
+            throw new WharfException(SqlState.INVALID_CURSOR_NAME, "cursor \"%s\" does not exist".formatted(name));
+        }
+        return cursor;
+    }
+}

@@ -1,0 +1,23 @@
+package io.wharf.engine.session;
+
+import io.wharf.catalog.Catalog;
+import io.wharf.commit.CommitService;
+import io.wharf.engine.access.PolicyCache;
+import io.wharf.engine.admission.WriteAdmission;
+import io.wharf.engine.statement.StatementCache;
+import io.wharf.executor.QueryExecutor;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** What all sessions of a node share. */
+public record NodeServices(
+        String nodeId,
+        String groupName,
+        Catalog catalog,
+        CommitService commitService,
+        QueryExecutor executor,
+        StatementCache statementCache,
+        WriteAdmission admission,
+        PolicyCache policies,
+        TemporarySchemas temporarySchemas,
+        SessionRegistry sessions,
+        ScheduledExecutorService timer) {}

@@ -1,0 +1,44 @@
+package io.wharf.engine.session;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.engine.api.SqlSession.StatementResult;
+import java.util.Collections;
+import java.util.List;
+
+/** Creates {@link StatementResult}s. */
+final class Results {
+    private static final RowStream NO_ROWS = () -> null;
+
+    private record Result(RowStream rows, String tag, boolean appendsRowCount) implements StatementResult {
+        @Override
+        public RowStream getRows() {
+            return rows;
+        }
+
+        @Override
+        public String getCommandTag(long sentRowCount) {
+            return appendsRowCount ? tag + ' ' + sentRowCount : tag;
+        }
+    }
+
+    private Results() {}
+
+    static StatementResult createEmpty(String commandTag) {
+        return new Result(NO_ROWS, commandTag, false);
+    }
+
+    static StatementResult createBuffered(String commandTag, List<RowBatch> batches) {
+        return new Result(RowStream.of(batches), commandTag, false);
+    }
+
+    /** The tag is {@code commandName} followed by the number of rows that were sent. */
+    static StatementResult createCounted(String commandName, RowStream rows) {
+        return new Result(rows, commandName, true);
+    }
+
+    static StatementResult createText(String commandTag, int columnCount, List<List<String>> rows) {
+        return createBuffered(commandTag, List.of(RowBatch.of(Collections.nCopies(columnCount, SqlType.TEXT), rows)));
+    }
+}

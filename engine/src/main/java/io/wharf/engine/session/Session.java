@@ -1,0 +1,137 @@
+package io.wharf.engine.session;
+
+import io.wharf.data.SqlType;
+import io.wharf.engine.api.SessionClient;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.statement.SharedStatement;
+import io.wharf.engine.statement.StatementHandle;
+import io.wharf.engine.transaction.SessionDatabase;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.ResultColumn;
+import io.wharf.store.StoreUnavailableException;
+import java.time.ZoneId;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The entry points of one session. It routes each statement, and translates storage failures. */
+public final class Session implements SqlSession {
+    private record UtilityHandle(Command.Utility command, List<SqlType> parameterTypes, UtilityExecutor executor)
+            implements PreparedStatement {
+        @Override
+        public List<SqlType> getParameterTypes() {
+            return parameterTypes;
+        }
+
+        @Override
+        public @Nullable List<ResultColumn> getResultColumns() {
+            return executor.getResultColumns(command);
+        }
+    }
+
+    private final SessionState state;
+    private final CommandExecutor commands;
+    private final UtilityExecutor utilities;
+    private final BiConsumer<String, String> settingReporter;
+
+    public Session(
+            NodeServices services,
+            SessionDatabase database,
+            String userName,
+            int processId,
+            Map<String, String> startupSettings,
+            SessionClient client) {
+        state = new SessionState(services, database, userName, processId, startupSettings, client);
+        commands = new CommandExecutor(state);
+        utilities = new UtilityExecutor(state, commands);
+        settingReporter = client::reportSetting;
+        state.settings.reportChanges(settingReporter);
+        services.sessions().addSession(state);
+    }
+
+    @Override
+    public List<ParsedStatement> parseStatements(String sql) {
+        return Collections.unmodifiableList(state.parseStatements(sql));
+    }
+
+    @Override
+    public PreparedStatement prepareStatement(ParsedStatement statement, List<SqlType> parameterTypes) {
+        SharedStatement shared = (SharedStatement) statement;
+        Command.Utility utility = shared.findUtility();
+        if (utility != null) {
+            return new UtilityHandle(utility, parameterTypes, utilities);
+        }
+        try {
+            return commands.prepareStatement(shared, parameterTypes);
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        }
+    }
+
+    @Override
+    public StatementResult executeStatement(
+            PreparedStatement statement, List<@Nullable Object> parameters, boolean endsImplicitTransaction) {
+        boolean endsTransaction = endsImplicitTransaction && !state.transactions.isInBlock();
+        try {
+            if (statement instanceof StatementHandle handle) {
+                return commands.executeStatement(handle, parameters, endsTransaction);
+            }
+            state.activeStatement.deactivateRun();
+            StatementResult result = utilities.executeUtility(((UtilityHandle) statement).command(), endsTransaction);
+            state.settings.reportChanges(settingReporter);
+            return result;
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        }
+    }
+
+    @Override
+    public void finishImplicitTransaction() {
+        try {
+            if (!state.transactions.isInBlock()) {
+                state.transactions.commitTransaction();
+            }
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        } finally {
+            becomeIdle();
+        }
+    }
+
+    @Override
+    public void failTransaction() {
+        state.transactions.failTransaction();
+        becomeIdle();
+    }
+
+    @Override
+    public TransactionStatus getTransactionStatus() {
+        return state.transactions.getStatus();
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return state.settings.getValues().getTimeZone();
+    }
+
+    @Override
+    public void cancelStatement() {
+        state.activeStatement.cancelRun();
+    }
+
+    @Override
+    public void close() {
+        state.activeStatement.deactivateRun();
+        state.services.sessions().removeSession(state);
+        state.transactions.rollbackTransaction();
+        state.cursors.closeAllCursors();
+        state.dropTemporarySchema();
+    }
+
+    private void becomeIdle() {
+        state.activeStatement.deactivateRun();
+        state.settings.reportChanges(settingReporter);
+    }
+}

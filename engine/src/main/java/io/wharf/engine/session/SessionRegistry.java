@@ -1,0 +1,38 @@
+package io.wharf.engine.session;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.engine.access.Principal;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The open sessions of a node, by process id. Thread-safe. */
+public final class SessionRegistry {
+    private final Map<Integer, SessionState> sessionsByProcessId = new ConcurrentHashMap<>();
+
+    void addSession(SessionState session) {
+        sessionsByProcessId.put(session.processId, session);
+    }
+
+    void removeSession(SessionState session) {
+        sessionsByProcessId.remove(session.processId, session);
+    }
+
+    Collection<SessionState> getSessions() {
+        return sessionsByProcessId.values();
+    }
+
+    /** Cancels the running statement of a session as {@code user}, and returns false if there is no such session. */
+    boolean cancelStatement(int processId, Principal user) {
+        SessionState session = sessionsByProcessId.get(processId);
+        if (session == null) {
+            return false;
+        }
+        if (!user.actsAs(session.userName)) {
+            throw new WharfException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to cancel query");
+        }
+        session.activeStatement.cancelRun();
+        return true;
+    }
+}

@@ -1,0 +1,188 @@
+package io.wharf.engine.session;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.access.Securable;
+import io.wharf.engine.access.SessionAccess;
+import io.wharf.engine.api.SessionClient;
+import io.wharf.engine.settings.SessionSettings;
+import io.wharf.engine.settings.Setting;
+import io.wharf.engine.settings.SettingValues;
+import io.wharf.engine.settings.Settings;
+import io.wharf.engine.statement.SharedStatement;
+import io.wharf.engine.transaction.SessionDatabase;
+import io.wharf.engine.transaction.Transaction;
+import io.wharf.engine.transaction.TransactionManager;
+import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.command.Command.TransactionMode;
+import io.wharf.store.StoreUnavailableException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state of one session, which the classes that execute its statements share. */
+final class SessionState implements TransactionManager.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SessionState.class);
+
+    final NodeServices services;
+    final SessionDatabase database;
+    final String userName;
+    final int processId;
+    final SessionClient client;
+    final SessionSettings settings;
+    final TransactionManager transactions;
+    final ActiveStatement activeStatement;
+    final SessionAccess access;
+    final Cursors cursors;
+    final NamedStatements namedStatements = new NamedStatements();
+    final long startMicros = TransactionManager.readClockMicros();
+    /** It joins the search path on first use only, since sessions with different paths cannot share plans. */
+    private @Nullable String temporarySchemaName;
+
+    SessionState(
+            NodeServices services,
+            SessionDatabase database,
+            String userName,
+            int processId,
+            Map<String, String> startupSettings,
+            SessionClient client) {
+        this.services = services;
+        this.database = database;
+        this.userName = userName;
+        this.processId = processId;
+        this.client = client;
+        this.access = new SessionAccess(
+                services.policies(),
+                userName,
+                Securable.createForDatabase(database.getDatabase().getId(), getDatabaseName()),
+                services.groupName(),
+                schemaName -> schemaName.equals(temporarySchemaName));
+        this.cursors = new Cursors(services.admission());
+        Map<String, String> serverValues = Map.of(
+                Settings.SESSION_AUTHORIZATION, userName,
+                Settings.IS_SUPERUSER,
+                        Settings.formatBoolean(access.getPrincipal().isSuperuser()),
+                Settings.COMPUTE_GROUP, services.groupName(),
+                Settings.COMPUTE_NODE, services.nodeId());
+        this.settings = new SessionSettings(SettingValues.create(serverValues, startupSettings));
+        this.transactions = new TransactionManager(database, settings, this);
+        this.activeStatement = new ActiveStatement(services.timer());
+    }
+
+    String getDatabaseName() {
+        return database.getDatabase().getName();
+    }
+
+    List<SharedStatement> parseStatements(String sql) {
+        return services.statementCache().parseStatements(database.getDatabase().getId(), sql);
+    }
+
+    BindEnvironment createEnvironment(SchemaCatalog catalog, SettingValues values) {
+        return new BindEnvironment(catalog, getDatabaseName(), getSearchPath(values), values.getTimeZone());
+    }
+
+    private List<String> getSearchPath(SettingValues values) {
+        return temporarySchemaName == null
+                ? values.getSearchPath()
+                : Stream.concat(Stream.of(temporarySchemaName), values.getSearchPath().stream())
+                        .toList();
+    }
+
+    void enableTemporarySchema() {
+        if (temporarySchemaName == null) {
+            temporarySchemaName = services.temporarySchemas().allocateName();
+        }
+    }
+
+    /** Drops the temporary tables. After a failure, the next session of this node that had any drops them. */
+    void dropTemporarySchema() {
+        if (temporarySchemaName == null) {
+            return;
+        }
+        services.temporarySchemas().releaseName(temporarySchemaName);
+        temporarySchemaName = null;
+        try {
+            services.temporarySchemas().dropReleasedSchemas(database);
+        } catch (WharfException | StoreUnavailableException e) {
+            LOGGER.warn("The temporary tables of session {} remain: {}", processId, e.getMessage());
+        }
+    }
+
+    /** Returns the value that SHOW prints, or null if the parameter is unknown. */
+    @Nullable
+    String findSetting(String name) {
+        String key = name.toLowerCase(Locale.ROOT);
+        return switch (key) {
+            case Settings.TRANSACTION_ISOLATION ->
+                Settings.formatIsolationLevel(transactions.getTransaction().getIsolationLevel());
+            case Settings.TRANSACTION_READ_ONLY ->
+                Settings.formatBoolean(transactions.getTransaction().isReadOnly());
+            default -> settings.getValues().findValue(key);
+        };
+    }
+
+    /** Sets a parameter, to its initial value if {@code value} is null. */
+    void changeSetting(Setting setting, @Nullable String value, boolean transactionLocal) {
+        Transaction transaction = transactions.getTransaction();
+        switch (setting.getKey()) {
+            case Settings.TRANSACTION_ISOLATION ->
+                transaction.changeMode(new TransactionMode(
+                        Settings.parseIsolationLevel(normalizeMode(setting, value, Settings.DEFAULT_ISOLATION)), null));
+            case Settings.TRANSACTION_READ_ONLY ->
+                transaction.changeMode(new TransactionMode(
+                        null,
+                        normalizeMode(setting, value, Settings.DEFAULT_READ_ONLY)
+                                .equals("on")));
+            default -> settings.changeValue(setting, value, transactionLocal);
+        }
+    }
+
+    void sendNotice(String message) {
+        sendMessage("NOTICE", "00000", message);
+    }
+
+    void sendWarning(SqlState sqlState, String message) {
+        sendMessage("WARNING", sqlState.getCode(), message);
+    }
+
+    @Override
+    public void prepareCommit() {
+        cursors.prepareCommit();
+    }
+
+    @Override
+    public void finishTransaction(boolean committed) {
+        cursors.finishTransaction(committed);
+        if (!access.hasSchemaChanges()) {
+            return;
+        }
+        try {
+            if (committed) {
+                access.recordOwnership(database.getCatalog(false));
+            }
+        } catch (WharfException | StoreUnavailableException e) {
+            sendWarning(
+                    SqlState.IO_ERROR,
+                    "the transaction committed, but its new objects have no owner: " + e.getMessage());
+        } finally {
+            access.forgetSchemaChanges();
+        }
+    }
+
+    private String normalizeMode(Setting setting, @Nullable String value, String defaultKey) {
+        return value == null
+                ? settings.getValues().getValue(defaultKey)
+                : setting.normalizer().normalizeValue(setting.name(), value);
+    }
+
+    private void sendMessage(String severity, String sqlStateCode, String message) {
+        if (settings.getValues().admitsMessage(severity)) {
+            client.sendNotice(severity, sqlStateCode, message);
+        }
+    }
+}

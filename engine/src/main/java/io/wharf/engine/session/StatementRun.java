@@ -1,0 +1,127 @@
+package io.wharf.engine.session;
+
+import io.wharf.common.Cancellation;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SessionContext;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.engine.settings.SettingValues;
+import io.wharf.engine.settings.Settings;
+import io.wharf.engine.statement.BoundPlan;
+import io.wharf.engine.statement.StatementHandle;
+import io.wharf.engine.transaction.TransactionManager;
+import io.wharf.engine.write.StatementScope;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.table.DatabaseSnapshot;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a prepared statement, with the settings and the time at which it started. */
+final class StatementRun implements StatementScope, SessionContext {
+    private final SessionState session;
+    private final StatementHandle statement;
+    private final List<@Nullable Object> parameters;
+    private final SettingValues settingValues;
+    private final long transactionStartMicros;
+    private final long statementStartMicros = TransactionManager.readClockMicros();
+    private final Cancellation cancellation = new Cancellation();
+    private volatile long changedRowCount;
+    private @Nullable SchemaCatalog lastCatalog;
+
+    StatementRun(SessionState session, StatementHandle statement, List<@Nullable Object> parameters) {
+        this.session = session;
+        this.statement = statement;
+        this.parameters = parameters;
+        this.settingValues = session.settings.getValues();
+        this.transactionStartMicros = Math.min(
+                statementStartMicros, session.transactions.getTransaction().getStartMicros());
+    }
+
+    StatementHandle getStatement() {
+        return statement;
+    }
+
+    SettingValues getSettingValues() {
+        return settingValues;
+    }
+
+    long getChangedRowCount() {
+        return changedRowCount;
+    }
+
+    @Override
+    public BoundPlan bindPlan(SchemaCatalog catalog) {
+        BoundPlan plan = statement.refreshPlan(session.createEnvironment(catalog, settingValues));
+        session.access.checkStatement(plan.getBoundStatement(), catalog);
+        return plan;
+    }
+
+    @Override
+    public ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
+        lastCatalog = snapshot.getCatalog();
+        return new ExecutionContext(
+                snapshot, parameters, name -> Objects.requireNonNull(inputs.get(name)), this, cancellation);
+    }
+
+    @Override
+    public Cancellation getCancellation() {
+        return cancellation;
+    }
+
+    @Override
+    public void reportProgress(long rowCount) {
+        changedRowCount = rowCount;
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return settingValues.getTimeZone();
+    }
+
+    @Override
+    public long getTransactionStartMicros() {
+        return transactionStartMicros;
+    }
+
+    @Override
+    public long getStatementStartMicros() {
+        return statementStartMicros;
+    }
+
+    @Override
+    public String getUserName() {
+        return session.userName;
+    }
+
+    @Override
+    public String getDatabaseName() {
+        return session.getDatabaseName();
+    }
+
+    @Override
+    public int getProcessId() {
+        return session.processId;
+    }
+
+    @Override
+    public List<String> getSearchPath() {
+        Set<String> schemaNames = Objects.requireNonNull(lastCatalog).getSchemaNames();
+        return settingValues.getSearchPath().stream()
+                .filter(name ->
+                        schemaNames.contains(name) || name.equals("pg_catalog") || name.equals("information_schema"))
+                .toList();
+    }
+
+    @Override
+    public @Nullable String findSetting(String name) {
+        return session.findSetting(name);
+    }
+
+    @Override
+    public synchronized void changeSetting(String name, String value, boolean transactionLocal) {
+        session.changeSetting(Settings.getSetting(name), value, transactionLocal);
+    }
+}

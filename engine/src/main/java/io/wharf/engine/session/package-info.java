@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.engine.session;
+
+import org.jspecify.annotations.NullMarked;

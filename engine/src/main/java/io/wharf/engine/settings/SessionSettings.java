@@ -1,0 +1,77 @@
+package io.wharf.engine.settings;
+
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A session's parameters. Changes are transactional. */
+public final class SessionSettings {
+    /**
+     * A state that a rollback can restore.
+     *
+     * @param current the values in effect
+     * @param afterCommit the values without those of SET LOCAL
+     */
+    public record State(SettingValues current, SettingValues afterCommit) {}
+
+    private final SettingValues initialValues;
+    private volatile State state;
+    private @Nullable SettingValues reportedValues;
+
+    public SessionSettings(SettingValues initialValues) {
+        this.initialValues = initialValues;
+        this.state = new State(initialValues, initialValues);
+    }
+
+    public SettingValues getValues() {
+        return state.current();
+    }
+
+    public State getState() {
+        return state;
+    }
+
+    /** Sets a parameter, to its initial value if {@code value} is null. */
+    public void changeValue(Setting setting, @Nullable String value, boolean transactionLocal) {
+        String key = setting.getKey();
+        String newValue = value != null ? value : Objects.requireNonNullElse(initialValues.findValue(key), "");
+        String normalizedValue = setting.normalizer().normalizeValue(setting.name(), newValue);
+        SettingValues current = state.current().withValue(key, normalizedValue);
+        SettingValues afterCommit = state.afterCommit();
+        if (!transactionLocal) {
+            afterCommit = afterCommit == state.current() ? current : afterCommit.withValue(key, normalizedValue);
+        }
+        restoreState(new State(current, afterCommit));
+    }
+
+    public void resetAllValues() {
+        restoreState(new State(initialValues, initialValues));
+    }
+
+    /** Ends the effect of SET LOCAL. */
+    public void commitChanges() {
+        if (state.current() != state.afterCommit()) {
+            restoreState(new State(state.afterCommit(), state.afterCommit()));
+        }
+    }
+
+    public void restoreState(State newState) {
+        state = newState;
+    }
+
+    /** Reports each reported parameter whose value differs from the last report. The first call reports all. */
+    public void reportChanges(BiConsumer<String, String> reporter) {
+        SettingValues oldValues = reportedValues;
+        SettingValues newValues = state.current();
+        if (oldValues == newValues) {
+            return;
+        }
+        reportedValues = newValues;
+        for (Setting setting : Settings.getAllSettings()) {
+            String newValue = newValues.getValue(setting.getKey());
+            if (setting.reported() && (oldValues == null || !newValue.equals(oldValues.getValue(setting.getKey())))) {
+                reporter.accept(setting.name(), newValue);
+            }
+        }
+    }
+}

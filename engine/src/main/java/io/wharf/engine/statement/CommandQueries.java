@@ -1,0 +1,87 @@
+package io.wharf.engine.statement;
+
+import com.google.common.base.Suppliers;
+import io.wharf.data.SqlType;
+import io.wharf.executor.PreparedQuery;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.ResultColumn;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Plan;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the engine derives from a command's plan, each part on first use. Thread-safe. */
+public final class CommandQueries {
+    private static final List<ResultColumn> EXPLAIN_COLUMNS = List.of(new ResultColumn("QUERY PLAN", SqlType.TEXT));
+
+    private final Command command;
+    private final Supplier<PreparedQuery> mainQuery;
+    private final Supplier<OptionalInt> pointWriteRowCount;
+
+    CommandQueries(Command command, QueryExecutor executor) {
+        this.command = command;
+        this.mainQuery = Suppliers.memoize(() -> executor.prepareQuery(Objects.requireNonNull(findMainPlan(command))));
+        this.pointWriteRowCount = Suppliers.memoize(
+                () -> command instanceof Write write ? PointWrites.findMaxRowCount(write) : OptionalInt.empty());
+    }
+
+    /** Returns the write that {@code command} runs, or null if it has none. */
+    public static @Nullable Write findWrite(Command command) {
+        return switch (command) {
+            case Write write -> write;
+            case Command.CreateTableAs create -> create.insert();
+            case Command.CopyFrom copy -> copy.insert();
+            case Command.Explain explain -> findWrite(explain.command());
+            default -> null;
+        };
+    }
+
+    /** Returns the DDL that {@code command} applies, or null if it has none. */
+    public static Command.@Nullable ChangeSchema findSchemaChange(Command command) {
+        return switch (command) {
+            case Command.ChangeSchema change -> change;
+            case Command.CreateTableAs create -> create.create();
+            case Command.Explain explain -> findSchemaChange(explain.command());
+            default -> null;
+        };
+    }
+
+    /** Returns the plan that {@code command} executes, or null if it has none. */
+    public static @Nullable Plan findMainPlan(Command command) {
+        return switch (command) {
+            case Command.Query query -> query.plan();
+            case Command.CopyTo copy -> copy.query().plan();
+            case Command.DeclareCursor cursor -> cursor.query().plan();
+            case Command.Execute execute -> execute.arguments().plan();
+            case Command.Explain explain -> findMainPlan(explain.command());
+            default -> {
+                Write write = findWrite(command);
+                yield write == null ? null : write.changes();
+            }
+        };
+    }
+
+    /** Returns the prepared form of {@link #findMainPlan}. */
+    public PreparedQuery getMainQuery() {
+        return mainQuery.get();
+    }
+
+    /** Returns the result of {@link PointWrites#findMaxRowCount}; empty if the command is not a write. */
+    public OptionalInt findPointWriteRowCount() {
+        return pointWriteRowCount.get();
+    }
+
+    /** Returns null if the command returns no rows. */
+    public @Nullable List<ResultColumn> getResultColumns() {
+        return switch (command) {
+            case Command.Query query -> query.columns();
+            case Write write -> write.returning().isEmpty() ? null : write.returning();
+            case Command.Explain _ -> EXPLAIN_COLUMNS;
+            default -> null;
+        };
+    }
+}

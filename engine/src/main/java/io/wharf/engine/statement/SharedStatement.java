@@ -1,0 +1,95 @@
+package io.wharf.engine.statement;
+
+import io.wharf.data.SqlType;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.binder.Binder;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.parser.ParsedStatement;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement with its most recent plans, which sessions share. A lookup takes no lock. */
+public final class SharedStatement implements SqlSession.ParsedStatement {
+    private static final int MAX_PLAN_COUNT = 8;
+
+    private final ParsedStatement syntax;
+    private final QueryExecutor executor;
+    private final ReentrantLock bindLock = new ReentrantLock();
+    private volatile List<BoundPlan> plans = List.of();
+
+    public SharedStatement(ParsedStatement syntax, QueryExecutor executor) {
+        this.syntax = syntax;
+        this.executor = executor;
+    }
+
+    public String getText() {
+        return syntax.getText();
+    }
+
+    public Command.@Nullable Utility findUtility() {
+        return syntax.findUtility();
+    }
+
+    public boolean createsTemporaryRelation() {
+        return switch (syntax.syntax()) {
+            case SchemaSyntax.CreateTable create -> isTemporary(create.relation());
+            case SchemaSyntax.CreateTableAs create -> isTemporary(create.relation());
+            case SchemaSyntax.CreateView create -> isTemporary(create.relation());
+            default -> false;
+        };
+    }
+
+    /** Returns the plan for {@code environment}. Of the sessions that miss at once, one binds and the rest wait. */
+    public BoundPlan getPlan(BindEnvironment environment, List<SqlType> declaredTypes) {
+        BoundPlan plan = findPlan(environment, declaredTypes);
+        if (plan != null) {
+            return plan;
+        }
+        bindLock.lock();
+        try {
+            plan = findPlan(environment, declaredTypes);
+            return plan != null ? plan : bindPlan(environment, List.copyOf(declaredTypes));
+        } finally {
+            bindLock.unlock();
+        }
+    }
+
+    private static boolean isTemporary(SchemaSyntax.NewRelation relation) {
+        return relation.temporary() || "pg_temp".equals(relation.name().getQualifier());
+    }
+
+    private @Nullable BoundPlan findPlan(BindEnvironment environment, List<SqlType> declaredTypes) {
+        for (BoundPlan plan : plans) {
+            if (plan.isValidFor(environment) && plan.getDeclaredTypes().equals(declaredTypes)) {
+                return plan;
+            }
+        }
+        return null;
+    }
+
+    private BoundPlan bindPlan(BindEnvironment environment, List<SqlType> declaredTypes) {
+        BoundStatement bound = Binder.bindStatement(syntax, environment, declaredTypes);
+        BoundPlan plan = new BoundPlan(environment, declaredTypes, bound, findOrCreateQueries(bound.command()));
+        if (bound.cacheable()) {
+            plans = Stream.concat(Stream.of(plan), plans.stream().limit(MAX_PLAN_COUNT - 1))
+                    .toList();
+        }
+        return plan;
+    }
+
+    /** Keeps the prepared queries, and what the executor cached in them, across DDL on unrelated relations. */
+    private CommandQueries findOrCreateQueries(Command command) {
+        for (BoundPlan plan : plans) {
+            if (plan.getCommand().equals(command)) {
+                return plan.getQueries();
+            }
+        }
+        return new CommandQueries(command, executor);
+    }
+}

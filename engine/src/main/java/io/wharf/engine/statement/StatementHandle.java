@@ -1,0 +1,68 @@
+package io.wharf.engine.statement;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.command.ResultColumn;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One session's prepared statement. Its parameter and result types stay fixed while its plan follows the schema. */
+public final class StatementHandle implements SqlSession.PreparedStatement {
+    private final SharedStatement statement;
+    private final List<SqlType> parameterTypes;
+    private @Nullable List<ResultColumn> resultColumns;
+    private BoundPlan plan;
+
+    /** Binds {@code statement}, which is not a utility statement. */
+    public StatementHandle(SharedStatement statement, BindEnvironment environment, List<SqlType> declaredTypes) {
+        this.statement = statement;
+        this.plan = statement.getPlan(environment, declaredTypes);
+        this.parameterTypes = plan.getBoundStatement().parameterTypes();
+        this.resultColumns = plan.getQueries().getResultColumns();
+    }
+
+    public String getText() {
+        return statement.getText();
+    }
+
+    @Override
+    public List<SqlType> getParameterTypes() {
+        return parameterTypes;
+    }
+
+    @Override
+    public @Nullable List<ResultColumn> getResultColumns() {
+        return resultColumns;
+    }
+
+    /** Returns the plan of the last binding, which may be stale. The class of its command never changes. */
+    public BoundPlan getLastPlan() {
+        return plan;
+    }
+
+    /** Returns the plan for {@code environment}, after a new binding if the last one is stale. */
+    public BoundPlan refreshPlan(BindEnvironment environment) {
+        if (!plan.isValidFor(environment)) {
+            BoundPlan newPlan = statement.getPlan(environment, parameterTypes);
+            requireResultColumns(newPlan.getQueries().getResultColumns());
+            plan = newPlan;
+        }
+        return plan;
+    }
+
+    /** Makes this EXECUTE statement describe the rows of {@code target}. */
+    public void adoptResultColumns(StatementHandle target) {
+        resultColumns = target.resultColumns;
+    }
+
+    /** Throws 0A000 unless {@code actualColumns} are what the client was told. */
+    public void requireResultColumns(@Nullable List<ResultColumn> actualColumns) {
+        if (!Objects.equals(actualColumns, resultColumns)) {
+            throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.engine.statement;
+
+import org.jspecify.annotations.NullMarked;

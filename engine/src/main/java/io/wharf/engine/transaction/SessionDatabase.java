@@ -1,0 +1,58 @@
+package io.wharf.engine.transaction;
+
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.Rebaser;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.write.WriteCombiner;
+import io.wharf.engine.write.WriteCombiners;
+import io.wharf.engine.write.WriteStatement;
+import io.wharf.sql.command.Write;
+import io.wharf.table.Workspace;
+
+/** One session's access to its database. Its snapshots never go backwards, and they include its own commits. */
+public final class SessionDatabase {
+    private final Database database;
+    private final WriteCombiners combiners;
+    private long minVersion;
+
+    /** Confirms the head, so that the session sees every commit that was acknowledged before it connected. */
+    public SessionDatabase(Database database, WriteCombiners combiners) {
+        this.database = database;
+        this.combiners = combiners;
+        acquireSnapshot(true).close();
+    }
+
+    public Database getDatabase() {
+        return database;
+    }
+
+    /** With {@code confirmHead}, the snapshot includes every commit that was acknowledged before the call. */
+    public PinnedSnapshot acquireSnapshot(boolean confirmHead) {
+        PinnedSnapshot pin = database.acquireSnapshot(minVersion, confirmHead);
+        observeVersion(pin.getState().getVersion());
+        return pin;
+    }
+
+    public SchemaCatalog getCatalog(boolean confirmHead) {
+        try (PinnedSnapshot pin = acquireSnapshot(confirmHead)) {
+            return pin.getState().getCatalog();
+        }
+    }
+
+    public void commitWorkspace(Workspace workspace, Rebaser rebaser) {
+        observeVersion(database.commitTransaction(workspace, rebaser));
+    }
+
+    /** Returns false if {@link WriteCombiner} did not apply {@code statement}. */
+    boolean commitCombined(WriteStatement statement) {
+        long tableId = ((Write) statement.getPlan().getCommand()).table().id();
+        long version = combiners.getCombiner(database, tableId).commitStatement(statement, minVersion);
+        observeVersion(version);
+        return version != WriteCombiner.NOT_COMBINED;
+    }
+
+    private void observeVersion(long version) {
+        minVersion = Math.max(minVersion, version);
+    }
+}

@@ -1,0 +1,257 @@
+package io.wharf.engine.transaction;
+
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.Rebaser;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.admission.WriteReservation;
+import io.wharf.engine.settings.SessionSettings;
+import io.wharf.engine.statement.BoundPlan;
+import io.wharf.engine.write.ReplayRebaser;
+import io.wharf.engine.write.WriteStatement;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Command.IsolationLevel;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.Workspace;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshot and the uncommitted changes of one transaction. One thread uses it. */
+public final class Transaction {
+    /** Bounds the memory and the time of a replay. */
+    private static final int MAX_REPLAYED_STATEMENT_COUNT = 50_000;
+
+    private final SessionDatabase database;
+    private final SessionSettings settings;
+    private final long startMicros;
+    private IsolationLevel isolationLevel;
+    private boolean readOnly;
+
+    private @Nullable PinnedSnapshot pin;
+    /** Pins of earlier snapshots, which an open stream, a savepoint or an uploaded file may still need. */
+    private final List<PinnedSnapshot> olderPins = new ArrayList<>(0);
+
+    private int openStreamCount;
+    private @Nullable Workspace workspace;
+    private @Nullable WriteReservation reservation;
+    private Set<Long> readTableIds = Set.of();
+    /** The statements so far, or null once the client has observed more than their outcomes. */
+    private @Nullable List<WriteStatement> replayLog = new ArrayList<>(0);
+
+    Transaction(SessionDatabase database, SessionSettings settings, long startMicros) {
+        this.database = database;
+        this.settings = settings;
+        this.startMicros = startMicros;
+        this.isolationLevel = settings.getValues().getDefaultIsolationLevel();
+        this.readOnly = settings.getValues().isDefaultReadOnly();
+    }
+
+    public long getStartMicros() {
+        return startMicros;
+    }
+
+    public IsolationLevel getIsolationLevel() {
+        return isolationLevel;
+    }
+
+    public boolean isReadOnly() {
+        return readOnly;
+    }
+
+    public boolean hasChanges() {
+        return workspace != null && workspace.hasChanges();
+    }
+
+    public void changeMode(Command.TransactionMode mode) {
+        IsolationLevel newLevel = Objects.requireNonNullElse(mode.isolationLevel(), isolationLevel);
+        boolean newReadOnly = Objects.requireNonNullElse(mode.readOnly(), readOnly);
+        if (pin != null && newLevel != isolationLevel) {
+            throw new WharfException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+        }
+        if (pin != null && readOnly && !newReadOnly) {
+            throw new WharfException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "transaction read-write mode must be set before any query");
+        }
+        isolationLevel = newLevel;
+        readOnly = newReadOnly;
+    }
+
+    /** Makes a conflict at commit error 40001, instead of a reason to run the statements again. */
+    public void disableReplay() {
+        replayLog = null;
+    }
+
+    /** Returns whether the next statement gets a new snapshot. */
+    public boolean canAdvanceSnapshot() {
+        return pin == null || isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0;
+    }
+
+    /** Returns the catalog for preparing a statement. It does not fix the snapshot of the transaction. */
+    public SchemaCatalog peekCatalog(boolean confirmHead) {
+        return pin == null
+                ? database.getCatalog(confirmHead)
+                : getStatementSnapshot(confirmHead).getCatalog();
+    }
+
+    /** Returns the snapshot of a statement that starts now, with the transaction's own changes. */
+    public DatabaseSnapshot getStatementSnapshot(boolean confirmHead) {
+        if (canAdvanceSnapshot()) {
+            advanceSnapshot(confirmHead || settings.getValues().hasStrongReads());
+        }
+        return workspace != null ? workspace.getSnapshot() : getBase();
+    }
+
+    /** Notes that the client learns the result of {@code plan}. */
+    public void recordReads(BoundPlan plan) {
+        if (isolationLevel == IsolationLevel.SERIALIZABLE) {
+            Set<Long> tableIds = new HashSet<>(readTableIds);
+            tableIds.addAll(plan.getBoundStatement().readTableIds());
+            readTableIds = tableIds;
+        }
+    }
+
+    /** Keeps the current snapshot pinned until {@link #releaseStream} or the end of the transaction. */
+    public void retainStream() {
+        openStreamCount++;
+    }
+
+    public void releaseStream() {
+        openStreamCount--;
+    }
+
+    /** Runs {@code statement} and keeps its changes. If {@code endsTransaction}, it may already commit them. */
+    public void stageStatement(WriteStatement statement, boolean endsTransaction) {
+        try {
+            boolean combinable = endsTransaction
+                    && workspace == null
+                    && replayLog != null
+                    && isolationLevel != IsolationLevel.SERIALIZABLE
+                    && statement.isCombinable();
+            if (combinable && commitCombined(statement)) {
+                return;
+            }
+            workspace = runStatement(statement, combinable || !statement.isSmall());
+        } finally {
+            recordReads(statement.getPlan());
+            reservation = statement.getReservation().transferTo(reservation);
+        }
+        if (replayLog != null) {
+            replayLog.add(statement);
+            replayLog = replayLog.size() <= MAX_REPLAYED_STATEMENT_COUNT ? replayLog : null;
+        }
+    }
+
+    /** Returns the changes so far, for {@link #restoreChanges}. */
+    @Nullable
+    Workspace getChanges() {
+        return workspace;
+    }
+
+    void restoreChanges(@Nullable Workspace changes, boolean wasReadOnly) {
+        workspace = changes;
+        readOnly = wasReadOnly;
+    }
+
+    void commitChanges() {
+        if (workspace == null || !workspace.hasChanges()) {
+            return;
+        }
+        Rebaser rebaser = replayLog == null ? Workspace::rebase : new ReplayRebaser(replayLog, this::addReads);
+        database.commitWorkspace(addReads(workspace), rebaser);
+    }
+
+    /** Releases the snapshots and the admitted memory, and forgets the changes. */
+    void releaseResources() {
+        releaseOlderPins();
+        if (pin != null) {
+            pin.close();
+            pin = null;
+        }
+        if (reservation != null) {
+            if (replayLog != null) {
+                replayLog.forEach(statement -> statement.getReservation().releaseAll());
+            }
+            reservation.releaseAll();
+        }
+        workspace = null;
+    }
+
+    private boolean commitCombined(WriteStatement statement) {
+        if (settings.getValues().hasStrongReads()) {
+            database.acquireSnapshot(true).close();
+        }
+        return database.commitCombined(statement);
+    }
+
+    /**
+     * The owner validates a statement that changes rows, but nobody validates one that finds no row or a duplicate key.
+     * Such an outcome therefore counts only on a confirmed head, unless the snapshot is already fixed.
+     */
+    private Workspace runStatement(WriteStatement statement, boolean confirmHead) {
+        if (!canAdvanceSnapshot()) {
+            return statement.runStatement(getWorkspace());
+        }
+        if (!confirmHead && !settings.getValues().hasStrongReads()) {
+            advanceSnapshot(false);
+            try {
+                Workspace changed = statement.runStatement(getWorkspace());
+                if (statement.getOutcome().rowCount() > 0) {
+                    return changed;
+                }
+            } catch (WharfException e) {
+                if (e.getSqlState() != SqlState.UNIQUE_VIOLATION) {
+                    throw e;
+                }
+            }
+        }
+        advanceSnapshot(true);
+        return statement.runStatement(getWorkspace());
+    }
+
+    private void advanceSnapshot(boolean confirmHead) {
+        PinnedSnapshot newPin = database.acquireSnapshot(confirmHead);
+        if (pin != null && pin.getState() == newPin.getState()) {
+            newPin.close();
+        } else {
+            if (pin != null) {
+                olderPins.add(pin);
+            }
+            pin = newPin;
+        }
+        if (workspace == null) {
+            if (openStreamCount == 0) {
+                releaseOlderPins();
+            }
+        } else if (workspace.getBase() != getBase()) {
+            workspace = workspace.rebase(getBase());
+        }
+    }
+
+    private void releaseOlderPins() {
+        olderPins.forEach(PinnedSnapshot::close);
+        olderPins.clear();
+    }
+
+    private DatabaseState getBase() {
+        return Objects.requireNonNull(pin).getState();
+    }
+
+    private Workspace getWorkspace() {
+        return workspace != null ? workspace : Workspace.begin(getBase());
+    }
+
+    private Workspace addReads(Workspace changes) {
+        Workspace result = changes;
+        for (long tableId : readTableIds) {
+            result = result.recordRead(tableId);
+        }
+        return result;
+    }
+}

@@ -1,0 +1,184 @@
+package io.wharf.engine.transaction;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.engine.api.SqlSession.TransactionStatus;
+import io.wharf.engine.settings.SessionSettings;
+import io.wharf.sql.command.Command;
+import io.wharf.table.Workspace;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** PostgreSQL's transaction states for one session: implicit transactions, blocks, failed blocks and savepoints. */
+public final class TransactionManager {
+    private record Savepoint(
+            String name, @Nullable Workspace changes, boolean readOnly, SessionSettings.State settings) {}
+
+    /** Learns how each transaction ends. */
+    public interface Listener {
+        /** Runs while the snapshot is still pinned. An exception rolls the transaction back. */
+        void prepareCommit();
+
+        void finishTransaction(boolean committed);
+    }
+
+    private final SessionDatabase database;
+    private final SessionSettings settings;
+    private final Listener listener;
+    private final List<Savepoint> savepoints = new ArrayList<>();
+    private SessionSettings.State committedSettings;
+    private @Nullable Transaction transaction;
+    private volatile TransactionStatus status = TransactionStatus.IDLE;
+
+    public TransactionManager(SessionDatabase database, SessionSettings settings, Listener listener) {
+        this.database = database;
+        this.settings = settings;
+        this.listener = listener;
+        this.committedSettings = settings.getState();
+    }
+
+    public static long readClockMicros() {
+        Instant now = Instant.now();
+        return TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(now.getNano());
+    }
+
+    /** Returns IDLE also during an implicit transaction. Any thread may call it. */
+    public TransactionStatus getStatus() {
+        return status;
+    }
+
+    public boolean isInBlock() {
+        return status != TransactionStatus.IDLE;
+    }
+
+    /** Returns the current transaction, after starting an implicit one if there is none. Error 25P02 if it failed. */
+    public Transaction getTransaction() {
+        if (status == TransactionStatus.FAILED) {
+            throw new WharfException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+        if (transaction == null) {
+            transaction = new Transaction(database, settings, readClockMicros());
+        }
+        return transaction;
+    }
+
+    /** Turns the implicit transaction into a block. */
+    public void beginBlock(Command.TransactionMode mode) {
+        Transaction current = getTransaction();
+        current.changeMode(mode);
+        current.disableReplay();
+        status = TransactionStatus.IN_TRANSACTION;
+    }
+
+    /** Commits the transaction, which has not failed. It ends even if the commit throws. */
+    public void commitTransaction() {
+        if (transaction == null) {
+            return;
+        }
+        boolean committed = false;
+        try {
+            listener.prepareCommit();
+            transaction.commitChanges();
+            committed = true;
+        } finally {
+            finishTransaction(committed);
+        }
+    }
+
+    public void rollbackTransaction() {
+        finishTransaction(false);
+    }
+
+    /** Rolls back an implicit transaction, or marks a block as failed. */
+    public void failTransaction() {
+        if (!isInBlock()) {
+            rollbackTransaction();
+            return;
+        }
+        status = TransactionStatus.FAILED;
+        if (savepoints.isEmpty()) {
+            Objects.requireNonNull(transaction).releaseResources();
+        }
+    }
+
+    public void createSavepoint(String name) {
+        requireBlock("SAVEPOINT");
+        Transaction current = getTransaction();
+        savepoints.add(new Savepoint(name, current.getChanges(), current.isReadOnly(), settings.getState()));
+    }
+
+    public void releaseSavepoint(String name) {
+        requireBlock("RELEASE SAVEPOINT");
+        savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
+    }
+
+    public void rollbackToSavepoint(String name) {
+        requireBlock("ROLLBACK TO SAVEPOINT");
+        savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+        Savepoint savepoint = savepoints.getLast();
+        status = TransactionStatus.IN_TRANSACTION;
+        getTransaction().restoreChanges(savepoint.changes(), savepoint.readOnly());
+        settings.restoreState(savepoint.settings());
+    }
+
+    /** Throws 25P01 outside a transaction block. */
+    public void requireBlock(String commandName) {
+        if (!isInBlock()) {
+            throw new WharfException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, commandName + " can only be used in transaction blocks");
+        }
+    }
+
+    /** Throws 25001 if a rollback could follow {@code commandName}, whose effect it would not undo. */
+    public void rejectBlock(String commandName) {
+        if (isInBlock() || getTransaction().hasChanges()) {
+            throw new WharfException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, commandName + " cannot run inside a transaction block");
+        }
+    }
+
+    /** Throws 25006 in a read-only transaction. */
+    public void requireWritable(String commandName) {
+        if (getTransaction().isReadOnly()) {
+            throw new WharfException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "cannot execute %s in a read-only transaction".formatted(commandName));
+        }
+    }
+
+    private int findSavepointIndex(String name) {
+        for (int index = savepoints.size() - 1; index >= 0; index--) {
+            if (savepoints.get(index).name().equals(name)) {
+                return index;
+            }
+        }
+        throw new WharfException(
+                SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist".formatted(name));
+    }
+
+    private void finishTransaction(boolean committed) {
+        if (transaction == null) {
+            return;
+        }
+        try {
+            listener.finishTransaction(committed);
+        } finally {
+            transaction.releaseResources();
+            transaction = null;
+            status = TransactionStatus.IDLE;
+            savepoints.clear();
+            if (committed) {
+                settings.commitChanges();
+                committedSettings = settings.getState();
+            } else {
+                settings.restoreState(committedSettings);
+            }
+        }
+    }
+}

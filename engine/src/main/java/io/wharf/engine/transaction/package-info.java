@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.engine.transaction;
+
+import org.jspecify.annotations.NullMarked;

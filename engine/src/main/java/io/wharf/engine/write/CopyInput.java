@@ -1,0 +1,67 @@
+package io.wharf.engine.write;
+
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.engine.admission.WriteAdmission;
+import io.wharf.sql.command.ResultColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The rows of COPY FROM STDIN. A small input is kept, so that its statement can run again. */
+public final class CopyInput implements AutoCloseable {
+    private final List<ResultColumn> columns;
+    private final RowStream stream;
+    private final List<RowBatch> firstBatches;
+    private boolean exhausted;
+    private boolean fullyBuffered;
+
+    /** Reads {@code stream} to its end, or until the statement is known to be bulk. Closes it on failure. */
+    public CopyInput(List<ResultColumn> columns, RowStream stream) {
+        this.columns = columns;
+        this.stream = stream;
+        try {
+            this.firstBatches = readBatches();
+        } catch (RuntimeException e) {
+            stream.close();
+            throw e;
+        }
+        this.fullyBuffered = exhausted;
+    }
+
+    /** Returns whether {@link #forEachChunk} may be called more than once. */
+    boolean isFullyBuffered() {
+        return fullyBuffered;
+    }
+
+    List<ResultColumn> getColumns() {
+        return columns;
+    }
+
+    /** Passes the rows to {@code consumer} in chunks of bounded size. */
+    void forEachChunk(Consumer<List<RowBatch>> consumer) {
+        consumer.accept(firstBatches);
+        while (!exhausted) {
+            consumer.accept(readBatches());
+        }
+    }
+
+    @Override
+    public void close() {
+        stream.close();
+    }
+
+    private List<RowBatch> readBatches() {
+        List<RowBatch> batches = new ArrayList<>();
+        for (long sizeBytes = 0; sizeBytes <= WriteAdmission.BULK_THRESHOLD_BYTES; ) {
+            RowBatch batch = stream.readBatch();
+            if (batch == null) {
+                exhausted = true;
+                break;
+            }
+            batches.add(batch);
+            sizeBytes += batch.getSizeBytes();
+        }
+        return batches;
+    }
+}

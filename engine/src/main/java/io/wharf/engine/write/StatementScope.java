@@ -1,0 +1,24 @@
+package io.wharf.engine.write;
+
+import io.wharf.common.Cancellation;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.engine.statement.BoundPlan;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.table.DatabaseSnapshot;
+import java.util.List;
+import java.util.Map;
+
+/** What one execution of a statement needs from its session. The statement may run again on a newer snapshot. */
+public interface StatementScope {
+    /** Returns the statement's plan for {@code catalog}, after checking the user's privileges. */
+    BoundPlan bindPlan(SchemaCatalog catalog);
+
+    /** Returns the context of one run. {@code inputs} holds input relations besides the system relations. */
+    ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs);
+
+    Cancellation getCancellation();
+
+    /** Publishes the number of rows that the statement has changed so far. */
+    void reportProgress(long rowCount);
+}

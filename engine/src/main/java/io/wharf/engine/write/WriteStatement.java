@@ -1,0 +1,165 @@
+package io.wharf.engine.write;
+
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.engine.admission.WriteReservation;
+import io.wharf.engine.statement.BoundPlan;
+import io.wharf.engine.statement.CommandQueries;
+import io.wharf.executor.PreparedQuery;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Write;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.Workspace;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of a DML or DDL statement. It may run several times, on any one thread at a time, and the last run
+ * counts. Once the client has seen an outcome, a run with another outcome is error 40001.
+ */
+public final class WriteStatement {
+    private final StatementScope scope;
+    private final WriteReservation reservation;
+    private final QueryExecutor executor;
+    private final @Nullable CopyInput copyInput;
+    private BoundPlan plan;
+    private @Nullable WriteOutcome outcome;
+    private boolean reported;
+    private @Nullable KeyRecomputation recomputation;
+
+    /** {@code plan} may be stale. {@code copyInput} is present for COPY FROM. */
+    public WriteStatement(
+            BoundPlan plan,
+            StatementScope scope,
+            @Nullable CopyInput copyInput,
+            WriteReservation reservation,
+            QueryExecutor executor) {
+        this.plan = plan;
+        this.scope = scope;
+        this.copyInput = copyInput;
+        this.reservation = reservation;
+        this.executor = executor;
+    }
+
+    public static boolean isConflict(WharfException exception) {
+        return exception.getSqlState() == SqlState.SERIALIZATION_FAILURE;
+    }
+
+    /** Returns the plan of the last run. */
+    public BoundPlan getPlan() {
+        return plan;
+    }
+
+    public WriteReservation getReservation() {
+        return reservation;
+    }
+
+    /** Returns the outcome of the last run. */
+    public WriteOutcome getOutcome() {
+        return Objects.requireNonNull(outcome, "the statement has not run");
+    }
+
+    /** Returns the outcome for the client, and fixes it for any later run. */
+    public WriteOutcome reportOutcome() {
+        reported = true;
+        return getOutcome();
+    }
+
+    public boolean canRunAgain() {
+        return copyInput == null || copyInput.isFullyBuffered();
+    }
+
+    /** Returns whether a run takes little time, whatever the size of the tables. */
+    public boolean isSmall() {
+        return copyInput == null ? plan.getQueries().findPointWriteRowCount().isPresent() : copyInput.isFullyBuffered();
+    }
+
+    /** Returns whether this is a point write that reads the rows it writes, and so conflicts on hot keys. */
+    public boolean isCombinable() {
+        return plan.getQueries().findPointWriteRowCount().orElse(Integer.MAX_VALUE) <= WriteCombiner.MAX_BATCH_ROW_COUNT
+                && !plan.getBoundStatement().readTableIds().isEmpty();
+    }
+
+    Cancellation getCancellation() {
+        return scope.getCancellation();
+    }
+
+    /** Runs the statement on the snapshot of {@code workspace}, and returns the workspace with its changes. */
+    public Workspace runStatement(Workspace workspace) {
+        scope.getCancellation().throwIfCancelled();
+        plan = scope.bindPlan(workspace.getSnapshot().getCatalog());
+        recomputation = null;
+        reservation.resetUsage();
+        Command command = plan.getCommand() instanceof Command.Explain explain ? explain.command() : plan.getCommand();
+        Write write = CommandQueries.findWrite(command);
+        Command.ChangeSchema schemaChange = CommandQueries.findSchemaChange(command);
+        Workspace changed = schemaChange == null ? workspace : workspace.applySchemaChanges(schemaChange.changes());
+        if (write == null) {
+            Objects.requireNonNull(schemaChange);
+            setOutcome(new WriteOutcome(schemaChange.commandTag(), 0, List.of(), schemaChange.notices()));
+            return changed;
+        }
+        try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
+            applyChanges(command, applier, changed.getSnapshot());
+            Workspace written = applier.finishChanges();
+            setOutcome(WriteOutcome.createForRows(command, write, applier.getRowCount(), applier.getReturnedRows()));
+            return written;
+        } finally {
+            reservation.finishRun();
+        }
+    }
+
+    /**
+     * Moves {@code workspace}, which holds only this statement's changes, to {@code newer} by computing the changes of
+     * the concurrently changed keys again.
+     *
+     * @return null unless the result provably equals a run on {@code newer}
+     */
+    @Nullable
+    Workspace recomputeChangedKeys(Workspace workspace, DatabaseState newer) {
+        if (isSmall()
+                || !(plan.getCommand() instanceof Write write)
+                || write.keyRestricted() == null
+                || !write.returning().isEmpty()) {
+            return null;
+        }
+        if (recomputation == null) {
+            recomputation = new KeyRecomputation(write, plan.getBoundStatement(), executor, scope, reservation);
+        }
+        KeyRecomputation.Result result = recomputation.recomputeKeys(workspace, newer);
+        if (result == null) {
+            return null;
+        }
+        long rowCount = getOutcome().rowCount() + result.rowCountDelta();
+        setOutcome(WriteOutcome.createForRows(write, write, rowCount, List.of()));
+        return result.workspace();
+    }
+
+    private void applyChanges(Command command, ChangeApplier applier, DatabaseSnapshot snapshot) {
+        PreparedQuery query = plan.getQueries().getMainQuery();
+        if (copyInput == null) {
+            applier.applyChanges(query.execute(scope.createContext(snapshot, Map.of())));
+            return;
+        }
+        if (!((Command.CopyFrom) command).columns().equals(copyInput.getColumns())) {
+            throw new WharfException(SqlState.SERIALIZATION_FAILURE, "the table's columns changed during COPY");
+        }
+        copyInput.forEachChunk(batches -> applier.applyChanges(
+                query.execute(scope.createContext(snapshot, Map.of(Command.CopyFrom.INPUT_NAME, batches)))));
+    }
+
+    private void setOutcome(WriteOutcome newOutcome) {
+        if (reported && !newOutcome.isIndistinguishableFrom(getOutcome())) {
+            throw new WharfException(
+                            SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+                    .withDetail("A statement that reported \"%s\" has another result on the newer snapshot."
+                            .formatted(getOutcome().commandTag()));
+        }
+        outcome = newOutcome;
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.engine.write;
+
+import org.jspecify.annotations.NullMarked;
