@@ -1,7 +1,6 @@
 package io.wharf.commit;
 
 import io.wharf.commit.log.TransactionId;
-import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.proto.OwnerRequest;
 import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
@@ -29,6 +28,8 @@ final class Committer {
 
     private static final int MAX_ROUND_COUNT = 30;
     private static final int MAX_SEND_COUNT = 3;
+    private static final long ANNOUNCED_BYTES_PER_TIMEOUT = 128 << 20;
+    private static final int MAX_ANNOUNCEMENT_TIMEOUT_FACTOR = 10;
     private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(100);
 
     private static final AtomicLong NONCES = new AtomicLong(new SecureRandom().nextLong());
@@ -115,16 +116,22 @@ final class Committer {
 
     /** Waits, for a bounded time, until the nodes that follow the database have prefetched files that are new to them. */
     private void announceFiles(TransactionChanges changes) {
-        boolean hasNewFiles = false;
+        long newBytes = 0;
         for (ObjectReference upload : Changes.listObjects(changes)) {
-            hasNewFiles |= announcedKeys.add(upload.getKey());
+            newBytes += announcedKeys.add(upload.getKey()) ? upload.getSizeBytes() : 0;
         }
-        if (hasNewFiles) {
-            CommitOptions options = node.getOptions();
+        if (newBytes > 0) {
+            Duration timeout = node.getOptions()
+                    .announcementTimeout()
+                    .multipliedBy(Math.min(
+                            Math.ceilDiv(newBytes, ANNOUNCED_BYTES_PER_TIMEOUT), MAX_ANNOUNCEMENT_TIMEOUT_FACTOR));
             ownerClient.sendRequest(
                     OwnerRequest.newBuilder()
-                            .setAnnouncement(Changes.createAnnouncement(changes).toByteString()),
-                    options.announcementTimeout().plus(options.responseTimeout()));
+                            .setAnnounce(OwnerRequest.Announce.newBuilder()
+                                    .setChanges(
+                                            Changes.createAnnouncement(changes).toByteString())
+                                    .setTimeoutMillis(timeout.toMillis())),
+                    timeout.plus(node.getOptions().responseTimeout()));
         }
     }
 

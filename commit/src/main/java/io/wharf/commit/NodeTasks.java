@@ -70,7 +70,7 @@ final class NodeTasks implements AutoCloseable {
 
     /** A node that cannot commit does not renew, so that its watchers move its leases. */
     private void renewLeases() {
-        if (!node.owners().hasStalledLoop()) {
+        if (!node.owners().hasStalledOwner()) {
             node.membership().rejoinIfEvicted();
             writeHeartbeat();
         }

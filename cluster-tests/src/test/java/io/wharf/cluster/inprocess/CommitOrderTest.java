@@ -9,6 +9,8 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.common.SqlState;
 import io.wharf.table.Workspace;
+import io.wharf.table.proto.TransactionChanges;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -99,6 +101,28 @@ class CommitOrderTest extends InProcessCluster {
         assertThat(readFromStorage(DATABASE))
                 .hasSize(CounterTable.BULK_ROW_COUNT + 1)
                 .containsEntry(5L, 2L);
+    }
+
+    @Test
+    void waitsForAPausedFollowersPrefetchOnlyOnce() {
+        InProcessNode dashboards = startNode("dashboards-0");
+        CounterTable atDashboards = dashboards.openCounters(DATABASE);
+        Gate prefetch = new Gate();
+        dashboards.service.setPrefetchListener((_, _) -> prefetch.passGate());
+        atDashboards.putCounter(-1, 0);
+        atOwner.compactTable();
+        prefetch.awaitArrival();
+
+        atOwner.putCounter(-1, 1);
+        atOwner.sealTail();
+        try (PinnedSnapshot snapshot = atOwner.acquireSnapshot()) {
+            TransactionChanges compaction = atOwner.prepareCompaction(snapshot);
+            long startNanos = System.nanoTime();
+            atOwner.database.commitMaintenance(compaction);
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .isLessThan(MANUAL_FAILOVER.announcementTimeout());
+        }
+        prefetch.openGate();
     }
 
     @Test

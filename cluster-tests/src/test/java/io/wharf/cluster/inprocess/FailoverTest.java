@@ -98,6 +98,10 @@ class FailoverTest extends InProcessCluster {
         owner.store.injectAlways(Operation.WRITE, "/manifests/", FaultyStore.LOSE_REQUEST);
         awaitOwnerOutsideIngest();
         load.awaitProgress(20);
+        // The node rejoins and takes the lease back, but then cannot write its fence either.
+        waitUntil(() -> owner.service.getNode().incarnation() > 2);
+        awaitOwnerOutsideIngest();
+        load.awaitProgress(20);
         owner.store.clearFaults();
         load.stopAndCheck(this);
     }

@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param stabilityPeriod how long a recovered node waits before it takes back its group's databases
  * @param responseTimeout how long a writer waits for the owner before it starts to resolve the outcome
  * @param resolutionTimeout how long a writer tries to resolve an outcome before it reports 40003
- * @param announcementTimeout how long a writer waits for other nodes to prefetch its files
+ * @param announcementTimeout how long a writer waits for other nodes to prefetch each 128 MiB of its files
  * @param checkpointInterval the longest time that a version stays without a checkpoint
  * @param maxTailBytes the unflushed bytes of one database above which its heaviest writing group gets 53000
  */

@@ -6,7 +6,11 @@ import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.replica.Replica;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,9 @@ final class Owner {
     private final CountDownLatch takeoverEnded = new CountDownLatch(1);
     private volatile @Nullable CommitLoop loop;
     private volatile boolean stopped;
+
+    /** Since when the takeover has been writing its fence or failing to reach storage. */
+    private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
 
     Owner(Lease lease, Replica replica, CommitEnvironment environment, Executor executor) {
         this.lease = lease;
@@ -56,6 +63,18 @@ final class Owner {
         return loop != null && findActiveLoop() == null;
     }
 
+    /** Returns whether this node has been unable to append to the log for longer than the stall timeout. */
+    boolean isStalled() {
+        CommitLoop current = loop;
+        if (current != null) {
+            return current.isStalled();
+        }
+        OptionalLong sinceNanos = blockedSinceNanos;
+        return sinceNanos.isPresent()
+                && environment.ticker().read() - sinceNanos.getAsLong()
+                        > environment.options().getStallTimeout().toNanos();
+    }
+
     /** Replays the log and fences it, retrying until that succeeds, a later epoch appears, or the owner is stopped. */
     void takeOver() {
         try {
@@ -63,6 +82,7 @@ final class Owner {
                 Uninterruptibles.sleepUninterruptibly(environment.options().heartbeatInterval());
             }
         } finally {
+            blockedSinceNanos = OptionalLong.empty();
             takeoverEnded.countDown();
         }
     }
@@ -98,6 +118,7 @@ final class Owner {
     private boolean tryTakeOver() {
         try {
             replica.confirmHead();
+            markBlocked();
             LogHead head = replica.getFollower().appendFence(lease.epoch());
             if (head.epoch() == lease.epoch()) {
                 startLoop(head);
@@ -109,7 +130,20 @@ final class Owner {
                     replica.getDatabaseId(),
                     lease.epoch(),
                     e.toString());
+            if (e instanceof StoreUnavailableException
+                    || (e instanceof WharfException failure && failure.getSqlState() == SqlState.CANNOT_CONNECT_NOW)) {
+                markBlocked();
+            } else {
+                // A damaged log would fail on any node, and must not cost this one its other leases.
+                blockedSinceNanos = OptionalLong.empty();
+            }
             return false;
+        }
+    }
+
+    private void markBlocked() {
+        if (blockedSinceNanos.isEmpty()) {
+            blockedSinceNanos = OptionalLong.of(environment.ticker().read());
         }
     }
 

@@ -1,6 +1,7 @@
 package io.wharf.commit.owner;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.node.CommitEnvironment;
@@ -84,11 +85,12 @@ public final class Owners {
             return CompletableFuture.completedFuture(Responses.NOT_OWNER);
         }
         commitRequestBytes.add(request.getSerializedSize());
-        if (request.hasAnnouncement()) {
-            Duration timeout = environment.options().announcementTimeout();
+        if (request.hasAnnounce()) {
+            ByteString changes = request.getAnnounce().getChanges();
+            Duration timeout = Duration.ofMillis(request.getAnnounce().getTimeoutMillis());
             return CompletableFuture.allOf(
-                            owner.getSubscribers().announceFiles(request.getAnnouncement(), timeout),
-                            subscriptions.prefetchFiles(request.getDatabaseId(), request.getAnnouncement()))
+                            owner.getSubscribers().announceFiles(changes, timeout),
+                            subscriptions.prefetchFiles(request.getDatabaseId(), changes))
                     .thenApply(_ -> Responses.OK)
                     .completeOnTimeout(Responses.OK, timeout.toNanos(), TimeUnit.NANOSECONDS);
         }
@@ -147,8 +149,9 @@ public final class Owners {
         return commitRequestBytes.sum();
     }
 
-    public boolean hasStalledLoop() {
-        return owners.values().stream().map(Owner::findActiveLoop).anyMatch(loop -> loop != null && loop.isStalled());
+    /** Returns whether this node holds a lease whose log it cannot append to. */
+    public boolean hasStalledOwner() {
+        return owners.values().stream().anyMatch(Owner::isStalled);
     }
 
     public void runPeriodicChecks() {

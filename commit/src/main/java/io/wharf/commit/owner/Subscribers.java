@@ -22,6 +22,10 @@ final class Subscribers {
             Set<RpcConnection> remainingConnections, CompletableFuture<@Nullable Void> acknowledged) {
         void removeConnection(RpcConnection connection) {
             remainingConnections.remove(connection);
+            completeIfAcknowledged();
+        }
+
+        void completeIfAcknowledged() {
             if (remainingConnections.isEmpty()) {
                 acknowledged.complete(null);
             }
@@ -31,6 +35,9 @@ final class Subscribers {
     private final String databaseId;
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
     private final Map<Long, PendingAnnouncement> announcements = new ConcurrentHashMap<>();
+
+    /** Subscribers that missed a timeout and have acknowledged nothing since. Announcements do not wait for them. */
+    private final Set<RpcConnection> unresponsiveConnections = ConcurrentHashMap.newKeySet();
 
     Subscribers(String databaseId) {
         this.databaseId = databaseId;
@@ -42,6 +49,7 @@ final class Subscribers {
 
     void removeSubscriber(RpcConnection connection) {
         connections.remove(connection);
+        unresponsiveConnections.remove(connection);
         announcements.values().forEach(announcement -> announcement.removeConnection(connection));
     }
 
@@ -59,9 +67,9 @@ final class Subscribers {
     /** Returns a future that completes when every subscriber has prefetched the files, or after {@code timeout}. */
     CompletableFuture<@Nullable Void> announceFiles(ByteString changes, Duration timeout) {
         PendingAnnouncement pending = new PendingAnnouncement(ConcurrentHashMap.newKeySet(), new CompletableFuture<>());
-        if (!pending.remainingConnections().addAll(connections)) {
-            return CompletableFuture.completedFuture(null);
-        }
+        pending.remainingConnections().addAll(connections);
+        pending.remainingConnections().removeAll(unresponsiveConnections);
+        pending.completeIfAcknowledged();
         long announcementId = ThreadLocalRandom.current().nextLong();
         announcements.put(announcementId, pending);
         Announcement announcement = Announcement.newBuilder()
@@ -72,10 +80,14 @@ final class Subscribers {
         pushMessage(PeerMethod.PUSH_ANNOUNCEMENT, announcement.toByteString());
         return pending.acknowledged()
                 .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
-                .thenRun(() -> announcements.remove(announcementId));
+                .thenRun(() -> {
+                    announcements.remove(announcementId);
+                    unresponsiveConnections.addAll(pending.remainingConnections());
+                });
     }
 
     void acknowledgeAnnouncement(RpcConnection connection, long announcementId) {
+        unresponsiveConnections.remove(connection);
         PendingAnnouncement pending = announcements.get(announcementId);
         if (pending != null) {
             pending.removeConnection(connection);

@@ -49,6 +49,10 @@ public final class Replica {
     private volatile boolean loaded;
     private volatile long usedAtNanos;
 
+    // The last version that the subscription delivered or began at, and when.
+    private volatile long subscribedVersion;
+    private volatile long subscriptionActiveAtNanos;
+
     /** The number of open snapshots by version. Guarded by this. */
     private final Map<Long, Integer> snapshotCounts = new HashMap<>();
 
@@ -150,11 +154,23 @@ public final class Replica {
                         .toList());
     }
 
-    /** Starts to read storage if the head is behind the durable {@code version}. */
-    void requestVersion(long version) {
+    /** Records that the owner pushes every version after {@code version}, and reads storage up to it. */
+    void startSubscription(long version) {
+        recordSubscriptionActivity(version);
         if (getHead().getVersion() < version) {
             confirmation.requestRefresh(Duration.ZERO);
         }
+    }
+
+    /** Returns whether storage has shown versions that no push has delivered for some time, as on a half-open connection. */
+    boolean hasMissedPushes() {
+        return getHead().getVersion() > subscribedVersion
+                && ticker.read() - subscriptionActiveAtNanos > CONFIRMATION_VALIDITY.toNanos();
+    }
+
+    void recordSubscriptionActivity(long version) {
+        subscriptionActiveAtNanos = ticker.read();
+        subscribedVersion = version;
     }
 
     /** Queues a pushed entry without blocking. When the queue is full, the entry is dropped and later read from storage. */
@@ -165,7 +181,9 @@ public final class Replica {
         queuedPushBytes.addAndGet(content.size());
         pushExecutor.execute(() -> {
             try {
-                follower.applyEntry(StoredEntry.decodeEntry(content, "a pushed log entry"));
+                StoredEntry entry = StoredEntry.decodeEntry(content, "a pushed log entry");
+                recordSubscriptionActivity(entry.getVersion());
+                follower.applyEntry(entry);
             } catch (RuntimeException e) {
                 LOG.warn("cannot apply a pushed entry of database {}: {}", databaseId, e.toString());
             } finally {

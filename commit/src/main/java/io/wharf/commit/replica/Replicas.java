@@ -44,13 +44,11 @@ public final class Replicas {
 
     /** Returns the database's replica without blocking. A new one loads at its first head confirmation. */
     public Replica openReplica(String databaseId) {
-        Replica replica = replicas.get(databaseId);
-        if (replica == null) {
-            replica = replicas.computeIfAbsent(
-                    databaseId, id -> new Replica(id, environment, executor, this::publishPins));
-        }
-        replica.recordUse();
-        return replica;
+        return replicas.compute(databaseId, (id, existing) -> {
+            Replica replica = existing == null ? new Replica(id, environment, executor, this::publishPins) : existing;
+            replica.recordUse();
+            return replica;
+        });
     }
 
     /** Makes the current pins durable, or throws 57P03. */
@@ -60,18 +58,22 @@ public final class Replicas {
 
     /** Forgets idle replicas that this node does not own, and starts to publish the pins of the others. */
     public void refreshPins() {
-        replicas.values().removeIf(replica -> {
-            DatabaseRecord database = membership.getTopology().databases().get(replica.getDatabaseId());
-            if (database == null || database.dropped()) {
-                return replica.isIdle(Duration.ZERO);
-            }
-            return !database.lease().isHeldBy(membership.getNode()) && replica.isIdle(IDLE_TIMEOUT);
-        });
+        for (String databaseId : replicas.keySet()) {
+            replicas.computeIfPresent(databaseId, (_, replica) -> isUnused(replica) ? null : replica);
+        }
         pinPublication.requestRefresh(Duration.ZERO);
     }
 
     Map<String, Replica> getReplicas() {
         return replicas;
+    }
+
+    private boolean isUnused(Replica replica) {
+        DatabaseRecord database = membership.getTopology().databases().get(replica.getDatabaseId());
+        if (database == null || database.dropped()) {
+            return replica.isIdle(Duration.ZERO);
+        }
+        return !database.lease().isHeldBy(membership.getNode()) && replica.isIdle(IDLE_TIMEOUT);
     }
 
     private void writePins() {

@@ -54,12 +54,15 @@ public final class Subscriptions implements Peers.Listener {
         prefetchListener = listener;
     }
 
-    /** Subscribes at new owners, and cancels the subscriptions of forgotten replicas. It does not block. */
+    /** Subscribes at new and silent owners, and cancels the subscriptions of forgotten replicas. It does not block. */
     public synchronized void reconcileSubscriptions() {
         subscriptions.forEach((databaseId, subscription) -> {
-            if (!replicas.getReplicas().containsKey(databaseId)) {
+            Replica replica = replicas.getReplicas().get(databaseId);
+            if (replica == null) {
                 subscriptions.remove(databaseId);
                 sendRequest(databaseId, subscription, true);
+            } else if (replica.hasMissedPushes()) {
+                subscriptions.remove(databaseId);
             }
         });
         replicas.getReplicas().values().forEach(this::ensureSubscribed);
@@ -83,11 +86,12 @@ public final class Subscriptions implements Peers.Listener {
         Subscription subscription =
                 new Subscription(owner.get(), database.lease().epoch());
         subscriptions.put(databaseId, subscription);
+        replica.recordSubscriptionActivity(0);
         var _ = sendRequest(databaseId, subscription, false)
                 .thenApply(response -> Messages.parseMessage(OwnerResponse.parser(), response))
                 .whenComplete((response, failure) -> {
                     if (failure == null && response.getStatus() == Status.OK) {
-                        replica.requestVersion(response.getVersion());
+                        replica.startSubscription(response.getVersion());
                     } else {
                         subscriptions.remove(databaseId, subscription);
                     }
