@@ -20,6 +20,11 @@ public final class SegmentReader {
     /** Scanning this many rows costs a few microseconds. A growing buffer is indexed again when more are not covered. */
     private static final int MAX_UNINDEXED_ROW_COUNT = 4096;
 
+    /** With fewer overlapping leaves than this, the zone map prunes well enough. */
+    private static final int MIN_OVERLAPPING_LEAF_COUNT = 8;
+    /** Sorting the positions of a wider range costs more than scanning the segment. */
+    private static final int MAX_RANGE_FRACTION_DIVISOR = 16;
+
     private final TableCache table;
     private final SegmentData data;
     private final @Nullable DeletionMask deletions;
@@ -99,6 +104,37 @@ public final class SegmentReader {
             keys.scanColumn(getValues(column), indexedRowCount, positions);
         }
         return Positions.of(positions);
+    }
+
+    /**
+     * Returns, in no order, a superset of the positions at which the LONG {@code column} is in the range, or null if a scan
+     * by the zone map is cheaper.
+     */
+    public @Nullable IntArrayList findInRange(ColumnDefinition column, long minimum, long maximum) {
+        RangeIndex index = findRangeIndex(column);
+        // A state that a fenced owner never committed can have sealed the same buffer at another length.
+        return index == null || index.getRowCount() != getRowCount()
+                ? null
+                : index.findPositions(minimum, maximum, getRowCount() / MAX_RANGE_FRACTION_DIVISOR);
+    }
+
+    /** Returns null for a buffer that still grows, and where the zone map suffices. */
+    @CanIgnoreReturnValue
+    @Nullable
+    RangeIndex findRangeIndex(ColumnDefinition column) {
+        ColumnStructures cached = getColumn(column);
+        if ((data instanceof MemoryRows rows && !rows.isSealed())
+                || getZoneMap(column).getOverlappingLeafCount() < MIN_OVERLAPPING_LEAF_COUNT) {
+            return null;
+        }
+        if (cached.rangeIndex == null) {
+            table.recordRange(column);
+            buildOnce(
+                    cached,
+                    () -> cached.rangeIndex == null,
+                    () -> cached.rangeIndex = new RangeIndex(getValues(column)));
+        }
+        return cached.rangeIndex;
     }
 
     private static void sortAndDeduplicate(IntArrayList positions) {

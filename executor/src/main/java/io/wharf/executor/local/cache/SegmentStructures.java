@@ -20,6 +20,7 @@ final class SegmentStructures {
 
         volatile ZoneMap zoneMap = ZoneMap.EMPTY;
         volatile EqualityIndex index = EqualityIndex.EMPTY;
+        volatile @Nullable RangeIndex rangeIndex;
     }
 
     final long id = NEXT_ID.incrementAndGet();
@@ -40,6 +41,8 @@ final class SegmentStructures {
         long sizeBytes = 0;
         for (ColumnStructures column : columns.values()) {
             StoredColumn values = column.values;
+            RangeIndex rangeIndex = column.rangeIndex;
+            sizeBytes += rangeIndex == null ? 0 : rangeIndex.getSizeBytes();
             sizeBytes += (values == null ? 0 : values.getSizeBytes())
                     + column.zoneMap.getSizeBytes()
                     + column.index.getSizeBytes();

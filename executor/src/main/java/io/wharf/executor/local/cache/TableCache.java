@@ -29,6 +29,7 @@ public final class TableCache {
     private final ColumnCache cache;
     private final Set<Integer> readColumnIds = ConcurrentHashMap.newKeySet();
     private final Set<Integer> indexedColumnIds = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> rangeColumnIds = ConcurrentHashMap.newKeySet();
     private final Map<List<ColumnDefinition>, AtomicInteger> coldRequestCounts = new ConcurrentHashMap<>();
     private volatile long lastUseSeconds;
 
@@ -121,6 +122,9 @@ public final class TableCache {
         if (indexedColumnIds.contains(column.id())) {
             reader.getIndex(column);
         }
+        if (rangeColumnIds.contains(column.id())) {
+            reader.findRangeIndex(column);
+        }
     }
 
     ColumnCache getColumnCache() {
@@ -133,5 +137,9 @@ public final class TableCache {
 
     void recordIndex(ColumnDefinition column) {
         indexedColumnIds.add(column.id());
+    }
+
+    void recordRange(ColumnDefinition column) {
+        rangeColumnIds.add(column.id());
     }
 }

@@ -14,6 +14,7 @@ public final class ZoneMap {
     private final int rowCount;
     private final Bounds[][] levels;
     private final boolean ordered;
+    private final int overlappingLeafCount;
 
     private ZoneMap(int rowCount, Bounds[][] levels) {
         this.rowCount = rowCount;
@@ -21,10 +22,17 @@ public final class ZoneMap {
         Bounds[] leaves = levels[0];
         int ascendingCount = 0;
         int descendingCount = 0;
+        int overlapCount = 0;
         for (int index = 1; index < leaves.length; index++) {
+            overlapCount += index > 1
+                            && leaves[index].minimum() < leaves[index - 2].maximum()
+                            && leaves[index].maximum() > leaves[index - 2].minimum()
+                    ? 1
+                    : 0;
             ascendingCount += leaves[index].maximum() > leaves[index - 1].maximum() ? 1 : 0;
             descendingCount += leaves[index].minimum() < leaves[index - 1].minimum() ? 1 : 0;
         }
+        this.overlappingLeafCount = overlapCount;
         this.ordered = Math.max(ascendingCount, descendingCount) >= ORDERED_FRACTION * (leaves.length - 1);
     }
 
@@ -78,6 +86,11 @@ public final class ZoneMap {
     /** Returns whether the values mostly rise or mostly fall with the position. */
     public boolean isOrdered() {
         return ordered;
+    }
+
+    /** Returns how many leaves overlap a leaf that is not their neighbor. A narrow range may have to scan all of them. */
+    int getOverlappingLeafCount() {
+        return overlappingLeafCount;
     }
 
     long getSizeBytes() {

@@ -8,6 +8,7 @@ import io.wharf.executor.local.cache.KeySet;
 import io.wharf.executor.local.cache.Positions;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.cache.TableCache;
+import io.wharf.executor.local.cache.Zone;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DataFile;
@@ -109,7 +110,8 @@ record SegmentSelector(
         }
         List<SegmentScan> segments = new ArrayList<>(readers.size());
         for (SegmentReader reader : readers) {
-            Positions candidates = findCandidates(reader, filters, keySets);
+            Positions candidates =
+                    filters.isEmpty() ? findRangeCandidates(reader) : findCandidates(reader, filters, keySets);
             if (candidates == null || candidates.size() > 0) {
                 segments.add(new SegmentScan(reader, ranges, candidates));
             }
@@ -129,6 +131,22 @@ record SegmentSelector(
             }
         }
         return best;
+    }
+
+    /** Returns the matches of the first range that is narrow enough for an index, or null if there is none. */
+    private @Nullable Positions findRangeCandidates(SegmentReader reader) {
+        for (ColumnRange range : ranges) {
+            if (range.excludesAll(reader.getZoneMap(range.column()).getBounds(Zone.getRoot(reader.getRowCount())))) {
+                return Positions.EMPTY;
+            }
+            IntArrayList positions = reader.findInRange(range.column(), range.minimum(), range.maximum());
+            if (positions != null) {
+                range.retainMatches(reader.getValues(range.column()), positions);
+                Arrays.sort(positions.elements(), 0, positions.size());
+                return Positions.of(positions);
+            }
+        }
+        return null;
     }
 
     private boolean isExcluded(SegmentData data) {

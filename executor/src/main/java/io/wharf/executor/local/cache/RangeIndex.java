@@ -1,0 +1,66 @@
+package io.wharf.executor.local.cache;
+
+import io.wharf.executor.local.vector.Buckets;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the positions at which a LONG column may be in a narrow range. It serves segments whose zone maps do not: those
+ * that are unordered, and those in which updated rows carry old values among new ones. Buckets hold about equally many rows.
+ */
+final class RangeIndex {
+    private static final int ROWS_PER_BUCKET = 128;
+
+    /** Bucket {@code b} holds the values from {@code boundaries[b]} up to {@code boundaries[b + 1]}. */
+    private final long[] boundaries;
+
+    private final Buckets buckets;
+    private final int rowCount;
+
+    RangeIndex(StoredColumn column) {
+        rowCount = column.size();
+        SplittableRandom random = new SplittableRandom(0);
+        LongStream samples = IntStream.range(0, column.size() / ROWS_PER_BUCKET)
+                .mapToLong(index -> column.getLong(index * ROWS_PER_BUCKET + random.nextInt(ROWS_PER_BUCKET)));
+        boundaries = LongStream.concat(LongStream.of(Long.MIN_VALUE), samples)
+                .sorted()
+                .distinct()
+                .toArray();
+        int[] bucketIds = new int[column.size()];
+        int bucketId = 0;
+        for (int position = 0; position < bucketIds.length; position++) {
+            long value = column.getLong(position);
+            if (value < boundaries[bucketId]
+                    || (bucketId + 1 < boundaries.length && value >= boundaries[bucketId + 1])) {
+                bucketId = findBucket(value);
+            }
+            bucketIds[position] = column.isNull(position) ? -1 : bucketId;
+        }
+        buckets = new Buckets(bucketIds, boundaries.length);
+    }
+
+    /** Returns a superset of the positions whose value is in the range, in no order, or null if that exceeds {@code maxCount}. */
+    @Nullable
+    IntArrayList findPositions(long minimum, long maximum, int maxCount) {
+        int start = buckets.getStart(findBucket(minimum));
+        int count = buckets.getEnd(findBucket(maximum)) - start;
+        return count > maxCount ? null : new IntArrayList(buckets.getIndexes(), start, count);
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    long getSizeBytes() {
+        return buckets.getSizeBytes() + (long) Long.BYTES * boundaries.length;
+    }
+
+    private int findBucket(long value) {
+        int index = Arrays.binarySearch(boundaries, value);
+        return index < 0 ? -index - 2 : index;
+    }
+}

@@ -1,0 +1,174 @@
+package io.wharf.executor.local;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** Generates dashboard-like queries over the tables of {@link MutatingDatabase}. */
+final class QueryGenerator {
+    /** {@code ordered} tells whether the query determines the order of its rows. */
+    record Query(String sql, List<Object> parameters, boolean ordered) {}
+
+    private static final List<String> GROUP_KEYS = List.of(
+            "f.status",
+            "f.customer",
+            "f.flag",
+            "f.shipped",
+            "f.quantity % 3",
+            "date_trunc('hour', f.created)",
+            "coalesce(f.status, 'none')",
+            "f.price",
+            "CASE WHEN f.quantity > 50 THEN 'large' WHEN f.flag THEN f.status END");
+    private static final List<String> AGGREGATES = List.of(
+            "count(*)",
+            "count(f.status)",
+            "sum(f.quantity)",
+            "sum(f.price)",
+            "sum(f.id)",
+            "avg(f.price)",
+            "avg(f.quantity)",
+            "min(f.created)",
+            "max(f.price)",
+            "max(f.note)",
+            "min(f.status)",
+            "sum(f.weight)",
+            "sum(f.price * f.quantity)",
+            "sum(f.amount)",
+            "count(*) FILTER (WHERE f.flag)",
+            "bool_or(f.flag)",
+            "sum(CASE WHEN f.status = 'open' THEN f.quantity ELSE 0 END)",
+            "count(DISTINCT f.status)");
+    private static final List<String> SORT_KEYS = List.of(
+            "f.created",
+            "f.price",
+            "f.quantity",
+            "f.status",
+            "f.weight",
+            "f.shipped",
+            "f.id",
+            "f.quantity + f.customer");
+    private static final List<String> DIRECTIONS = List.of("", " DESC", " NULLS FIRST", " DESC NULLS LAST");
+    private static final List<String> JOINS = List.of(
+            " JOIN customers c ON c.id = f.customer",
+            " LEFT JOIN customers c ON c.id = f.customer AND c.tier > 1",
+            " JOIN customers c ON c.tier = f.quantity AND c.id < 30",
+            " JOIN (SELECT id, upper(name) AS name, 7 AS tier FROM customers) c ON c.id = f.customer",
+            " LEFT JOIN (SELECT id, name, 7 AS tier FROM customers WHERE tier = 2) c ON c.id = f.customer AND f.quantity > 20");
+
+    private final Random random;
+    private final List<Object> parameters = new ArrayList<>();
+
+    QueryGenerator(long seed) {
+        random = new Random(seed);
+    }
+
+    Query generateQuery() {
+        parameters.clear();
+        boolean joined = random.nextInt(3) == 0;
+        String source = " FROM facts f" + (joined ? choose(JOINS) : "") + generateFilter();
+        String dimension = joined ? ", c.name, c.tier" : "";
+        return switch (random.nextInt(10)) {
+            case 0, 1, 2 ->
+                createQuery(
+                        "SELECT " + choose(GROUP_KEYS) + ", " + choose(AGGREGATES) + ", " + choose(AGGREGATES)
+                                + dimension + source + " GROUP BY 1" + dimension
+                                + (random.nextInt(4) == 0 ? " HAVING count(*) > 3" : ""),
+                        false);
+            case 3, 4 -> createQuery("SELECT " + choose(AGGREGATES) + ", " + choose(AGGREGATES) + source, false);
+            case 5, 6, 7 ->
+                createQuery(
+                        "SELECT f.*" + dimension + source + " ORDER BY " + choose(SORT_KEYS) + choose(DIRECTIONS)
+                                + ", f.id" + dimension + " LIMIT " + choose(List.of(1, 10, 200)) + " OFFSET "
+                                + choose(List.of(0, 0, 3)),
+                        true);
+            case 8 -> createQuery("SELECT f.id, f.note, f.price" + dimension + source + " AND f.quantity < 5", false);
+            default -> createQuery(generateSubqueryForm(), false);
+        };
+    }
+
+    private Query createQuery(String sql, boolean ordered) {
+        return new Query(sql, List.copyOf(parameters), ordered);
+    }
+
+    private String generateSubqueryForm() {
+        String filter = generateFilter();
+        return switch (random.nextInt(6)) {
+            case 0 ->
+                "SELECT c.id, (SELECT " + choose(AGGREGATES) + " FROM facts f" + filter
+                        + " AND f.customer = c.id) FROM customers c WHERE c.id < 6";
+            case 1 ->
+                "SELECT c.id FROM customers c WHERE c.id < 40 AND NOT EXISTS (SELECT 1 FROM facts f" + filter
+                        + " AND f.customer = c.id)";
+            case 2 ->
+                "SELECT c.id, count(f.id) FROM customers c LEFT JOIN (SELECT * FROM facts f" + filter
+                        + ") f ON f.customer = c.id WHERE c.tier = 1 GROUP BY c.id";
+            case 3 ->
+                "WITH totals AS (SELECT f.status, count(*) AS total FROM facts f" + filter
+                        + " GROUP BY 1) SELECT * FROM totals WHERE status <> 'lost' UNION ALL SELECT 'all', max(total) FROM totals";
+            case 4 ->
+                "SELECT count(*), sum(f.price) FROM customers c, facts f" + filter
+                        + " AND c.id = f.customer AND c.id = " + generateValue(3);
+            default ->
+                "SELECT v.key, f.price FROM (VALUES (1), (NULL), (" + generateValue(30_000)
+                        + "), (1), (-5)) v(key) LEFT JOIN facts f ON f.id = v.key";
+        };
+    }
+
+    private String generateFilter() {
+        StringBuilder filter = new StringBuilder(" WHERE true");
+        for (int count = random.nextInt(4); count > 0; count--) {
+            filter.append(" AND ").append(generateCondition());
+        }
+        return filter.toString();
+    }
+
+    private String generateCondition() {
+        String operator = choose(List.of(" < ", " <= ", " > ", " >= ", " = ", " <> "));
+        return switch (random.nextInt(18)) {
+            case 0, 1, 2 -> "f.customer = " + generateValue(4);
+            case 3, 4 -> "f.created" + operator + generateTimestamp();
+            case 5 -> "f.created BETWEEN " + generateTimestamp() + " AND " + generateTimestamp();
+            case 6 -> "f.id" + operator + generateValue(100_000);
+            case 7 -> "f.id IN (" + generateValue(50_000) + ", " + generateValue(100) + ", NULL, 7, 7)";
+            case 8 -> "f.status = " + choose(List.of("'open'", "'lost'", "'absent'"));
+            case 9 -> "f.price" + operator + choose(List.of("12.505", "50", "99.9", "-1"));
+            case 10 -> "f.shipped" + operator + generateTimestamp() + choose(List.of("", "::timestamptz", "::date"));
+            case 11 ->
+                "f.quantity "
+                        + choose(List.of(
+                                "IN (1, 2, 3.5)",
+                                "NOT IN (1, 2)",
+                                "NOT IN (1, NULL)",
+                                "= ANY (ARRAY[4, 5])",
+                                "IS NULL",
+                                "IS DISTINCT FROM 3"));
+            case 12 -> "(" + generateCondition() + " OR NOT (" + generateCondition() + "))";
+            case 13 ->
+                "f.customer " + choose(List.of("IN", "NOT IN")) + " (SELECT id FROM customers WHERE tier = "
+                        + generateValue(4) + ")";
+            case 14 ->
+                "f.note " + choose(List.of("= 'note 77'", "IN ('note 1', 'note 9000')", "LIKE '%99'", "> 'note 8'"));
+            case 15 -> "f.weight" + operator + "12.25";
+            case 16 -> "f.quantity % 7 = " + generateValue(7);
+            default -> "f.created > (SELECT max(created) FROM facts) - interval '20 minutes'";
+        };
+    }
+
+    private String generateTimestamp() {
+        return "(timestamp '2026-03-07' + " + generateValue(2000) + " * interval '1 minute')";
+    }
+
+    /** Returns a literal or a parameter. */
+    private String generateValue(int bound) {
+        long value = random.nextInt(bound);
+        if (random.nextBoolean()) {
+            return Long.toString(value);
+        }
+        parameters.add(value);
+        return "$" + parameters.size();
+    }
+
+    private <T> T choose(List<T> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+}
