@@ -1,0 +1,228 @@
+package io.wharf.cluster.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.wharf.server.local.ClusterDirectory;
+import io.wharf.server.local.ClusterLayout;
+import io.wharf.server.local.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.stream.Stream;
+
+/** A local cluster of real processes, controlled through {@code bin/wharf} and signals as an operator would. */
+public final class TestCluster implements AutoCloseable {
+    private static final List<String> DEFAULT_GROUPS =
+            List.of("ingest", "etl", "dashboards", "science", "dev", "maintenance");
+
+    private final ClusterDirectory directory;
+    private final PortRange ports = PortRange.reservePorts();
+
+    private TestCluster(Path directory) throws IOException {
+        this.directory = new ClusterDirectory(directory.resolve("cluster"));
+    }
+
+    /** Starts one node in each of {@code groupNames}, or in all default groups. The first default group owns wharf. */
+    public static TestCluster start(Path directory, String... groupNames) throws IOException {
+        return startConfigured(directory, "", groupNames);
+    }
+
+    /** {@code extraConfiguration} holds TOML tables other than {@code [local]}. */
+    public static TestCluster startConfigured(Path directory, String extraConfiguration, String... groupNames)
+            throws IOException {
+        List<String> activeGroups = groupNames.length == 0 ? DEFAULT_GROUPS : List.of(groupNames);
+        StringBuilder configuration =
+                new StringBuilder(extraConfiguration + "\n[local]\npin_cores = false\ngroup_defaults.heap_mb = 1536\n");
+        Stream.concat(DEFAULT_GROUPS.stream(), activeGroups.stream())
+                .distinct()
+                .forEach(group -> configuration.append(
+                        "groups.%s.nodes = %d\n".formatted(group, activeGroups.contains(group) ? 1 : 0)));
+        Path configurationFile = Files.writeString(directory.resolve("test.toml"), configuration);
+        TestCluster cluster = new TestCluster(directory);
+        cluster.runWharf(
+                "cluster", "start", "--base-port=" + cluster.ports.getBasePort(), "--config=" + configurationFile);
+        return cluster;
+    }
+
+    /** Runs a command that must succeed, with {@code --dir} appended, and returns its output. */
+    public String runWharf(String... arguments) {
+        return tryWharf(arguments).getCheckedOutput();
+    }
+
+    public Programs.Result tryWharf(String... arguments) {
+        return Programs.runWharf(Stream.concat(Stream.of(arguments), Stream.of("--dir=" + directory.path()))
+                .toList());
+    }
+
+    public Path getDirectory() {
+        return directory.path();
+    }
+
+    public ClusterLayout readLayout() {
+        try {
+            return directory.readLayout();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    public JsonNode readStatus() throws IOException {
+        return new ObjectMapper().readTree(runWharf("cluster", "status", "--json"));
+    }
+
+    public JsonNode readNodeStatus(String nodeId) throws IOException {
+        return findEntry(readStatus().get("nodes"), "id", nodeId);
+    }
+
+    public JsonNode readDatabaseStatus(String databaseName) throws IOException {
+        return findEntry(readStatus().get("databases"), "name", databaseName);
+    }
+
+    public String getOwnerNode(String databaseName) throws IOException {
+        return readDatabaseStatus(databaseName).get("owner_node").asText();
+    }
+
+    public void startCluster() {
+        runWharf("cluster", "start");
+    }
+
+    public void stopCluster() {
+        runWharf("cluster", "stop");
+    }
+
+    public void startNode(String nodeId) {
+        runWharf("cluster", "start-node", nodeId);
+    }
+
+    /** Sends SIGKILL, and waits for the exit. */
+    public void killNode(String nodeId) throws IOException {
+        findProcess(nodeId).ifPresent(ProcessHandle::destroyForcibly);
+        await().atMost(Duration.ofMinutes(1)).until(() -> findProcess(nodeId).isEmpty());
+    }
+
+    public void pauseNode(String nodeId) throws IOException {
+        sendSignal("STOP", nodeId);
+    }
+
+    public void resumeNode(String nodeId) throws IOException {
+        sendSignal("CONT", nodeId);
+    }
+
+    public Connection openConnection(String nodeId) throws SQLException {
+        return openConnection(nodeId, "wharf");
+    }
+
+    public Connection openConnection(String nodeId, String databaseName) throws SQLException {
+        return openConnection(nodeId, databaseName, new Properties());
+    }
+
+    /** Logs in as the administrator unless {@code properties} says otherwise. */
+    public Connection openConnection(String nodeId, String databaseName, Properties properties) throws SQLException {
+        ClusterLayout layout = readLayout();
+        LocalNode node = layout.getNode(nodeId);
+        Properties merged = new Properties();
+        merged.putAll(Map.of(
+                "user", layout.user(), "password", layout.password(), "socketTimeout", "120", "connectTimeout", "60"));
+        merged.putAll(properties);
+        return DriverManager.getConnection(
+                "jdbc:postgresql://" + node.host() + ":" + node.sqlPort() + "/" + databaseName, merged);
+    }
+
+    public void executeSql(String nodeId, String sql) throws SQLException {
+        try (Connection connection = openConnection(nodeId)) {
+            executeSql(connection, sql);
+        }
+    }
+
+    /** Runs a query that yields one number, in a new session. */
+    public long queryLong(String nodeId, String sql) throws SQLException {
+        try (Connection connection = openConnection(nodeId)) {
+            return queryLong(connection, sql);
+        }
+    }
+
+    public static void executeSql(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    public static long queryLong(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery(sql)) {
+            assertThat(rows.next()).as("a row from %s", sql).isTrue();
+            return rows.getLong(1);
+        }
+    }
+
+    /** Runs {@code script}, which must succeed, and returns its unaligned output. */
+    public String runPsql(String nodeId, String script) {
+        return runClient(nodeId, script, "psql", "--no-psqlrc", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1")
+                .getCheckedOutput();
+    }
+
+    /** Runs a client program of PostgreSQL against the database wharf. */
+    public Programs.Result runClient(String nodeId, String input, String programName, String... arguments) {
+        ClusterLayout layout = readLayout();
+        LocalNode node = layout.getNode(nodeId);
+        Map<String, String> environment = Map.of(
+                "PGHOST",
+                node.host(),
+                "PGPORT",
+                String.valueOf(node.sqlPort()),
+                "PGUSER",
+                layout.user(),
+                "PGPASSWORD",
+                layout.password(),
+                "PGDATABASE",
+                "wharf",
+                "PGCLIENTENCODING",
+                "UTF8");
+        return Programs.runProgram(
+                Stream.concat(Stream.of(Programs.getPostgresProgram(programName)), Stream.of(arguments))
+                        .toList(),
+                environment,
+                input);
+    }
+
+    /** Kills all nodes. */
+    @Override
+    public void close() throws IOException {
+        try (ports) {
+            for (LocalNode node : readLayout().nodes()) {
+                killNode(node.id());
+            }
+        }
+    }
+
+    private Optional<ProcessHandle> findProcess(String nodeId) throws IOException {
+        return directory.getNodeDirectory(readLayout().getNode(nodeId)).findProcess();
+    }
+
+    private void sendSignal(String signalName, String nodeId) throws IOException {
+        String processId = Long.toString(findProcess(nodeId).orElseThrow().pid());
+        Programs.runProgram(List.of("bash", "-c", "kill -s \"$0\" \"$1\"", signalName, processId), Map.of(), "")
+                .getCheckedOutput();
+    }
+
+    private static JsonNode findEntry(JsonNode entries, String key, String value) {
+        return entries.valueStream()
+                .filter(entry -> entry.get(key).asText().equals(value))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("no entry with " + key + " = " + value + " in " + entries));
+    }
+}

@@ -1,0 +1,158 @@
+package io.wharf.cluster.process;
+
+import static io.wharf.cluster.harness.TestCluster.executeSql;
+import static io.wharf.cluster.harness.TestCluster.queryLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Several groups of real processes work on the same tables. */
+class SharedDataTest {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = TestCluster.start(directory);
+    }
+
+    @AfterAll
+    static void killCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void tableLoadedAndMergedOnOtherGroupsSurvivesRestart() throws IOException {
+        assertThat(cluster.runPsql("ingest-0", """
+                CREATE TABLE shipments (id bigint PRIMARY KEY, city text NOT NULL, cost numeric(10,2));
+                COPY shipments FROM STDIN WITH (FORMAT csv, HEADER);
+                id,city,cost
+                1,"Köln, DE",10.5
+                2,Oslo,
+                3,Lima,7
+                \\.
+                INSERT INTO shipments SELECT n, 'bulk', 1 FROM generate_series(100, 200099) AS n;
+                """)).isEqualTo("CREATE TABLE\nCOPY 3\nINSERT 0 200000\n");
+        assertThat(cluster.runPsql("etl-0", """
+                MERGE INTO shipments t USING (VALUES (2, 4.25), (3, 0), (4, 9)) AS s (id, cost) ON t.id = s.id
+                WHEN MATCHED AND s.cost = 0 THEN DELETE
+                WHEN MATCHED THEN UPDATE SET cost = s.cost
+                WHEN NOT MATCHED THEN INSERT VALUES (s.id, 'Pune', s.cost);
+                """)).isEqualTo("MERGE 3\n");
+        String query = "SELECT * FROM shipments WHERE id < 100 ORDER BY id; SELECT count(*), sum(cost) FROM shipments;";
+        String expectedOutput = "1|Köln, DE|10.50\n2|Oslo|4.25\n4|Pune|9.00\n200003|200023.75\n";
+        assertThat(cluster.runPsql("dashboards-0", query)).isEqualTo(expectedOutput);
+
+        cluster.stopCluster();
+        assertThat(cluster.readStatus().findValuesAsText("state")).hasSize(9).containsOnly("down");
+        cluster.startCluster();
+
+        assertThat(cluster.readStatus().findValuesAsText("state")).containsOnly("up");
+        assertThat(cluster.runPsql("science-0", query)).isEqualTo(expectedOutput);
+        assertThat(cluster.runWharf("verify")).contains("no problems");
+    }
+
+    @Test
+    void exactlyOneOfTwoConflictingTransactionsCommits() throws Exception {
+        int roundCount = 20;
+        cluster.executeSql(
+                "ingest-0",
+                "CREATE TABLE counters (id int PRIMARY KEY, total int); INSERT INTO counters SELECT n, 0 FROM generate_series(1, "
+                        + roundCount + ") AS n");
+        try (Connection first = cluster.openConnection("etl-0");
+                Connection second = cluster.openConnection("dev-0");
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int id = 1; id <= roundCount; id++) {
+                CyclicBarrier barrier = new CyclicBarrier(2);
+                List<Future<String>> outcomes = new ArrayList<>();
+                for (Connection connection : List.of(first, second)) {
+                    executeSql(
+                            connection,
+                            "BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE counters SET total = total + 1 WHERE id = "
+                                    + id);
+                    outcomes.add(threads.submit(() -> commitTogether(connection, barrier)));
+                }
+                assertThat(List.of(outcomes.get(0).get(), outcomes.get(1).get()))
+                        .containsExactlyInAnyOrder("committed", "40001");
+            }
+        }
+        assertThat(cluster.queryLong("dashboards-0", "SELECT count(*) FROM counters WHERE total = 1"))
+                .isEqualTo(roundCount);
+    }
+
+    @Test
+    void ownerDoesNotReceiveTheRowsOfAMerge() throws Exception {
+        cluster.executeSql("etl-0", """
+                CREATE TABLE parcels (id bigint PRIMARY KEY, label text);
+                INSERT INTO parcels SELECT n, 'old' FROM generate_series(1, 400000) AS n""");
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.getOwnerNode("wharf").equals("ingest-0"));
+        long bytesBefore = readOwnerRequestBytes();
+
+        // The labels alone are 16 MB, and cannot be compressed below half of that.
+        cluster.executeSql("etl-0", """
+                MERGE INTO parcels t USING (SELECT 2 * n AS id, md5(n::text) AS label FROM generate_series(1, 500000) AS n) s
+                ON t.id = s.id WHEN MATCHED THEN UPDATE SET label = s.label WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.label)""");
+
+        await().atMost(Duration.ofSeconds(30)).until(() -> readOwnerRequestBytes() > bytesBefore);
+        assertThat(readOwnerRequestBytes() - bytesBefore).isLessThan(200_000);
+        assertThat(cluster.runPsql(
+                        "dashboards-0", "SELECT count(*), count(*) FILTER (WHERE label = 'old') FROM parcels"))
+                .isEqualTo("700000|200000\n");
+    }
+
+    @Test
+    void groupJoinsAndLeavesWhileClientsWrite() throws Exception {
+        try (InsertLoad load = new InsertLoad(cluster, "scaling", "etl-0")) {
+            cluster.runWharf("cluster", "add-group", "finance");
+            cluster.runWharf("cluster", "add-node", "finance");
+            cluster.executeSql("finance-0", "CREATE DATABASE ledger");
+            assertThat(cluster.readDatabaseStatus("ledger").get("owner_group").asText())
+                    .isEqualTo("finance");
+            try (Connection connection = cluster.openConnection("finance-1", "ledger")) {
+                executeSql(connection, "CREATE TABLE entries AS SELECT 7 AS amount");
+            }
+            load.awaitCommits("etl-0", Duration.ofMinutes(1));
+            load.verifyHistory("finance-1");
+        }
+        cluster.runWharf("cluster", "remove-node", "finance-0");
+        cluster.runWharf("cluster", "remove-node", "finance-1");
+
+        await().atMost(Duration.ofSeconds(30))
+                .until(() ->
+                        cluster.readDatabaseStatus("ledger").get("writable").asBoolean());
+        try (Connection connection = cluster.openConnection("dev-0", "ledger")) {
+            executeSql(connection, "INSERT INTO entries VALUES (5)");
+            assertThat(queryLong(connection, "SELECT sum(amount) FROM entries")).isEqualTo(12);
+        }
+    }
+
+    private static long readOwnerRequestBytes() throws IOException {
+        return cluster.readNodeStatus("ingest-0").get("commit_request_bytes").asLong();
+    }
+
+    private static String commitTogether(Connection connection, CyclicBarrier barrier) throws Exception {
+        barrier.await();
+        try {
+            executeSql(connection, "COMMIT");
+            return "committed";
+        } catch (SQLException error) {
+            return error.getSQLState();
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.wharf.server.cli;
+
+import io.wharf.server.UsageException;
+import io.wharf.server.load.CsvDialect;
+import io.wharf.server.load.FileLoader;
+import io.wharf.server.local.ClusterDirectory;
+import io.wharf.server.local.ClusterLayout;
+import io.wharf.server.local.LocalNode;
+import io.wharf.server.node.ComputeNode;
+import java.io.Console;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code wharf load}. */
+@Command(name = "load", description = "Loads CSV and Parquet files into an existing table, all or nothing.")
+final class LoadCommand implements Callable<Integer> {
+    private static final int BAR_WIDTH = 40;
+
+    private static final class Target {
+        @Option(
+                names = "--dir",
+                paramLabel = "DIR",
+                description = "The directory of a local cluster. Its etl group does the work, if it has one.")
+        private @Nullable Path clusterDirectory;
+
+        @Option(
+                names = "--server",
+                paramLabel = "HOST:PORT",
+                description = "Any compute node. The password comes from PGPASSWORD or ~/.pgpass.")
+        private @Nullable String server;
+    }
+
+    @ArgGroup(multiplicity = "1")
+    private Target target = new Target();
+
+    @Option(names = "--user", description = "The role for --server. Default: ${DEFAULT-VALUE}.")
+    private String user = ComputeNode.ADMIN_USER;
+
+    @Option(names = "--database", description = "Default: ${DEFAULT-VALUE}.")
+    private String database = ComputeNode.INITIAL_DATABASE;
+
+    @Option(names = "--table", required = true, description = "The table. The files' column names select its columns.")
+    private String table = "";
+
+    @Option(names = "--encoding", description = "The encoding of CSV files. Default: ${DEFAULT-VALUE}.")
+    private Charset encoding = StandardCharsets.UTF_8;
+
+    @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "How to read CSV dates such as 01/02/2024.")
+    private CsvDialect.@Nullable DateOrder dateOrder;
+
+    @Option(
+            names = "--decimal-mark",
+            paramLabel = "point|comma",
+            description = "How to read CSV numbers such as 1,234. It also allows thousands separators.")
+    private CsvDialect.@Nullable DecimalMark decimalMark;
+
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "A name that ends with .parquet is Parquet; any other is CSV with a header.")
+    private List<Path> files = List.of();
+
+    @Override
+    public Integer call() throws IOException {
+        try (Connection connection = openConnection()) {
+            connection.setAutoCommit(false);
+            FileLoader loader = new FileLoader(connection, table, new CsvDialect(encoding, dateOrder, decimalMark));
+            long rowCount = 0;
+            for (Path file : files) {
+                try {
+                    rowCount += loader.loadFile(
+                            file, fraction -> printProgress(formatBar(fraction) + " " + file.getFileName()));
+                } finally {
+                    printProgress("");
+                }
+            }
+            connection.commit();
+            System.out.printf("Loaded %,d rows into %s.%n", rowCount, table);
+            return 0;
+        } catch (SQLException exception) {
+            throw new UsageException(exception.getMessage() + " (SQLSTATE " + exception.getSQLState() + ")", exception);
+        }
+    }
+
+    private Connection openConnection() throws IOException, SQLException {
+        String path = "/" + URLEncoder.encode(database, StandardCharsets.UTF_8);
+        if (target.clusterDirectory == null) {
+            return DriverManager.getConnection(
+                    "jdbc:postgresql://" + target.server + path, user, System.getenv("PGPASSWORD"));
+        }
+        ClusterLayout layout = new ClusterDirectory(target.clusterDirectory).readLayout();
+        LocalNode node = layout.nodes().stream()
+                .filter(candidate -> !candidate.isStorage())
+                .max(Comparator.comparing(candidate -> candidate.group().equals("etl")))
+                .orElseThrow();
+        return DriverManager.getConnection(
+                "jdbc:postgresql://" + node.host() + ":" + node.sqlPort() + path, layout.user(), layout.password());
+    }
+
+    private static String formatBar(double fraction) {
+        int filledWidth = (int) (Math.min(fraction, 1) * BAR_WIDTH);
+        return "[%s%s] %3.0f%%".formatted("#".repeat(filledWidth), " ".repeat(BAR_WIDTH - filledWidth), fraction * 100);
+    }
+
+    /** Replaces the terminal's current line. It prints nothing if the output is redirected. */
+    private static void printProgress(String text) {
+        Optional.ofNullable(System.console())
+                .filter(Console::isTerminal)
+                .ifPresent(console ->
+                        console.writer().append("\r\033[K").append(text).flush());
+    }
+}

@@ -1,0 +1,63 @@
+package io.wharf.server.cli;
+
+import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.maintenance.collection.StorageVerifier;
+import io.wharf.server.config.Configuration;
+import io.wharf.server.config.ConfigurationFile;
+import io.wharf.server.local.ClusterDirectory;
+import io.wharf.server.node.ComputeNode;
+import io.wharf.server.node.Directories;
+import io.wharf.server.node.StoreConnection;
+import io.wharf.table.TableStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code wharf verify}. */
+@Command(
+        name = "verify",
+        description = "Checks that every object that a retained snapshot needs exists and matches its checksum.")
+final class VerifyCommand implements Callable<Integer> {
+    private static final long CACHE_BYTES = 1L << 30;
+
+    private static final class Target {
+        @Option(names = "--dir", paramLabel = "DIR", description = "The directory of a running local cluster.")
+        private @Nullable Path clusterDirectory;
+
+        @Option(names = "--config", paramLabel = "FILE", description = "The configuration of any cluster.")
+        private @Nullable Path configurationFile;
+    }
+
+    @ArgGroup(multiplicity = "1")
+    private Target target = new Target();
+
+    @Override
+    public Integer call() throws IOException {
+        Configuration configuration = target.clusterDirectory != null
+                ? new ClusterDirectory(target.clusterDirectory).readConfiguration()
+                : ConfigurationFile.readConfiguration(target.configurationFile);
+        Path cacheDirectory = Files.createTempDirectory("wharf-verify");
+        try (StoreConnection connection = new StoreConnection(configuration);
+                DuckDbInstance duckDb = ComputeNode.openFileCodec(cacheDirectory);
+                TableStorage tableStorage = new TableStorage(
+                        connection.getStore(),
+                        duckDb,
+                        TableStorage.Options.createDefault(cacheDirectory, CACHE_BYTES))) {
+            StorageVerifier.Report report = new StorageVerifier(connection.getStore(), tableStorage).verifyCluster();
+            report.problems().forEach(System.out::println);
+            System.out.printf(
+                    "Checked %,d objects of %,d bytes: %s problems.%n",
+                    report.objectCount(),
+                    report.byteCount(),
+                    report.problems().isEmpty() ? "no" : report.problems().size());
+            return report.problems().isEmpty() ? 0 : 1;
+        } finally {
+            Directories.deleteDirectory(cacheDirectory);
+        }
+    }
+}

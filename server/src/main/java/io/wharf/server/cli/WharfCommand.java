@@ -1,0 +1,57 @@
+package io.wharf.server.cli;
+
+import io.wharf.bench.BenchCommand;
+import io.wharf.common.WharfException;
+import io.wharf.server.UsageException;
+import io.wharf.store.StoreUnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of {@code bin/wharf}. */
+@Command(
+        name = "wharf",
+        description = "A data warehouse in which isolated compute groups share one copy of the data.",
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            LoadCommand.class,
+            BenchCommand.class,
+            StorageCommand.class,
+            ComputeCommand.class,
+            VerifyCommand.class
+        },
+        mixinStandardHelpOptions = true,
+        version = "Wharf 0.1.0",
+        scope = CommandLine.ScopeType.INHERIT)
+public final class WharfCommand {
+    private WharfCommand() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return new CommandLine(new WharfCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((exception, commandLine, _) -> {
+                    commandLine.getErr().println("wharf: " + describeFailure(exception));
+                    return CommandLine.ExitCode.SOFTWARE;
+                });
+    }
+
+    /** Throws {@code exception} if it is a defect, for which the stack trace is the useful report. */
+    private static String describeFailure(Exception exception) throws Exception {
+        return switch (exception) {
+            case NoSuchFileException missing -> "the file " + missing.getFile() + " does not exist";
+            case AccessDeniedException denied -> "permission denied for " + denied.getFile();
+            case UsageException _, WharfException _, StoreUnavailableException _ ->
+                String.valueOf(exception.getMessage());
+            case IOException _, UncheckedIOException _ -> exception.toString();
+            default -> throw exception;
+        };
+    }
+}

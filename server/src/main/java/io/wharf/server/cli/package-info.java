@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.server.cli;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,121 @@
+package io.wharf.server.config;
+
+import com.google.common.net.HostAndPort;
+import io.wharf.server.UsageException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The validated content of a configuration file. docs/operations.md describes each key. */
+public record Configuration(
+        @Nullable Path secretFile,
+        Storage storage,
+        Compute compute,
+        @Nullable Tls clientTls,
+        @Nullable Tls nodeTls,
+        Local local) {
+    public static final int STORAGE_NODE_COUNT = 3;
+    /** The entry of {@link Local#groups} that describes the storage nodes. */
+    public static final String STORAGE_GROUP = "storage";
+
+    /** {@code nodes} holds the {@code host:port} of each storage node, in the same order on all hosts. */
+    public record Storage(List<String> nodes) {
+        public Storage {
+            if (!nodes.isEmpty() && Set.copyOf(nodes).size() != STORAGE_NODE_COUNT) {
+                throw new UsageException(
+                        "nodes must hold " + STORAGE_NODE_COUNT + " different addresses, but was " + nodes);
+            }
+            for (String node : nodes) {
+                if (!HostAndPort.fromString(node).hasPort()) {
+                    throw new UsageException("nodes must hold host:port addresses, but has \"" + node + "\"");
+                }
+            }
+        }
+
+        public List<InetSocketAddress> resolveAddresses() {
+            if (nodes.isEmpty()) {
+                throw new UsageException("the configuration must set storage.nodes");
+            }
+            return nodes.stream()
+                    .map(HostAndPort::fromString)
+                    .map(node -> new InetSocketAddress(node.getHost(), node.getPort()))
+                    .toList();
+        }
+    }
+
+    /** A size of 0 is derived from the machine. */
+    public record Compute(int maxConnections, long cacheMb, long queryMemoryMb, long retentionSeconds) {
+        public Compute {
+            checkRange("max_connections", maxConnections, 1, 1_000_000);
+            checkRange("cache_mb", cacheMb, 0, Integer.MAX_VALUE);
+            checkRange("query_memory_mb", queryMemoryMb, 0, Integer.MAX_VALUE);
+            checkRange("retention_seconds", retentionSeconds, 0, Integer.MAX_VALUE);
+        }
+    }
+
+    /** PEM files. Only TLS between nodes uses {@code authorityFile}. */
+    public record Tls(
+            Path certificateFile,
+            Path privateKeyFile,
+            @Nullable Path authorityFile) {
+        public Tls {
+            checkReadable("certificate_file", certificateFile);
+            checkReadable("private_key_file", privateKeyFile);
+        }
+    }
+
+    /** How {@code cluster start} divides one machine. */
+    public record Local(int memoryPercent, boolean pinCores, Group groupDefaults, Map<String, Group> groups) {
+        public Local {
+            checkRange("memory_percent", memoryPercent, 1, 100);
+            groups.keySet().forEach(name -> UsageException.checkName("a group name", name));
+            checkRange(
+                    "groups.storage.nodes",
+                    groups.getOrDefault(STORAGE_GROUP, groupDefaults).nodes(),
+                    STORAGE_NODE_COUNT,
+                    STORAGE_NODE_COUNT);
+        }
+
+        public Group getGroup(String name) {
+            return groups.getOrDefault(name, groupDefaults);
+        }
+    }
+
+    /** An empty {@code cores} and a {@code heapMb} of 0 are derived from {@code weight}. */
+    public record Group(int nodes, int weight, String cores, long heapMb, boolean lowPause, List<String> javaOptions) {
+        public Group {
+            checkRange("nodes", nodes, 0, 100);
+            checkRange("weight", weight, 1, 1000);
+            checkRange("heap_mb", heapMb, 0, Integer.MAX_VALUE);
+            if (!cores.matches("(\\d+(-\\d+)?(,\\d+(-\\d+)?)*)?")) {
+                throw new UsageException("cores must be a list such as \"0-3,8\", but was \"" + cores + "\"");
+            }
+        }
+    }
+
+    public Configuration {
+        if (nodeTls != null) {
+            checkReadable("node_tls.authority_file", nodeTls.authorityFile());
+        }
+    }
+
+    public Configuration withStorage(Path newSecretFile, List<String> storageNodes) {
+        return new Configuration(newSecretFile, new Storage(storageNodes), compute, clientTls, nodeTls, local);
+    }
+
+    private static void checkRange(String key, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new UsageException(key + " must be between " + min + " and " + max + ", but was " + value);
+        }
+    }
+
+    private static void checkReadable(String key, @Nullable Path file) {
+        if (file == null || !Files.isReadable(file)) {
+            throw new UsageException(key + " must name a readable file, but was " + file);
+        }
+    }
+}

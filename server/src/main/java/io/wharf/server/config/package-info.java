@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.server.config;
+
+import org.jspecify.annotations.NullMarked;

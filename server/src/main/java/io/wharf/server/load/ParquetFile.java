@@ -1,0 +1,95 @@
+package io.wharf.server.load;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.duckdb.DuckDbConnection;
+import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.sql.command.ResultColumn;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A Parquet file, which DuckDB reads and converts to text. */
+final class ParquetFile implements InputFile {
+    private final DuckDbInstance duckDb;
+    private final DuckDbConnection connection;
+    private final List<ResultColumn> columns;
+    private final long totalRowCount;
+    private final RowStream rows;
+    private long rowCount;
+
+    ParquetFile(Path path, TargetTable table) throws IOException {
+        Path file = path.toRealPath();
+        Path spillDirectory = Path.of(System.getProperty("java.io.tmpdir"), "wharf-load-" + UUID.randomUUID());
+        duckDb = DuckDbInstance.open(new DuckDbSettings(
+                Runtime.getRuntime().availableProcessors(),
+                Runtime.getRuntime().maxMemory(),
+                spillDirectory,
+                List.of(Objects.requireNonNull(file.getParent())),
+                false));
+        connection = duckDb.connect();
+        // DuckDB expands patterns in file names, and brackets make a pattern character literal.
+        String source =
+                " FROM read_parquet(" + DuckDbTypes.quoteString(file.toString().replaceAll("[*?\\[]", "[$0]"))
+                        + ", hive_partitioning = false)";
+        List<String> names = queryTexts("SELECT column_name FROM (DESCRIBE" + source + ")");
+        columns = table.matchColumns(names);
+        totalRowCount =
+                Long.parseLong(queryTexts("SELECT count(*)::VARCHAR" + source).getFirst());
+        String selectList = IntStream.range(0, names.size())
+                .mapToObj(
+                        index -> (columns.get(index).type().equals(SqlType.BYTEA) ? "'\\x' || hex(%s)" : "%s::VARCHAR")
+                                .formatted(DuckDbTypes.quoteIdentifier(names.get(index))))
+                .collect(Collectors.joining(", "));
+        rows = connection.query("SELECT " + selectList + source, Collections.nCopies(names.size(), SqlType.TEXT));
+    }
+
+    @Override
+    public List<ResultColumn> getColumns() {
+        return columns;
+    }
+
+    @Override
+    public double getProgress() {
+        return (double) rowCount / (double) Math.max(1, totalRowCount);
+    }
+
+    @Override
+    public String describeRow(long rowNumber) {
+        return "row " + rowNumber;
+    }
+
+    @Override
+    public @Nullable RowBatch readBatch() {
+        RowBatch batch = rows.readBatch();
+        rowCount += batch == null ? 0 : batch.rowCount();
+        return batch;
+    }
+
+    @Override
+    public void close() {
+        rows.close();
+        connection.close();
+        duckDb.close();
+    }
+
+    private List<String> queryTexts(String sql) {
+        List<SqlType> types = List.of(SqlType.TEXT);
+        ColumnVector texts = RowBatch.concatenate(
+                        types, connection.query(sql, types).readAllBatches())
+                .getColumn(0);
+        return IntStream.range(0, texts.size())
+                .mapToObj(index -> String.valueOf(texts.getValue(index)))
+                .toList();
+    }
+}

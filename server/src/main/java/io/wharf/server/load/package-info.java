@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.server.load;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,93 @@
+package io.wharf.server.local;
+
+import io.wharf.server.UsageException;
+import io.wharf.server.config.Configuration;
+import io.wharf.server.config.ConfigurationFile;
+import io.wharf.server.config.PrivateFiles;
+import io.wharf.server.node.NodeDirectory;
+import io.wharf.server.node.StorageProcess;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** The files of a local cluster. */
+public record ClusterDirectory(Path path) {
+    public ClusterDirectory {
+        path = path.toAbsolutePath().normalize();
+    }
+
+    public boolean hasCluster() {
+        return Files.exists(getLayoutFile());
+    }
+
+    public ClusterLayout readLayout() throws IOException {
+        checkCluster();
+        return ClusterLayout.JSON.readValue(getLayoutFile().toFile(), ClusterLayout.class);
+    }
+
+    public Configuration readConfiguration() throws IOException {
+        checkCluster();
+        return ConfigurationFile.readConfiguration(getConfigurationFile());
+    }
+
+    /** Stores {@code layout}, and {@code configuration} with the addresses and the secret of the local storage nodes.
+     * For a new cluster, it also formats their directories. */
+    void writeCluster(ClusterLayout layout, Configuration configuration) throws IOException {
+        Path secretFile = path.resolve("cluster.secret");
+        PrivateFiles.readOrCreateSecret(secretFile);
+        List<String> storageNodes = layout.nodes().stream()
+                .filter(LocalNode::isStorage)
+                .map(node -> node.host() + ":" + node.rpcPort())
+                .toList();
+        ConfigurationFile.writeConfiguration(
+                configuration.withStorage(secretFile.getFileName(), storageNodes), getConfigurationFile());
+        if (!hasCluster()) {
+            Configuration stored = ConfigurationFile.readConfiguration(getConfigurationFile());
+            layout.listGroupNodes(Configuration.STORAGE_GROUP).parallelStream()
+                    .forEach(node -> new StorageProcess(
+                                    stored,
+                                    node.parseIndex(),
+                                    getNodeDirectory(node).path())
+                            .formatDirectory());
+        }
+        PrivateFiles.writeFile(getLayoutFile(), ClusterLayout.JSON.writeValueAsString(layout));
+    }
+
+    /** Excludes other commands that change the cluster until the result is closed. */
+    FileChannel lockCluster() throws IOException {
+        FileChannel channel =
+                FileChannel.open(path.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel.lock();
+        return channel;
+    }
+
+    Path getConfigurationFile() {
+        return path.resolve("wharf.toml");
+    }
+
+    public Path getPasswordFile() {
+        return path.resolve("admin.password");
+    }
+
+    Path getLogFile(LocalNode node) {
+        return path.resolve("logs").resolve(node.id() + ".log");
+    }
+
+    public NodeDirectory getNodeDirectory(LocalNode node) {
+        return new NodeDirectory(path.resolve(node.id()));
+    }
+
+    void checkCluster() {
+        if (!hasCluster()) {
+            throw new UsageException(
+                    "there is no cluster in " + path + "; create one with: wharf cluster start --dir " + path);
+        }
+    }
+
+    private Path getLayoutFile() {
+        return path.resolve("cluster.json");
+    }
+}

@@ -1,0 +1,170 @@
+package io.wharf.server.local;
+
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterStatus;
+import io.wharf.server.UsageException;
+import io.wharf.server.config.Configuration;
+import io.wharf.server.config.ConfigurationFile;
+import io.wharf.server.config.PrivateFiles;
+import io.wharf.server.node.Directories;
+import io.wharf.server.node.NodeState;
+import io.wharf.server.node.Polling;
+import io.wharf.server.node.StoreConnection;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, changes and stops a cluster whose nodes are processes on this machine. */
+public final class LocalCluster {
+    public static final int DEFAULT_BASE_PORT = 5440;
+
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration OWNERSHIP_TIMEOUT = Duration.ofMinutes(2);
+
+    private final ClusterDirectory directory;
+
+    public LocalCluster(ClusterDirectory directory) {
+        this.directory = directory;
+    }
+
+    /**
+     * Creates the cluster if necessary, starts the nodes that are not running, and waits until all databases accept
+     * writes. A null argument keeps the stored or default value.
+     */
+    public void startCluster(@Nullable Integer basePort, @Nullable Path configurationFile) throws IOException {
+        PrivateFiles.createDirectory(directory.path());
+        try (var _ = directory.lockCluster()) {
+            if (!directory.hasCluster() || basePort != null || configurationFile != null) {
+                configureCluster(basePort, configurationFile);
+            }
+            new NodeLauncher(directory).startNodes(directory.readLayout().nodes(), Set.of(NodeState.UP));
+            try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
+                Catalog catalog = new Catalog(connection.getStore());
+                if (!Polling.waitUntil(
+                        () -> ClusterStatus.readStatus(catalog).databases().stream()
+                                .allMatch(ClusterStatus.DatabaseStatus::writable),
+                        OWNERSHIP_TIMEOUT)) {
+                    throw new UsageException("the nodes are running, but a database has no owner after "
+                            + OWNERSHIP_TIMEOUT.toSeconds() + " s");
+                }
+            }
+        }
+    }
+
+    /** A storage node counts as started while it recovers, since it may be waiting for another stopped node. */
+    public void startNode(String nodeId) throws IOException {
+        try (var _ = lockExistingCluster()) {
+            new NodeLauncher(directory)
+                    .startNodes(
+                            List.of(directory.readLayout().getNode(nodeId)),
+                            Set.of(NodeState.UP, NodeState.RECOVERING));
+        }
+    }
+
+    /** Adds {@code nodeCount} nodes to a group, which must exist unless {@code newGroup}, and starts them. */
+    public List<LocalNode> addNodes(String groupName, int nodeCount, boolean newGroup) throws IOException {
+        try (var _ = lockExistingCluster()) {
+            ClusterLayout layout = directory.readLayout();
+            int currentCount = layout.listGroupNodes(UsageException.checkName("GROUP", groupName))
+                    .size();
+            if (groupName.equals(Configuration.STORAGE_GROUP) || nodeCount < 1) {
+                throw new UsageException("GROUP must be a compute group and --nodes must be positive, but they were "
+                        + groupName + " and " + nodeCount);
+            }
+            if (newGroup != (currentCount == 0)) {
+                throw new UsageException(
+                        "group " + groupName + (newGroup ? " exists; use add-node" : " does not exist; use add-group"));
+            }
+            ClusterLayout grownLayout = layout.growGroups(Map.of(groupName, currentCount + nodeCount));
+            directory.writeCluster(grownLayout, directory.readConfiguration());
+            List<LocalNode> addedNodes = grownLayout
+                    .nodes()
+                    .subList(layout.nodes().size(), grownLayout.nodes().size());
+            new NodeLauncher(directory).startNodes(addedNodes, Set.of(NodeState.UP));
+            return addedNodes;
+        }
+    }
+
+    /** Stops a compute node, which hands its databases over, and deletes its caches. */
+    public void removeNode(String nodeId) throws IOException {
+        try (var _ = lockExistingCluster()) {
+            ClusterLayout layout = directory.readLayout();
+            LocalNode node = layout.getNode(nodeId);
+            if (node.isStorage()
+                    || layout.nodes().stream()
+                                    .filter(other -> !other.isStorage())
+                                    .count()
+                            == 1) {
+                throw new UsageException(
+                        "node " + nodeId + " cannot be removed: it is a storage node or the last compute node");
+            }
+            stopNodes(List.of(node));
+            directory.writeCluster(layout.removeNode(node), directory.readConfiguration());
+            Directories.deleteDirectory(directory.getNodeDirectory(node).path());
+        }
+    }
+
+    /** Stops the compute nodes first, since they record their shutdown in storage. */
+    public void stopCluster() throws IOException {
+        try (var _ = lockExistingCluster()) {
+            List<LocalNode> nodes = directory.readLayout().nodes();
+            stopNodes(nodes.stream().filter(node -> !node.isStorage()).toList());
+            stopNodes(nodes.stream().filter(LocalNode::isStorage).toList());
+        }
+    }
+
+    private FileChannel lockExistingCluster() throws IOException {
+        directory.checkCluster();
+        return directory.lockCluster();
+    }
+
+    private void configureCluster(@Nullable Integer basePort, @Nullable Path configurationFile) throws IOException {
+        boolean exists = directory.hasCluster();
+        boolean keepsConfiguration = exists && configurationFile == null;
+        Configuration configuration = keepsConfiguration
+                ? directory.readConfiguration()
+                : ConfigurationFile.readConfiguration(configurationFile);
+        ClusterLayout layout = exists
+                ? directory.readLayout()
+                : ClusterLayout.createEmpty(
+                        PrivateFiles.readOrCreateSecret(directory.getPasswordFile()), DEFAULT_BASE_PORT);
+        if (basePort != null && basePort != layout.basePort()) {
+            if (!findProcesses(layout.nodes()).isEmpty()) {
+                throw new UsageException("the cluster is running with --base-port " + layout.basePort()
+                        + "; stop it before changing that");
+            }
+            layout = layout.movePorts(basePort);
+        }
+        Map<String, Integer> nodeCounts = new LinkedHashMap<>();
+        configuration
+                .local()
+                .groups()
+                .forEach((name, group) -> nodeCounts.put(name, keepsConfiguration ? 0 : group.nodes()));
+        directory.writeCluster(layout.growGroups(nodeCounts), configuration);
+    }
+
+    private void stopNodes(List<LocalNode> nodes) throws IOException {
+        findProcesses(nodes).forEach(ProcessHandle::destroy);
+        if (!Polling.waitUntil(() -> findProcesses(nodes).isEmpty(), STOP_TIMEOUT)) {
+            findProcesses(nodes).forEach(ProcessHandle::destroyForcibly);
+            if (!Polling.waitUntil(() -> findProcesses(nodes).isEmpty(), STOP_TIMEOUT)) {
+                throw new UsageException("the processes " + findProcesses(nodes) + " did not exit");
+            }
+        }
+    }
+
+    private List<ProcessHandle> findProcesses(List<LocalNode> nodes) throws IOException {
+        List<ProcessHandle> processes = new ArrayList<>();
+        for (LocalNode node : nodes) {
+            directory.getNodeDirectory(node).findProcess().ifPresent(processes::add);
+        }
+        return processes;
+    }
+}

@@ -1,0 +1,33 @@
+package io.wharf.server.local;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a local cluster. {@code sqlPort} is null for a storage node. */
+public record LocalNode(
+        String id,
+        String role,
+        String group,
+        String host,
+        @Nullable Integer sqlPort,
+        int rpcPort,
+        int httpPort) {
+    static final String STORAGE_ROLE = "storage";
+    static final String COMPUTE_ROLE = "compute";
+    static final String LOOPBACK_HOST = "127.0.0.1";
+
+    @JsonIgnore
+    public boolean isStorage() {
+        return role.equals(STORAGE_ROLE);
+    }
+
+    /** Returns the number with which the id ends. */
+    int parseIndex() {
+        return Integer.parseInt(id.substring(id.lastIndexOf('-') + 1));
+    }
+
+    List<Integer> listPorts() {
+        return sqlPort == null ? List.of(rpcPort, httpPort) : List.of(sqlPort, rpcPort, httpPort);
+    }
+}

@@ -1,0 +1,175 @@
+package io.wharf.server.local;
+
+import com.google.common.io.MoreFiles;
+import io.wharf.server.UsageException;
+import io.wharf.server.config.Configuration;
+import io.wharf.server.node.Directories;
+import io.wharf.server.node.MonitoringServer;
+import io.wharf.server.node.NodeState;
+import io.wharf.server.node.Polling;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Starts the processes of a local cluster, with the Java installation and class path of this process. */
+final class NodeLauncher {
+    private static final String MAIN_CLASS = "io.wharf.server.cli.WharfCommand";
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final int QUOTED_LOG_LINE_COUNT = 15;
+    private static final long INITIAL_HEAP_MB = 256;
+    private static final List<String> LOW_PAUSE_OPTIONS = List.of("-XX:+UseZGC", "-XX:-ZUncommit");
+    private static final List<String> THROUGHPUT_OPTIONS = List.of("-XX:+UseG1GC");
+
+    private final ClusterDirectory directory;
+    private final ClusterLayout layout;
+    private final Configuration configuration;
+    private final ResourcePlan resources;
+
+    NodeLauncher(ClusterDirectory directory) throws IOException {
+        this.directory = directory;
+        layout = directory.readLayout();
+        configuration = directory.readConfiguration();
+        resources = new ResourcePlan(configuration.local(), layout, Machine.readMachine());
+    }
+
+    /** Starts those of {@code nodes} that are not running, and waits until each has one of {@code readyStates}. */
+    void startNodes(List<LocalNode> nodes, Set<NodeState> readyStates) throws IOException {
+        List<LocalNode> stoppedNodes = new ArrayList<>();
+        for (LocalNode node : nodes) {
+            if (directory.getNodeDirectory(node).findProcess().isEmpty()) {
+                checkPortsFree(node);
+                stoppedNodes.add(node);
+            }
+        }
+        Map<LocalNode, Process> processes = new LinkedHashMap<>();
+        try {
+            for (LocalNode node : stoppedNodes) {
+                processes.put(node, spawnNode(node));
+            }
+            for (LocalNode node : nodes) {
+                if (!Polling.waitUntil(() -> isReady(node, readyStates, processes), START_TIMEOUT)) {
+                    throw createStartError(node, "was not ready after " + START_TIMEOUT.toSeconds() + " s");
+                }
+            }
+        } catch (IOException | RuntimeException exception) {
+            processes.values().forEach(Process::destroyForcibly);
+            throw exception;
+        }
+    }
+
+    private boolean isReady(LocalNode node, Set<NodeState> readyStates, Map<LocalNode, Process> processes)
+            throws IOException {
+        for (Map.Entry<LocalNode, Process> entry : processes.entrySet()) {
+            if (!entry.getValue().isAlive()) {
+                throw createStartError(
+                        entry.getKey(), "exited with code " + entry.getValue().exitValue());
+            }
+        }
+        return readyStates.contains(MonitoringServer.probeState(node.host(), node.httpPort()));
+    }
+
+    private Process spawnNode(LocalNode node) throws IOException {
+        // Native libraries are unpacked here, and a killed process leaves them behind.
+        Path temporaryDirectory = Directories.resetDirectory(
+                directory.getNodeDirectory(node).path().resolve("tmp"));
+        MoreFiles.createParentDirectories(directory.getLogFile(node));
+
+        List<String> command = new ArrayList<>();
+        if (Machine.hasProgram("setsid")) {
+            command.add("setsid");
+        }
+        List<Integer> coreIds = resources.computeCoreIds(node.group());
+        if (!coreIds.isEmpty()) {
+            command.addAll(List.of(
+                    "taskset",
+                    "--cpu-list",
+                    coreIds.stream().map(String::valueOf).collect(Collectors.joining(","))));
+        }
+        command.addAll(listJavaArguments(node, temporaryDirectory));
+        command.addAll(listNodeArguments(node));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.getLogFile(node).toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder.start();
+    }
+
+    private List<String> listJavaArguments(LocalNode node, Path temporaryDirectory) {
+        Configuration.Group group = configuration.local().getGroup(node.group());
+        long heapMb = resources.computeHeapMb(node.group());
+        List<String> arguments = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Xmx" + heapMb + "m",
+                // ZGC commits its initial heap before the program starts, at about 1 s for each GiB.
+                "-Xms" + Math.min(INITIAL_HEAP_MB, heapMb) + "m",
+                // The memory-mapped statistics file can stall a safepoint while the disk is busy.
+                "-XX:+PerfDisableSharedMem",
+                "-XX:ErrorFile=" + directory.getLogFile(node) + ".crash",
+                "-Djava.io.tmpdir=" + temporaryDirectory));
+        arguments.addAll(group.lowPause() ? LOW_PAUSE_OPTIONS : THROUGHPUT_OPTIONS);
+        arguments.addAll(group.javaOptions());
+        arguments.add(MAIN_CLASS);
+        return arguments;
+    }
+
+    private List<String> listNodeArguments(LocalNode node) {
+        List<String> arguments = new ArrayList<>(List.of(
+                node.role(),
+                "--config=" + directory.getConfigurationFile(),
+                "--dir=" + directory.getNodeDirectory(node).path(),
+                "--http-port=" + node.httpPort()));
+        if (node.isStorage()) {
+            arguments.add("--index=" + node.parseIndex());
+            return arguments;
+        }
+        arguments.addAll(List.of(
+                "--id=" + node.id(),
+                "--group=" + node.group(),
+                "--sql-port=" + node.sqlPort(),
+                "--rpc-port=" + node.rpcPort()));
+        if (layout.nodes().stream()
+                .filter(other -> !other.isStorage())
+                .findFirst()
+                .equals(Optional.of(node))) {
+            arguments.add("--admin-password-file=" + directory.getPasswordFile());
+        }
+        return arguments;
+    }
+
+    private static void checkPortsFree(LocalNode node) {
+        for (int port : node.listPorts()) {
+            try (ServerSocket socket = new ServerSocket()) {
+                socket.setReuseAddress(true);
+                socket.bind(new InetSocketAddress(node.host(), port));
+            } catch (IOException exception) {
+                throw new UsageException(
+                        "port " + port + " of node " + node.id() + " is not available (" + exception.getMessage()
+                                + "); choose another --base-port",
+                        exception);
+            }
+        }
+    }
+
+    private UsageException createStartError(LocalNode node, String problem) throws IOException {
+        List<String> lines = Files.readAllLines(directory.getLogFile(node), StandardCharsets.ISO_8859_1);
+        return new UsageException("node " + node.id() + " " + problem + ". The end of " + directory.getLogFile(node)
+                + ":\n"
+                + String.join("\n", lines.subList(Math.max(0, lines.size() - QUOTED_LOG_LINE_COUNT), lines.size())));
+    }
+}

@@ -1,0 +1,141 @@
+package io.wharf.server.local;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterStatus;
+import io.wharf.catalog.Heartbeat;
+import io.wharf.catalog.Lease;
+import io.wharf.server.config.Configuration;
+import io.wharf.server.node.MonitoringServer;
+import io.wharf.server.node.NodeState;
+import io.wharf.server.node.StoreConnection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code cluster status} prints.
+ *
+ * @param databasesError why {@code databases} is empty, if the catalog could not be read
+ */
+public record StatusReport(
+        String user,
+        String password,
+        List<NodeEntry> nodes,
+        List<DatabaseEntry> databases,
+        @Nullable String databasesError) {
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(4);
+
+    /** {@code commitRequestBytes} is the size of the commit requests that a compute node has received as an owner. */
+    public record NodeEntry(
+            @JsonUnwrapped LocalNode node,
+            @Nullable Long pid,
+            NodeState state,
+            @Nullable Long commitRequestBytes) {}
+
+    /** {@code writable} says whether the owner is up and has finished its takeover. */
+    public record DatabaseEntry(String name, String ownerGroup, String ownerNode, long epoch, boolean writable) {}
+
+    /** Asks all nodes and the catalog at once, each with a timeout, so that dead or paused nodes cost little time. */
+    public static StatusReport readReport(ClusterDirectory directory)
+            throws IOException, InterruptedException, ExecutionException {
+        ClusterLayout layout = directory.readLayout();
+        Executor threads = task -> Thread.ofPlatform().daemon().start(task);
+        List<NodeEntry> nodes = new ArrayList<>();
+        List<Future<NodeState>> states = new ArrayList<>();
+        for (LocalNode node : layout.nodes()) {
+            Long pid = directory
+                    .getNodeDirectory(node)
+                    .findProcess()
+                    .map(ProcessHandle::pid)
+                    .orElse(null);
+            nodes.add(new NodeEntry(node, pid, NodeState.DOWN, null));
+            states.add(
+                    pid == null
+                            ? CompletableFuture.completedFuture(NodeState.DOWN)
+                            : CompletableFuture.supplyAsync(
+                                    () -> MonitoringServer.probeState(node.host(), node.httpPort()), threads));
+        }
+        ClusterStatus status = new ClusterStatus(List.of(), List.of());
+        String databasesError = "no storage majority is available";
+        if (nodes.stream()
+                                .filter(entry -> entry.node.isStorage() && entry.pid == null)
+                                .count()
+                        * 2
+                < Configuration.STORAGE_NODE_COUNT) {
+            try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
+                status = CompletableFuture.supplyAsync(
+                                () -> ClusterStatus.readStatus(new Catalog(connection.getStore())), threads)
+                        .get(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                databasesError = null;
+            } catch (TimeoutException | ExecutionException exception) {
+                databasesError =
+                        "storage did not answer: " + Objects.requireNonNullElse(exception.getCause(), exception);
+            }
+        }
+        for (int index = 0; index < nodes.size(); index++) {
+            NodeEntry entry = nodes.get(index);
+            nodes.set(
+                    index,
+                    new NodeEntry(
+                            entry.node,
+                            entry.pid,
+                            states.get(index).get(),
+                            findCommitRequestBytes(status, entry.node)));
+        }
+        return new StatusReport(
+                layout.user(),
+                layout.password(),
+                nodes,
+                status.databases().stream().map(StatusReport::describeDatabase).toList(),
+                databasesError);
+    }
+
+    public String formatJson() throws IOException {
+        return ClusterLayout.JSON.writeValueAsString(this);
+    }
+
+    public String formatText() {
+        StringBuilder text =
+                new StringBuilder("%-18s %-14s %-13s %8s %8s%n".formatted("NODE", "GROUP", "STATE", "SQL PORT", "PID"));
+        nodes.forEach(entry -> text.append("%-18s %-14s %-13s %8s %8s%n"
+                .formatted(
+                        entry.node.id(),
+                        entry.node.group(),
+                        entry.state,
+                        Objects.toString(entry.node.sqlPort(), "-"),
+                        Objects.toString(entry.pid, "-"))));
+        if (databasesError != null) {
+            return text + "\nThe databases are unknown: " + databasesError;
+        }
+        text.append(
+                "%n%-18s %-14s %-18s %5s %8s".formatted("DATABASE", "OWNER GROUP", "OWNER NODE", "EPOCH", "WRITABLE"));
+        databases.forEach(entry -> text.append("%n%-18s %-14s %-18s %5d %8s"
+                .formatted(entry.name, entry.ownerGroup, entry.ownerNode, entry.epoch, entry.writable ? "yes" : "no")));
+        return text.toString();
+    }
+
+    private static @Nullable Long findCommitRequestBytes(ClusterStatus status, LocalNode node) {
+        return status.nodes().stream()
+                .filter(entry -> entry.node().getNodeId().equals(node.id()))
+                .findFirst()
+                .flatMap(ClusterStatus.NodeStatus::heartbeat)
+                .map(Heartbeat::commitRequestBytes)
+                .orElse(null);
+    }
+
+    private static DatabaseEntry describeDatabase(ClusterStatus.DatabaseStatus status) {
+        Lease lease = status.database().lease();
+        return new DatabaseEntry(
+                status.database().name(), lease.groupName(), lease.nodeId(), lease.epoch(), status.writable());
+    }
+}

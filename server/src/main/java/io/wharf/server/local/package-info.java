@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.server.local;
+
+import org.jspecify.annotations.NullMarked;

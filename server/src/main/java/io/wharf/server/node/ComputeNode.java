@@ -1,0 +1,143 @@
+package io.wharf.server.node;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.Role;
+import io.wharf.catalog.ScramVerifier;
+import io.wharf.commit.CommitService;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.engine.Engine;
+import io.wharf.engine.EngineOptions;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.general.GeneralExecutor;
+import io.wharf.executor.general.GeneralExecutorSettings;
+import io.wharf.executor.local.LocalExecutor;
+import io.wharf.maintenance.MaintenanceService;
+import io.wharf.pgwire.ProtocolOptions;
+import io.wharf.pgwire.ProtocolServer;
+import io.wharf.server.config.Configuration;
+import io.wharf.server.config.PrivateFiles;
+import io.wharf.store.ObjectStore;
+import io.wharf.table.TableStorage;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires the services of a compute node. Clients connect to {@code listenHost}, and nodes to the host of {@code address}. */
+public record ComputeNode(
+        NodeRuntime runtime, Configuration configuration, NodeAddress address, String listenHost, Path directory) {
+    public static final String ADMIN_USER = "admin";
+    public static final String INITIAL_DATABASE = "wharf";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ComputeNode.class);
+    /** Without a configured size, the file cache may take this fraction of the free disk space. */
+    private static final int CACHE_DISK_DIVISOR = 8;
+
+    /** Returns when the node accepts clients. With {@code adminPasswordFile}, it initializes a new cluster. */
+    public void startNode(@Nullable Path adminPasswordFile) throws IOException {
+        SSLContext clientTls = createClientTls();
+        StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
+        Path cacheDirectory = Directories.resetDirectory(directory.resolve("cache"));
+        TableStorage tableStorage = openTableStorage(connection.getStore(), cacheDirectory);
+        QueryExecutor executor = openExecutor(tableStorage, cacheDirectory);
+
+        Catalog catalog = new Catalog(connection.getStore());
+        StoreConnection.retryUntilAvailable(catalog::readTopology);
+        CommitService commits = runtime.addService(CommitService.start(
+                address,
+                CommitEnvironment.createDefault(connection.getStore(), tableStorage, connection.getTransport())));
+        commits.setPrefetchListener(executor::warmFiles);
+        if (adminPasswordFile != null && catalog.findRole(ADMIN_USER).isEmpty()) {
+            initializeCluster(catalog, commits, PrivateFiles.readOrCreateSecret(adminPasswordFile));
+        }
+
+        runtime.addService(MaintenanceService.start(
+                commits, Duration.ofSeconds(configuration.compute().retentionSeconds())));
+
+        Engine engine = runtime.addService(new Engine(
+                catalog, commits, executor, EngineOptions.createDefault(address.nodeId(), address.groupName())));
+        InetSocketAddress sqlAddress = new InetSocketAddress(listenHost, address.sqlPort());
+        ProtocolServer server = runtime.addService(ProtocolServer.start(
+                engine,
+                ProtocolOptions.createDefault(
+                        sqlAddress, configuration.compute().maxConnections(), clientTls)));
+        registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage);
+        runtime.markStarted(() -> NodeState.UP);
+        LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
+    }
+
+    private TableStorage openTableStorage(ObjectStore store, Path cacheDirectory) throws IOException {
+        long cacheBytes = configuration.compute().cacheMb() << 20;
+        if (cacheBytes == 0) {
+            cacheBytes = Files.getFileStore(cacheDirectory).getUsableSpace() / CACHE_DISK_DIVISOR;
+        }
+        DuckDbInstance duckDb = runtime.addService(openFileCodec(cacheDirectory));
+        return runtime.addService(
+                new TableStorage(store, duckDb, TableStorage.Options.createDefault(cacheDirectory, cacheBytes)));
+    }
+
+    /** Opens the DuckDB instance that only encodes and decodes the Parquet files in {@code cacheDirectory}. */
+    public static DuckDbInstance openFileCodec(Path cacheDirectory) {
+        return DuckDbInstance.open(new DuckDbSettings(
+                1, Runtime.getRuntime().maxMemory(), cacheDirectory.resolve("spill"), List.of(cacheDirectory), false));
+    }
+
+    private QueryExecutor openExecutor(TableStorage tableStorage, Path cacheDirectory) throws IOException {
+        long configuredBytes = configuration.compute().queryMemoryMb() << 20;
+        GeneralExecutorSettings settings = GeneralExecutorSettings.createDefault(
+                cacheDirectory,
+                Directories.resetDirectory(directory.resolve("spill")),
+                Runtime.getRuntime().availableProcessors(),
+                configuredBytes > 0 ? configuredBytes : Runtime.getRuntime().maxMemory());
+        GeneralExecutor general = runtime.addService(new GeneralExecutor(tableStorage.getFileCache(), settings));
+        return runtime.addService(
+                new LocalExecutor(general, tableStorage.getFileCache(), LocalExecutor.Settings.createDefault()));
+    }
+
+    private @Nullable SSLContext createClientTls() throws IOException {
+        Configuration.Tls tls = configuration.clientTls();
+        if (tls == null) {
+            return null;
+        }
+        return ((JdkSslContext) SslContextBuilder.forServer(
+                                tls.certificateFile().toFile(),
+                                tls.privateKeyFile().toFile())
+                        .sslProvider(SslProvider.JDK)
+                        .build())
+                .context();
+    }
+
+    /** The role comes last, since its existence marks the cluster as initialized. */
+    private static void initializeCluster(Catalog catalog, CommitService commits, String password) {
+        if (catalog.readTopology().getLiveDatabases().isEmpty()) {
+            commits.createDatabase(INITIAL_DATABASE);
+        }
+        catalog.putRole(new Role(ADMIN_USER, true, ScramVerifier.createFromPassword(password)));
+    }
+
+    private static void registerMetrics(
+            MeterRegistry registry, ProtocolServer server, CommitService commits, TableStorage tableStorage) {
+        Gauge.builder("wharf.sessions", server::getSessionCount).register(registry);
+        Gauge.builder("wharf.owned.databases", () -> commits.getOwnedVersions().size())
+                .register(registry);
+        Gauge.builder("wharf.cache.bytes", tableStorage::getCacheSizeBytes).register(registry);
+        FunctionCounter.builder(
+                        "wharf.commit.request.bytes", commits, source -> (double) source.getCommitRequestBytes())
+                .register(registry);
+    }
+}

@@ -1,0 +1,52 @@
+package io.wharf.server.node;
+
+import io.wharf.server.UsageException;
+import io.wharf.server.config.PrivateFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * The directory of one node. The running process holds a lock in it, which keeps a second process out and, unlike a
+ * process id, cannot outlive the process.
+ */
+public record NodeDirectory(Path path) {
+    private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Marks the directory as used by this process until the result is closed. */
+    public FileChannel lockDirectory() throws IOException {
+        PrivateFiles.createDirectory(path);
+        FileChannel channel = FileChannel.open(getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        // A status command holds the lock for an instant, so one failed attempt proves nothing.
+        if (!Polling.waitUntil(() -> channel.tryLock() != null, LOCK_TIMEOUT)) {
+            channel.close();
+            throw new UsageException("another node is running in " + path);
+        }
+        channel.truncate(0)
+                .write(StandardCharsets.US_ASCII.encode(
+                        Long.toString(ProcessHandle.current().pid())));
+        return channel;
+    }
+
+    /** Returns the process that holds the directory. Must not be called by that process. */
+    public Optional<ProcessHandle> findProcess() throws IOException {
+        if (!Files.exists(getLockFile())) {
+            return Optional.empty();
+        }
+        try (FileChannel channel = FileChannel.open(getLockFile(), StandardOpenOption.READ);
+                FileLock lock = channel.tryLock(0, Long.MAX_VALUE, true)) {
+            String processId = lock == null ? Files.readString(getLockFile()) : "";
+            return processId.isEmpty() ? Optional.empty() : ProcessHandle.of(Long.parseLong(processId));
+        }
+    }
+
+    private Path getLockFile() {
+        return path.resolve("node.lock");
+    }
+}

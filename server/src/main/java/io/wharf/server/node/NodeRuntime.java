@@ -1,0 +1,60 @@
+package io.wharf.server.node;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Metrics;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life of a node process: it owns the node's services and closes them in reverse order when the JVM exits. */
+public final class NodeRuntime {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
+
+    private final BlockingDeque<AutoCloseable> services = new LinkedBlockingDeque<>();
+    private volatile Supplier<NodeState> stateSupplier = () -> NodeState.STARTING;
+
+    /** Locks {@code directory}, and serves monitoring unless {@code monitoringAddress} is null. */
+    public NodeRuntime(Path directory, @Nullable InetSocketAddress monitoringAddress) throws IOException {
+        addService(new NodeDirectory(directory).lockDirectory());
+        Runtime.getRuntime().addShutdownHook(new Thread(this::closeServices, "shutdown"));
+        if (monitoringAddress != null) {
+            Metrics.addRegistry(addService(new MonitoringServer(monitoringAddress, () -> stateSupplier.get()))
+                    .getRegistry());
+        }
+    }
+
+    <T extends AutoCloseable> T addService(T service) {
+        services.addFirst(service);
+        return service;
+    }
+
+    MeterRegistry getMeterRegistry() {
+        return Metrics.globalRegistry;
+    }
+
+    /** Ends the state {@link NodeState#STARTING}. */
+    void markStarted(Supplier<NodeState> newStateSupplier) {
+        stateSupplier = newStateSupplier;
+    }
+
+    private void closeServices() {
+        LOG.info("shutting down");
+        for (AutoCloseable service : services) {
+            // The lock is released by the exit itself, so that it also covers native threads that still run.
+            if (!(service instanceof FileChannel)) {
+                try {
+                    service.close();
+                } catch (Exception exception) {
+                    LOG.warn("cannot close {}", service.getClass().getSimpleName(), exception);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.wharf.server.node;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.wharf.common.rpc.RpcTransport;
+import io.wharf.server.UsageException;
+import io.wharf.server.config.Configuration;
+import io.wharf.store.StorageNodeStatus;
+import io.wharf.store.node.StorageNode;
+import io.wharf.store.node.StorageNodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The storage node at {@code index} of the configuration's list. */
+public record StorageProcess(Configuration configuration, int index, Path directory) {
+    /** Prepares the directory for a new cluster. */
+    public void formatDirectory() {
+        try {
+            StorageNode.formatDirectory(createNodeConfig());
+        } catch (IllegalStateException exception) {
+            throw new UsageException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    /** Returns when the node has been closed, or throws the failure that stopped it. */
+    public void runNode(NodeRuntime runtime, boolean trustDisk) throws IOException {
+        RpcTransport transport = runtime.addService(StoreConnection.createTransport(configuration));
+        StorageNode node =
+                runtime.addService(StorageNode.startNode(createNodeConfig().withTrustDisk(trustDisk), transport));
+        Gauge.builder("wharf.storage.usable.bytes", () -> node.getStatus().usableBytes())
+                .register(runtime.getMeterRegistry());
+        FunctionCounter.builder("wharf.storage.requests", node, source ->
+                        (double) source.getStatus().getCounter("client_requests"))
+                .register(runtime.getMeterRegistry());
+        runtime.markStarted(
+                () -> node.getStatus().state() == StorageNodeStatus.State.UP ? NodeState.UP : NodeState.RECOVERING);
+        node.awaitTermination();
+    }
+
+    private StorageNodeConfig createNodeConfig() {
+        if (index < 0 || index >= Configuration.STORAGE_NODE_COUNT) {
+            throw new UsageException(
+                    "--index must be between 0 and " + (Configuration.STORAGE_NODE_COUNT - 1) + ", but was " + index);
+        }
+        return new StorageNodeConfig(
+                directory.resolve("data"), index, configuration.storage().resolveAddresses());
+    }
+}

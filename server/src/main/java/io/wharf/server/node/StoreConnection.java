@@ -1,0 +1,90 @@
+package io.wharf.server.node;
+
+import io.wharf.common.rpc.RpcTls;
+import io.wharf.common.rpc.RpcTransport;
+import io.wharf.server.UsageException;
+import io.wharf.server.config.Configuration;
+import io.wharf.server.config.PrivateFiles;
+import io.wharf.store.ObjectStore;
+import io.wharf.store.ReplicatedObjectStore;
+import io.wharf.store.StoreUnavailableException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A client of the object store that a configuration names. */
+public final class StoreConnection implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreConnection.class);
+    private static final Duration WAIT_REPORT_PERIOD = Duration.ofSeconds(10);
+
+    private final RpcTransport transport;
+    private final ReplicatedObjectStore store;
+
+    /** Bulk traffic counts against the share of {@code groupName}. */
+    public StoreConnection(Configuration configuration, String groupName) throws IOException {
+        transport = createTransport(configuration);
+        store = new ReplicatedObjectStore(configuration.storage().resolveAddresses(), transport, groupName);
+    }
+
+    /** Opens a connection for an administrative command. */
+    public StoreConnection(Configuration configuration) throws IOException {
+        this(configuration, "admin");
+    }
+
+    /** Returns a transport with the cluster's credentials. */
+    static RpcTransport createTransport(Configuration configuration) throws IOException {
+        Path secretFile = configuration.secretFile();
+        if (secretFile == null) {
+            throw new UsageException("the configuration must set secret_file");
+        }
+        Configuration.Tls tls = configuration.nodeTls();
+        return new RpcTransport(
+                "rpc",
+                2,
+                PrivateFiles.readSecret(secretFile),
+                tls == null
+                        ? null
+                        : RpcTls.loadPemFiles(
+                                tls.certificateFile(),
+                                tls.privateKeyFile(),
+                                Objects.requireNonNull(tls.authorityFile())));
+    }
+
+    public ObjectStore getStore() {
+        return store;
+    }
+
+    RpcTransport getTransport() {
+        return transport;
+    }
+
+    /** Returns the result of {@code action}, which is repeated for as long as storage is unavailable. */
+    static <T> T retryUntilAvailable(Supplier<T> action) throws IOException {
+        AtomicReference<T> result = new AtomicReference<>();
+        AtomicReference<String> lastProblem = new AtomicReference<>();
+        Polling.Condition succeeded = () -> {
+            try {
+                result.set(action.get());
+                return true;
+            } catch (StoreUnavailableException exception) {
+                lastProblem.set(exception.getMessage());
+                return false;
+            }
+        };
+        while (!Polling.waitUntil(succeeded, WAIT_REPORT_PERIOD)) {
+            LOG.warn("waiting for storage: {}", lastProblem.get());
+        }
+        return Objects.requireNonNull(result.get());
+    }
+
+    @Override
+    public void close() {
+        store.close();
+        transport.close();
+    }
+}

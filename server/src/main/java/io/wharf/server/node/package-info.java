@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.server.node;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,76 @@
+package io.wharf.server.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.data.SqlType;
+import io.wharf.sql.command.ResultColumn;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvFileTest {
+    private static final TargetTable TABLE = new TargetTable(
+            "t",
+            List.of(
+                    new ResultColumn("city_name", SqlType.TEXT),
+                    new ResultColumn("cost", SqlType.NUMERIC),
+                    new ResultColumn("day", SqlType.TIMESTAMP)));
+    private static final CsvDialect UNSTATED = new CsvDialect(StandardCharsets.UTF_8, null, null);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "city_name,cost\nKöln,1.5\n\"a\nb\",\n\"\",2",
+                "\uFEFFCITY_NAME;Cost\r\nKöln;1.5\r\n\"a\nb\";\r\n\"\";2\r\n\r\n\r\n",
+                "Cost report, \"final\n\n\"City Name\"\t cost \t\nKöln\t 1.5 \t\n\t\t\n\"a\nb\"\t\"\"\t\n\"\"\t2\t\n",
+                "sep=|\rcity_name|cost\rKöln|1.5\r\"a\nb\"|\r\"\"|2\r"
+            })
+    void ordinaryVariantsGiveTheSameRows(String content) throws IOException {
+        assertThat(readRows(content, UNSTATED))
+                .containsExactly(List.of("Köln", "1.5"), Arrays.asList("a\nb", null), List.of("", "2"));
+    }
+
+    @Test
+    void ambiguousValuesNeedAnOption() throws IOException {
+        String content = "cost;day\n1.234;01.02.2024 10:00\n";
+        assertThatThrownBy(() -> readRows(content, UNSTATED))
+                .hasMessageContainingAll("line 2, column cost", "--decimal-mark");
+        assertThatThrownBy(() -> readRows("day\n\n1/2/24", UNSTATED))
+                .hasMessageContainingAll("line 3, column day", "--date-order");
+        assertThat(readRows(
+                        content,
+                        new CsvDialect(StandardCharsets.UTF_8, CsvDialect.DateOrder.DMY, CsvDialect.DecimalMark.COMMA)))
+                .containsExactly(List.of("1234", "02/01/2024 10:00"));
+    }
+
+    @Test
+    void errorsNameTheirCause() {
+        assertThatThrownBy(() -> readRows("cost,town\n", UNSTATED)).hasMessageContaining("a column \"town\"");
+        assertThatThrownBy(() -> readRows("1,2\n", UNSTATED)).hasMessageContaining("header");
+        assertThatThrownBy(() -> readRows("city_name\n\"a\nb\"\nc,d\n", UNSTATED))
+                .hasMessageContaining("line 4: there are 2 fields");
+        assertThatThrownBy(() -> readRows("city_name\na\n\"b\n", UNSTATED))
+                .hasMessageContaining("line 3: a quoted field");
+        assertThatThrownBy(() -> readRows("city_name\né\n", new CsvDialect(StandardCharsets.US_ASCII, null, null)))
+                .hasMessageContaining("--encoding");
+    }
+
+    private List<List<Object>> readRows(String content, CsvDialect dialect) throws IOException {
+        return new CsvFile(Files.writeString(directory.resolve("input.csv"), content), TABLE, dialect)
+                .readAllBatches().stream()
+                        .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch::getRow))
+                        .toList();
+    }
+}
