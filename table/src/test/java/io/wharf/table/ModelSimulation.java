@@ -1,0 +1,295 @@
+package io.wharf.table;
+
+import static io.wharf.table.TestDatabase.TABLE_ID;
+import static io.wharf.table.TestDatabase.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.wharf.common.SqlState;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.TableWriter.RepeatedKeyPolicy;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Random interleaved transactions, rewrites and checkpoints, compared after each step with a map from key to value. Every
+ * written value is unique, so the value identifies the row version.
+ */
+final class ModelSimulation {
+    private static final int KEY_COUNT = 400;
+
+    /** A way to spell the model's key numbers as SQL values. */
+    record KeyShape(List<SqlType> types, LongFunction<List<Object>> createKey) {}
+
+    private record Transaction(Workspace workspace, Map<Long, Long> baseRows, Map<Long, Long> rows) {
+        Set<Long> findWrittenKeys() {
+            return findDifferingKeys(baseRows, rows);
+        }
+    }
+
+    private final TestDatabase database;
+    private final KeyShape shape;
+    private final Random random;
+    private final TableDefinition table;
+    private final List<Transaction> transactions = new ArrayList<>();
+    private final List<TransactionChanges> rewrites = new ArrayList<>();
+    private Map<Long, Long> committedRows = Map.of();
+    private DatabaseState follower;
+    private Checkpoint checkpoint;
+    private long nextValue;
+
+    ModelSimulation(TestDatabase database, KeyShape shape, long seed) {
+        this.database = database;
+        this.shape = shape;
+        random = new Random(seed);
+        table = TestDatabase.defineTable(TABLE_ID, "model", shape.types);
+        database.createTable(table);
+        checkpoint = Checkpoint.write(database.head, null);
+        restartFollower();
+    }
+
+    void runStep() {
+        int action = random.nextInt(100);
+        if (action < 25) {
+            commitTransaction(runStatement(beginTransaction()));
+        } else if (action < 33 || (action < 78 && transactions.isEmpty())) {
+            transactions.add(runStatement(beginTransaction()));
+        } else if (action < 78) {
+            continueTransaction(transactions.remove(random.nextInt(transactions.size())));
+        } else if (action < 84) {
+            publishChanges(Changes.createSealTail(TABLE_ID));
+        } else if (action < 91) {
+            prepareRewrite();
+        } else if (action < 98) {
+            commitRewrite();
+        } else {
+            checkpoint = Checkpoint.write(follower, checkpoint);
+            restartFollower();
+        }
+        assertContent(database.head, committedRows);
+        assertThat(database.scanTable(follower)).isEqualTo(database.scanTable(database.head));
+    }
+
+    private void restartFollower() {
+        checkpoint = Checkpoint.read(database.storage, TestDatabase.PREFIX, checkpoint.getRoot());
+        follower = checkpoint.getState();
+        assertContent(follower, committedRows);
+    }
+
+    private Transaction beginTransaction() {
+        return new Transaction(
+                Workspace.begin(random.nextBoolean() ? database.head : follower), committedRows, committedRows);
+    }
+
+    private void continueTransaction(Transaction transaction) {
+        switch (random.nextInt(7)) {
+            case 0, 1 -> transactions.add(runStatement(transaction));
+            case 2 -> {
+                // A rollback to a savepoint: the later statement must not see the discarded one.
+                runStatement(transaction);
+                transactions.add(runStatement(transaction));
+            }
+            case 3 -> {
+                if (findConflicts(transaction).isEmpty()) {
+                    transactions.add(moveToHead(transaction, transaction.workspace.rebase(database.head), Set.of()));
+                } else {
+                    assertFails(SqlState.SERIALIZATION_FAILURE, () -> transaction.workspace.rebase(database.head));
+                }
+            }
+            case 4, 5 -> transactions.add(discardConflicts(transaction));
+            default -> commitTransaction(transaction);
+        }
+    }
+
+    private Transaction runStatement(Transaction transaction) {
+        int keyCount = 1 + random.nextInt(random.nextInt(4) == 0 ? 160 : 12);
+        long startKey = random.nextInt(KEY_COUNT);
+        boolean consecutive = random.nextBoolean();
+        List<Long> keys = LongStream.range(0, keyCount)
+                .map(index -> consecutive ? (startKey + index) % KEY_COUNT : random.nextInt(KEY_COUNT))
+                .boxed()
+                .toList();
+        int kind = random.nextInt(10);
+        Map<Long, Long> rows = new HashMap<>(transaction.rows);
+        try (TableWriter writer = transaction.workspace.openWriter(
+                TABLE_ID, kind == 0 ? RepeatedKeyPolicy.SKIP : RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            if (kind >= 2) {
+                long[] addresses =
+                        transaction.workspace.getSnapshot().getTable(TABLE_ID).findKeys(createKeys(keys));
+                writer.deleteRows(addresses, addresses.length);
+                keys.forEach(rows::remove);
+            }
+            List<Long> insertedKeys = kind < 2
+                    ? keys
+                    : keys.stream()
+                            .distinct()
+                            .filter(_ -> kind > 4 || (kind == 4 && random.nextBoolean()))
+                            .toList();
+            if (appendRows(writer, insertedKeys, rows, kind == 0) && kind != 0) {
+                assertFails(SqlState.UNIQUE_VIOLATION, writer::finish);
+                return transaction;
+            }
+            Workspace written = writer.finish();
+            assertContent(written.getSnapshot(), rows);
+            assertContent(transaction.workspace.getSnapshot(), transaction.rows);
+            return new Transaction(written, transaction.baseRows, rows);
+        }
+    }
+
+    /** Appends in several batches, and returns whether a key was present already. */
+    private boolean appendRows(TableWriter writer, List<Long> keys, Map<Long, Long> rows, boolean skipsPresentKeys) {
+        boolean anyPresent = false;
+        for (List<Long> batchKeys : Lists.partition(keys, 25)) {
+            List<List<Object>> batch = new ArrayList<>();
+            BitSet present = new BitSet();
+            for (long key : batchKeys) {
+                present.set(batch.size(), rows.putIfAbsent(key, ++nextValue) != null);
+                batch.add(createRow(key, nextValue));
+            }
+            assertThat(writer.appendRows(RowBatch.of(table.getColumnTypes(), batch)))
+                    .isEqualTo(skipsPresentKeys ? present : new BitSet());
+            anyPresent |= !present.isEmpty();
+        }
+        return anyPresent;
+    }
+
+    private Set<Long> findConflicts(Transaction transaction) {
+        Set<Long> conflicts = transaction.findWrittenKeys();
+        conflicts.retainAll(findDifferingKeys(transaction.baseRows, committedRows));
+        return conflicts;
+    }
+
+    private Transaction discardConflicts(Transaction transaction) {
+        Set<Long> changedKeys = findDifferingKeys(transaction.baseRows, committedRows);
+        assertSameKeys(database.head.findChangedKeys(transaction.workspace.getBase(), TABLE_ID), changedKeys);
+        assertSameKeys(transaction.workspace.findConflictingKeys(database.head, TABLE_ID), findConflicts(transaction));
+        Set<Long> discardedKeys = new HashSet<>(random.nextBoolean() ? changedKeys : findConflicts(transaction));
+        random.longs(5, 0, KEY_COUNT).forEach(discardedKeys::add);
+        Workspace.Discard discard =
+                transaction.workspace.rebaseDiscardingKeys(database.head, TABLE_ID, createKeys(discardedKeys));
+        assertThat(discard.discardedKeyCount())
+                .isEqualTo(transaction.findWrittenKeys().stream()
+                        .filter(discardedKeys::contains)
+                        .count());
+        return moveToHead(transaction, discard.workspace(), discardedKeys);
+    }
+
+    private Transaction moveToHead(Transaction transaction, Workspace rebased, Set<Long> discardedKeys) {
+        Map<Long, Long> rows = applyToCommittedRows(transaction, discardedKeys);
+        assertContent(rebased.getSnapshot(), rows);
+        return new Transaction(rebased, committedRows, rows);
+    }
+
+    private Map<Long, Long> applyToCommittedRows(Transaction transaction, Set<Long> discardedKeys) {
+        Map<Long, Long> rows = new HashMap<>(committedRows);
+        transaction.findWrittenKeys().stream()
+                .filter(key -> !discardedKeys.contains(key))
+                .forEach(key -> rows.compute(key, (_, _) -> transaction.rows.get(key)));
+        return rows;
+    }
+
+    private void commitTransaction(Transaction transaction) {
+        if (!findConflicts(transaction).isEmpty()) {
+            assertFails(SqlState.SERIALIZATION_FAILURE, () -> database.commitWorkspace(transaction.workspace));
+            return;
+        }
+        DatabaseState previousHead = database.head;
+        TransactionChanges changes = database.commitWorkspace(transaction.workspace);
+        Map<Long, Long> rows = applyToCommittedRows(transaction, Set.of());
+        if (random.nextInt(8) == 0) {
+            // A fenced owner discards a state that never became durable.
+            assertContent(database.head, rows);
+            database.head = previousHead;
+        } else {
+            assertContent(previousHead, committedRows);
+            committedRows = rows;
+            follower = follower.applyChanges(changes);
+        }
+    }
+
+    private void prepareRewrite() {
+        boolean bulk = random.nextBoolean();
+        List<Segment> segments = follower.getTable(TABLE_ID).getSegments().stream()
+                .filter(segment -> Changes.isBulkSegment(segment) == bulk)
+                .filter(segment -> !(segment.data() instanceof MemoryRows rows) || rows.isSealed())
+                .toList();
+        if (!segments.isEmpty()) {
+            int startIndex = random.nextInt(segments.size());
+            rewrites.add(Changes.rewriteSegments(
+                    follower, TABLE_ID, segments.subList(startIndex, random.nextInt(startIndex, segments.size()) + 1)));
+        }
+    }
+
+    private void commitRewrite() {
+        if (!rewrites.isEmpty()) {
+            TransactionChanges rewrite = rewrites.remove(random.nextInt(rewrites.size()));
+            if (database.head.checkChanges(rewrite) instanceof ChangeCheck.Valid) {
+                publishChanges(rewrite);
+                assertThat(database.head.checkChanges(rewrite)).isInstanceOf(ChangeCheck.Conflict.class);
+            }
+        }
+    }
+
+    private void publishChanges(TransactionChanges changes) {
+        database.commitChanges(changes);
+        follower = follower.applyChanges(changes);
+    }
+
+    /** Checks a full scan, and a lookup of every key. */
+    private void assertContent(DatabaseSnapshot snapshot, Map<Long, Long> expectedRows) {
+        Map<Long, List<Object>> scanned = database.scanTable(snapshot);
+        assertThat(scanned).hasSameSizeAs(expectedRows);
+        long[] addresses = snapshot.getTable(TABLE_ID)
+                .findKeys(createKeys(LongStream.range(0, KEY_COUNT).boxed().toList()));
+        for (int key = 0; key < KEY_COUNT; key++) {
+            Long value = expectedRows.get((long) key);
+            if (value == null
+                    ? addresses[key] != TableSnapshot.ABSENT
+                    : !createRow(key, value).equals(scanned.get(addresses[key]))) {
+                throw new AssertionError("key %d: expected value %s, found row %s at address %d"
+                        .formatted(key, value, scanned.get(addresses[key]), addresses[key]));
+            }
+        }
+    }
+
+    private void assertSameKeys(RowBatch actualKeys, Set<Long> expectedKeys) {
+        assertThat(actualKeys.rowCount()).isEqualTo(expectedKeys.size());
+        assertThat(IntStream.range(0, actualKeys.rowCount())
+                        .mapToObj(actualKeys::getRow)
+                        .collect(Collectors.toSet()))
+                .isEqualTo(expectedKeys.stream().map(shape.createKey::apply).collect(Collectors.toSet()));
+    }
+
+    private RowBatch createKeys(Collection<Long> keys) {
+        return RowBatch.of(
+                shape.types, keys.stream().map(shape.createKey::apply).toList());
+    }
+
+    private List<Object> createRow(long key, long value) {
+        List<Object> row = new ArrayList<>(shape.createKey.apply(key));
+        row.add(value);
+        return row;
+    }
+
+    private static Set<Long> findDifferingKeys(Map<Long, Long> left, Map<Long, Long> right) {
+        return LongStream.range(0, KEY_COUNT)
+                .boxed()
+                .filter(key -> !Objects.equals(left.get(key), right.get(key)))
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+}

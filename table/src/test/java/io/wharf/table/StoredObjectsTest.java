@@ -1,0 +1,165 @@
+package io.wharf.table;
+
+import static io.wharf.table.TestDatabase.TABLE_ID;
+import static io.wharf.table.TestDatabase.assertFails;
+import static io.wharf.table.TestDatabase.createRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.wharf.common.SqlState;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.store.ObjectStore;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.TransactionChanges;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Data files, checkpoints and the cache, as a second node sees them. */
+class StoredObjectsTest {
+    private static final long CACHE_CAPACITY_BYTES = 8000;
+    private static final TableDefinition TABLE = TestDatabase.defineTable(TABLE_ID, "t", List.of(SqlType.BIGINT));
+
+    private TestDatabase writer;
+    private TestDatabase reader;
+
+    @BeforeEach
+    void startNodes(@TempDir Path directory) {
+        writer = new TestDatabase(directory.resolve("writer"));
+        reader = new TestDatabase(
+                writer.store, TableStorage.Options.createDefault(directory.resolve("reader"), CACHE_CAPACITY_BYTES));
+    }
+
+    @AfterEach
+    void stopNodes() {
+        writer.close();
+        reader.close();
+    }
+
+    private void loadFiles(int fileCount) {
+        writer.createTable(TABLE);
+        for (long file = 0; file < fileCount; file++) {
+            writer.commitRows(LongStream.range(file * 100, file * 100 + 100));
+        }
+        reader.head = Checkpoint.read(
+                        reader.storage,
+                        TestDatabase.PREFIX,
+                        Checkpoint.write(writer.head, null).getRoot())
+                .getState();
+    }
+
+    private static DataFile getFirstFile(TestDatabase database) {
+        return (DataFile)
+                database.head.getTable(TABLE_ID).getSegments().getFirst().data();
+    }
+
+    @Test
+    void tableLargerThanCacheIsReadableAndPinnedFileStays() {
+        loadFiles(40);
+        try (DataFileCache.LocalFile pinned = reader.storage.getFileCache().openFile(getFirstFile(reader))) {
+            assertThat(reader.scanTable(reader.head)).hasSize(4000).isEqualTo(writer.scanTable(writer.head));
+            for (int round = 0; round < 2; round++) {
+                assertThat(reader.head
+                                .getTable(TABLE_ID)
+                                .findKeys(createRows(LongStream.range(0, 4000)).selectColumns(List.of(0))))
+                        .doesNotContain(-1L);
+            }
+            assertThat(pinned.getPath()).exists();
+            assertThat(reader.storage.getCacheSizeBytes()).isLessThanOrEqualTo(CACHE_CAPACITY_BYTES);
+            assertThat(Arrays.stream(pinned.getPath().getParent().toFile().listFiles())
+                            .mapToLong(file -> file.length())
+                            .sum())
+                    .isEqualTo(reader.storage.getCacheSizeBytes());
+        }
+    }
+
+    @Test
+    void corruptOrAbsentFileIsAnErrorAndIsNotCached() {
+        loadFiles(1);
+        String key = getFirstFile(reader).getObjectKey();
+        ByteString content = writer.store.getObject(key).orElseThrow().content();
+        writer.store.putObject(key, content.substring(1).concat(content.substring(0, 1)));
+        assertFails(SqlState.DATA_CORRUPTED, () -> reader.scanTable(reader.head));
+        writer.store.deleteObject(key);
+        assertFails(SqlState.SNAPSHOT_TOO_OLD, () -> reader.scanTable(reader.head));
+        writer.store.putObject(key, content);
+        assertThat(reader.scanTable(reader.head)).hasSize(100);
+    }
+
+    @Test
+    void prefetchedCommitNeedsNoStore() {
+        loadFiles(5);
+        Workspace workspace = TestDatabase.deleteKeys(writer.beginTransaction(), LongStream.range(0, 400));
+        TransactionChanges changes = TestDatabase.insertRows(workspace, createRows(LongStream.range(0, 100)))
+                .toChanges();
+        TransactionChanges announcement = Changes.createAnnouncement(changes);
+        reader.storage.prefetchDeleteFiles(announcement);
+        reader.storage.prefetchKeyIndexes(
+                reader.head.listNewFiles(announcement).getFirst().files());
+        Changes.listObjects(changes).forEach(object -> writer.store.deleteObject(object.getKey()));
+        reader.commitChanges(changes);
+        assertThat(reader.head
+                        .getTable(TABLE_ID)
+                        .findKeys(createRows(LongStream.of(5)).selectColumns(List.of(0))))
+                .doesNotContain(-1L);
+    }
+
+    @Test
+    void checkpointUploadsOnlyChangedChunks() {
+        loadFiles(3);
+        Checkpoint first = Checkpoint.write(writer.head, null);
+        writer.commitRows(LongStream.of(1000));
+        List<ObjectReference> chunks =
+                Checkpoint.listChunks(Checkpoint.write(writer.head, first).getRoot());
+        assertThat(chunks)
+                .containsAll(Checkpoint.listChunks(first.getRoot()))
+                .hasSize(Checkpoint.listChunks(first.getRoot()).size() + 1);
+        assertThat(writer.head.listObjects())
+                .extracting(ObjectReference::getKey)
+                .containsExactlyInAnyOrderElementsOf(writer.store.listAllObjects(TestDatabase.PREFIX + "data/").stream()
+                        .map(ObjectStore.ObjectSummary::key)
+                        .toList());
+    }
+
+    @Test
+    void unknownFormatVersionIsRefused() {
+        assertFails(
+                SqlState.DATA_CORRUPTED,
+                () -> writer.head.applyChanges(
+                        TransactionChanges.newBuilder().setFormatVersion(2).build()));
+    }
+
+    @Test
+    void statisticsBoundAllBatchesAndIgnoreNulls() {
+        List<SqlType> types = List.of(SqlType.BIGINT, SqlType.DOUBLE, SqlType.TEXT, SqlType.NUMERIC, SqlType.DATE);
+        List<ColumnDefinition> columns = IntStream.range(0, types.size())
+                .mapToObj(id -> new ColumnDefinition(id, "c" + id, types.get(id), false))
+                .toList();
+        RowBatch first = RowBatch.of(
+                types,
+                List.of(
+                        Arrays.asList(5L, Double.NaN, "b", new BigDecimal("1.50"), null),
+                        Arrays.asList(null, null, null, null, null)));
+        RowBatch second =
+                RowBatch.of(types, List.of(Arrays.asList(9L, -1.0, "é".repeat(100), new BigDecimal("-2"), null)));
+        assertThat(FileStatisticsEncoding.decodeStatistics(
+                        FileStatisticsEncoding.computeStatistics(columns, List.of(first, second))))
+                .isEqualTo(Map.of(
+                        0, new ColumnStatistics(5L, 9L, 1),
+                        1, new ColumnStatistics(-1.0, Double.NaN, 1),
+                        2, new ColumnStatistics("b", null, 1),
+                        3, new ColumnStatistics(new BigDecimal("-2"), new BigDecimal("1.50"), 1),
+                        4, new ColumnStatistics(null, null, 3)));
+    }
+}

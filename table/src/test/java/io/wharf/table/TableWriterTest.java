@@ -1,0 +1,177 @@
+package io.wharf.table;
+
+import static io.wharf.table.TestDatabase.TABLE_ID;
+import static io.wharf.table.TestDatabase.assertFails;
+import static io.wharf.table.TestDatabase.createRows;
+import static io.wharf.table.TestDatabase.deleteKeys;
+import static io.wharf.table.TestDatabase.insertRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.TableWriter.RepeatedKeyPolicy;
+import io.wharf.table.proto.TransactionChanges;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableWriterTest {
+    private static final TableDefinition TABLE = TestDatabase.defineTable(TABLE_ID, "t", List.of(SqlType.BIGINT));
+
+    private TestDatabase database;
+
+    @BeforeEach
+    void createTable(@TempDir Path directory) {
+        database = new TestDatabase(directory);
+        database.createTable(TABLE);
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    @Test
+    void nullKeyHasPostgresMessage() {
+        RowBatch rows = RowBatch.of(TABLE.getColumnTypes(), List.of(Arrays.asList(1L, null), Arrays.asList(null, 5L)));
+        WharfException error =
+                assertFails(SqlState.NOT_NULL_VIOLATION, () -> insertRows(database.beginTransaction(), rows));
+        assertThat(error).hasMessage("null value in column \"k0\" of relation \"t\" violates not-null constraint");
+        assertThat(error.getDetail()).isEqualTo("Failing row contains (null, 5).");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 200})
+    void repeatedKeyFollowsPolicy(int rowCount) {
+        RowBatch rows = createRows(LongStream.concat(LongStream.range(0, rowCount), LongStream.of(3)));
+        WharfException error =
+                assertFails(SqlState.UNIQUE_VIOLATION, () -> insertRows(database.beginTransaction(), rows));
+        assertThat(error).hasMessage("duplicate key value violates unique constraint \"t_pkey\"");
+        assertThat(error.getDetail()).isEqualTo("Key (k0)=(3) already exists.");
+        try (TableWriter writer =
+                database.beginTransaction().openWriter(TABLE_ID, RepeatedKeyPolicy.CARDINALITY_VIOLATION)) {
+            writer.appendRows(rows);
+            assertFails(SqlState.CARDINALITY_VIOLATION, writer::finish);
+        }
+    }
+
+    @Test
+    void repeatedAddressIsReported() {
+        database.commitRows(LongStream.range(0, 3));
+        try (TableWriter writer =
+                database.beginTransaction().openWriter(TABLE_ID, RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            assertThat(writer.deleteRows(new long[] {0, -1, -1, 2, 0, 1}, 5).stream())
+                    .containsExactly(4);
+            assertThat(writer.deleteRows(new long[] {1, 2}, 2).stream()).containsExactly(1);
+        }
+    }
+
+    @Test
+    void rowsDeletedByTheirOwnTransactionDoNotTravel() {
+        Workspace workspace = insertRows(database.beginTransaction(), createRows(LongStream.range(0, 100)));
+        workspace = insertRows(workspace, createRows(LongStream.of(500)));
+        assertThat(deleteKeys(workspace, LongStream.range(0, 501)).toChanges().getWritesList())
+                .isEmpty();
+    }
+
+    @Test
+    void bulkCommitCarriesNeitherRowsNorDeletedIds() {
+        database.commitRows(LongStream.range(0, 20_000));
+        Workspace workspace = insertRows(
+                deleteKeys(
+                        database.beginTransaction(), LongStream.range(0, 5000).map(key -> 3 * key)),
+                createRows(LongStream.range(20_000, 30_000)));
+        assertThat(workspace.isBulk()).isTrue();
+        TransactionChanges changes = database.commitWorkspace(workspace);
+        assertThat(changes.getSerializedSize()).isLessThan(1000);
+        assertThat(Changes.listObjects(changes))
+                .hasSize(3)
+                .allMatch(object -> object.getKey().startsWith(TestDatabase.PREFIX + "data/00000000000000000002-"));
+        assertThat(database.scanTable(database.head)).hasSize(25_000);
+    }
+
+    @Test
+    void ownerAsksForRevalidationOnlyIfKeyRangesOverlap() {
+        Workspace disjoint = insertRows(database.beginTransaction(), createRows(LongStream.of(1000)));
+        Workspace overlapping = insertRows(database.beginTransaction(), createRows(LongStream.of(51)));
+        Workspace duplicate = insertRows(database.beginTransaction(), createRows(LongStream.of(50)));
+        database.commitRows(LongStream.range(0, 100).map(key -> 2 * key));
+        assertThat(database.head.checkChanges(disjoint.toChanges())).isInstanceOf(ChangeCheck.Valid.class);
+        assertThat(database.head.checkChanges(overlapping.toChanges())).isInstanceOf(ChangeCheck.Revalidate.class);
+        assertThat(database.head.checkChanges(overlapping.rebase(database.head).toChanges()))
+                .isInstanceOf(ChangeCheck.Valid.class);
+        WharfException conflict = assertFails(SqlState.SERIALIZATION_FAILURE, () -> duplicate.rebase(database.head));
+        assertThat(conflict.getCause()).hasFieldOrPropertyWithValue("sqlState", SqlState.UNIQUE_VIOLATION);
+    }
+
+    @Test
+    void deleteFromBeforeCompactionIsApplied() {
+        database.commitRows(LongStream.range(0, 10));
+        Workspace delete = deleteKeys(database.beginTransaction(), LongStream.of(7));
+        database.commitWorkspace(deleteKeys(database.beginTransaction(), LongStream.of(0, 3)));
+        TransactionChanges flush = database.prepareFlush();
+        database.commitWorkspace(deleteKeys(database.beginTransaction(), LongStream.of(5)));
+        database.commitChanges(flush);
+        database.commitChanges(delete.toChanges());
+        assertThat(database.scanTable(database.head).values())
+                .extracting(List::getFirst)
+                .containsExactly(1L, 2L, 4L, 6L, 8L, 9L);
+    }
+
+    @Test
+    void tailChunksSealAtTheSameRowAfterCheckpoint() {
+        DatabaseState follower = database.head;
+        for (int commit = 0; commit < 1700; commit++) {
+            TransactionChanges changes = database.commitWorkspace(insertRows(
+                    database.beginTransaction(), createRows(LongStream.range(commit * 40L, commit * 40L + 40))));
+            follower = follower.applyChanges(changes);
+            if (commit == 700) {
+                follower = Checkpoint.read(
+                                database.storage,
+                                TestDatabase.PREFIX,
+                                Checkpoint.write(follower, null).getRoot())
+                        .getState();
+            }
+        }
+        for (DatabaseState state : List.of(database.head, follower)) {
+            assertThat(state.getTable(TABLE_ID).getSegments())
+                    .extracting(segment -> segment.data().getRowCount())
+                    .containsExactly(60_000, 8000);
+        }
+    }
+
+    @Test
+    void readersOfOldSnapshotsAreUnaffectedByAppends() {
+        AtomicReference<DatabaseState> published = new AtomicReference<>(database.head);
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+            for (long key = 0; key < 20_000; key++) {
+                database.commitRows(LongStream.of(key));
+                published.set(database.head);
+            }
+        });
+        while (!writer.isDone()) {
+            DatabaseState state = published.get();
+            long rowCount = state.getVersion() - 1;
+            long[] addresses = state.getTable(TABLE_ID)
+                    .findKeys(createRows(LongStream.range(rowCount - 50, rowCount + 50))
+                            .selectColumns(List.of(0)));
+            assertThat(addresses)
+                    .isEqualTo(LongStream.range(rowCount - 50, rowCount + 50)
+                            .map(key -> key >= 0 && key < rowCount ? key : -1)
+                            .toArray());
+        }
+        writer.join();
+    }
+}
