@@ -1,16 +1,18 @@
 package io.wharf.table;
 
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Applies a valid commit to a state. The result depends on nothing else, so all nodes assign the same row ids. */
 final class ChangeApplier {
@@ -41,21 +43,24 @@ final class ChangeApplier {
                         .toList());
     }
 
-    /** Returns sets whose union is the ids that {@code write} deletes. */
-    static List<RowIdSet> loadDeletedIds(TableStorage storage, TableWrite write) {
-        List<RowIdSet> sets = new ArrayList<>();
-        sets.add(RowIdSet.decodeSet(write.getDeletedRowIds()));
+    /** Returns {@code table} without the rows that {@code write} deletes, or empty if one of them is not live. */
+    static Optional<TableState> applyDeletes(TableStorage storage, TableState table, TableWrite write) {
+        Optional<TableState> result = Optional.of(table);
         RowIdSet restoredIds = RowIdSet.decodeSet(write.getRestoredRowIds());
-        write.getDeleteFilesList()
-                .forEach(file -> sets.add(storage.loadDeleteFile(file).subtract(restoredIds)));
-        return sets;
+        for (ObjectReference file : write.getDeleteFilesList()) {
+            result = result.flatMap(state -> state.deleteIds(storage.loadDeleteFile(file), restoredIds));
+        }
+        return write.getDeletedRowIds().isEmpty()
+                ? result
+                : result.flatMap(state -> state.deleteIds(RowIdSet.decodeSet(write.getDeletedRowIds())));
     }
 
     private static TableState applyWrite(TableStorage storage, TableState original, TableWrite write) {
-        TableState table = original.countChange();
-        for (RowIdSet ids : loadDeletedIds(storage, write)) {
-            table = table.deleteIds(ids);
-        }
+        TableState table = applyDeletes(storage, original.countChange(), write)
+                .orElseThrow(() -> new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "commit deletes a row of table %s that is not live"
+                                .formatted(original.getDefinition().name())));
         for (SegmentRecord file : write.getFilesList()) {
             table = table.appendFile(RowIdSpace.BULK, storage, file.getFile(), TableSegment.decodeMask(file));
         }

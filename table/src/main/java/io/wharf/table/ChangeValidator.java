@@ -2,7 +2,6 @@ package io.wharf.table;
 
 import io.wharf.common.WharfException;
 import io.wharf.table.encoding.RowBatchEncoding;
-import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.proto.RelationPrecondition;
@@ -103,10 +102,8 @@ final class ChangeValidator {
         if (!write.getDeleteFilesList().stream().allMatch(storage::isDeleteFileLoaded)) {
             return REVALIDATE;
         }
-        for (RowIdSet ids : ChangeApplier.loadDeletedIds(storage, write)) {
-            if (!table.areAllLive(ids)) {
-                return new ChangeCheck.Conflict(CONCURRENT_UPDATE);
-            }
+        if (ChangeApplier.applyDeletes(storage, table, write).isEmpty()) {
+            return new ChangeCheck.Conflict(CONCURRENT_UPDATE);
         }
         return table.hasPrimaryKey() && !write.getInlineRows().isEmpty()
                 ? checkInlineKeys(table, write, validated)

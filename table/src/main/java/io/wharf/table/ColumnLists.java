@@ -3,6 +3,7 @@ package io.wharf.table;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
 import java.util.List;
 
 /** Projections of lists of columns. */
@@ -11,6 +12,18 @@ final class ColumnLists {
 
     static List<ColumnDefinition> listKeyColumns(TableDefinition table) {
         return table.primaryKey().stream().map(table.columns()::get).toList();
+    }
+
+    /** Returns the key columns of {@code batches}, which have the columns of {@code table}, as one batch. */
+    static RowBatch concatenateKeys(TableDefinition table, List<RowBatch> batches) {
+        if (batches.size() == 1) {
+            return batches.getFirst().selectColumns(table.primaryKey());
+        }
+        return RowBatch.concatenate(
+                listColumnTypes(listKeyColumns(table)),
+                batches.stream()
+                        .map(batch -> batch.selectColumns(table.primaryKey()))
+                        .toList());
     }
 
     static List<Integer> listColumnIds(List<ColumnDefinition> columns) {

@@ -22,6 +22,9 @@ import java.util.function.Supplier;
 final class DataFileWriter implements AutoCloseable {
     private static final long MAX_FILE_MEMORY_BYTES = 192L << 20;
 
+    /** The most files into which the last rows are split. None is smaller than this fraction of a full file. */
+    private static final int MAX_SPLIT_COUNT = 8;
+
     private final UploadScope scope;
     private final TableStorage storage;
     private final TableDefinition table;
@@ -70,6 +73,22 @@ final class DataFileWriter implements AutoCloseable {
         return bufferedBytes;
     }
 
+    /** Ends several smaller files from the buffered rows, so that a statement does not wait for one worker to encode all. */
+    void splitBufferedRows() {
+        TableStorage.Options options = storage.getOptions();
+        int splitCount =
+                Math.min(options.workerThreadCount(), MAX_SPLIT_COUNT * bufferedRowCount / options.fileRowCount());
+        if (splitCount > 1) {
+            int splitRowCount = Math.ceilDiv(bufferedRowCount, splitCount);
+            for (RowBatch batch : takeBufferedBatches()) {
+                appendRows(batch);
+                if (bufferedRowCount >= splitRowCount) {
+                    endFile();
+                }
+            }
+        }
+    }
+
     /** Writes the buffered rows too, and returns all files in order once they are uploaded. */
     List<DataFileDescriptor> finishFiles() {
         if (bufferedRowCount > 0) {
@@ -86,16 +105,21 @@ final class DataFileWriter implements AutoCloseable {
 
     private void endFile() {
         files.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(WorkerPool::awaitResult);
-        List<RowBatch> batches = bufferedBatches;
         Runnable releaseBuffer = storage.reserveWriteBuffer(bufferedBytes);
+        List<RowBatch> batches = takeBufferedBatches();
         files.add(submitStep(() -> writeParquetFile(batches))
                 .thenCombine(
                         submitStep(() -> describeRows(batches)),
                         (object, descriptor) -> descriptor.setObject(object).build())
                 .whenComplete((_, _) -> releaseBuffer.run()));
+    }
+
+    private List<RowBatch> takeBufferedBatches() {
+        List<RowBatch> batches = bufferedBatches;
         bufferedBatches = new ArrayList<>();
         bufferedRowCount = 0;
         bufferedBytes = 0;
+        return batches;
     }
 
     private <T> CompletableFuture<T> submitStep(Supplier<T> step) {
@@ -128,11 +152,7 @@ final class DataFileWriter implements AutoCloseable {
 
     private KeyIndexDescriptor writeKeyIndex(List<RowBatch> batches) {
         List<ColumnDefinition> keyColumns = ColumnLists.listKeyColumns(table);
-        KeyBatch keys = KeyBatch.encodeKeys(RowBatch.concatenate(
-                ColumnLists.listColumnTypes(keyColumns),
-                batches.stream()
-                        .map(batch -> batch.selectColumns(table.primaryKey()))
-                        .toList()));
+        KeyBatch keys = KeyBatch.encodeKeys(ColumnLists.concatenateKeys(table, batches));
         KeyRange range = keys.computeRange();
         return KeyIndexDescriptor.newBuilder()
                 .setObject(storage.createObject(

@@ -80,10 +80,26 @@ public final class DatabaseState implements DatabaseSnapshot {
 
     /**
      * Applies valid {@code changes}, with the same result on every node, and keeps the version. It reads the delete files
-     * unless {@link TableStorage#prefetchDeleteFiles} has.
+     * unless {@link #prefetchDeletes} has.
      */
     public DatabaseState applyChanges(TransactionChanges changes) {
         return ChangeApplier.applyChanges(this, changes);
+    }
+
+    /**
+     * Loads the delete files of {@code changes} and merges them with this state's masks ahead of time. Checking and
+     * applying {@code changes} to a descendant then need no I/O, and take time in what changed since this state.
+     */
+    public void prefetchDeletes(TransactionChanges changes) {
+        for (TableWrite write : changes.getWritesList()) {
+            TableState table = tables.get(write.getTableId());
+            for (ObjectReference object : write.getDeleteFilesList()) {
+                DeleteFile file = getStorage().loadDeleteFile(object);
+                if (table != null) {
+                    table.prepareDeletes(file);
+                }
+            }
+        }
     }
 
     /** Returns the data files and key indexes that this state refers to. */

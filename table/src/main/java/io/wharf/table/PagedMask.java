@@ -59,6 +59,9 @@ final class PagedMask implements DeletionMask {
 
     @Override
     public int[] subtractMask(DeletionMask other) {
+        if (other == this) {
+            return new int[0];
+        }
         long[][] otherPages = ((PagedMask) other).pages;
         IntArrayList positions = new IntArrayList(Math.max(0, deletedCount - other.getDeletedCount()));
         for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
@@ -71,7 +74,45 @@ final class PagedMask implements DeletionMask {
                 }
             }
         }
-        return positions.toIntArray();
+        return positions.size() == positions.elements().length ? positions.elements() : positions.toIntArray();
+    }
+
+    /**
+     * Returns the union of this mask and {@code added}, given that {@code knownUnion} is the union of {@code knownMask} and
+     * {@code added}. Only the pages in which this mask differs from {@code knownMask} are computed.
+     */
+    PagedMask unionIncrementally(PagedMask added, PagedMask knownMask, PagedMask knownUnion) {
+        long[][] unionPages = new long[Math.max(pages.length, knownUnion.pages.length)][];
+        int unionCount = knownUnion.deletedCount;
+        for (int pageIndex = 0; pageIndex < unionPages.length; pageIndex++) {
+            long[] page = getPage(pages, pageIndex);
+            long[] knownPage = getPage(knownUnion.pages, pageIndex);
+            unionPages[pageIndex] = knownPage;
+            if (page != getPage(knownMask.pages, pageIndex)) {
+                unionPages[pageIndex] = unionPages(page, getPage(added.pages, pageIndex));
+                unionCount += countBits(unionPages[pageIndex]) - countBits(knownPage);
+            }
+        }
+        return new PagedMask(unionPages, unionCount);
+    }
+
+    private static long[] unionPages(long[] page, long[] addedPage) {
+        if (addedPage == ZERO_PAGE) {
+            return page;
+        }
+        long[] union = new long[WORDS_PER_PAGE];
+        for (int offset = 0; offset < WORDS_PER_PAGE; offset++) {
+            union[offset] = page[offset] | addedPage[offset];
+        }
+        return union;
+    }
+
+    private static int countBits(long[] page) {
+        int bitCount = 0;
+        for (long word : page) {
+            bitCount += Long.bitCount(word);
+        }
+        return bitCount;
     }
 
     Editor createEditor() {

@@ -13,7 +13,11 @@ import org.pcollections.PStack;
  */
 record StagedDeletes(
         PStack<ObjectReference> files, RowIdSet restoredIds, PStack<RowIdSet> inlineSets, int inlineSlotCount) {
-    static final StagedDeletes EMPTY = new StagedDeletes(ConsPStack.empty(), RowIdSet.EMPTY, ConsPStack.empty(), 0);
+    static final StagedDeletes EMPTY = new StagedDeletes(ConsPStack.empty(), RowIdSet.EMPTY, RowIdSet.EMPTY);
+
+    StagedDeletes(PStack<ObjectReference> files, RowIdSet restoredIds, RowIdSet inlineIds) {
+        this(files, restoredIds, ConsPStack.singleton(inlineIds), inlineIds.getSlotCount());
+    }
 
     /** Adds {@code ids}, and uploads the inline sets as a delete file if they exceed the limit. */
     StagedDeletes addIds(RowIdSet ids, UploadScope scope) {
@@ -25,19 +29,22 @@ record StagedDeletes(
         if (added.inlineSlotCount <= scope.storage().getOptions().inlineDeleteSlotLimit()) {
             return added;
         }
-        RowIdSet uploadedIds = added.mergeInlineSets();
+        // An id that was restored and deleted again stays inline, so that no id is in two files.
+        RowIdSet inlineIds = added.mergeInlineSets();
+        RowIdSet uploadedIds = inlineIds.subtract(restoredIds);
+        if (uploadedIds.isEmpty()) {
+            return added;
+        }
         ObjectReference file = scope.storage().uploadDeleteFile(scope.createDataKey("deletes"), uploadedIds);
-        return new StagedDeletes(files.plus(file), restoredIds.subtract(uploadedIds), ConsPStack.empty(), 0);
+        return new StagedDeletes(files.plus(file), restoredIds, inlineIds.subtract(uploadedIds));
     }
 
     /** Removes {@code ids}, all of which are staged, without changing a delete file. */
     StagedDeletes removeIds(RowIdSet ids) {
-        RowIdSet remainingIds = mergeInlineSets().subtract(ids);
         return new StagedDeletes(
                 files,
                 files.isEmpty() ? restoredIds : restoredIds.union(ids),
-                ConsPStack.singleton(remainingIds),
-                remainingIds.getSlotCount());
+                mergeInlineSets().subtract(ids));
     }
 
     boolean isEmpty() {

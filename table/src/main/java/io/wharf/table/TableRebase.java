@@ -68,11 +68,8 @@ final class TableRebase {
                                 counters.nextBulkId(),
                                 view.getCounters().nextStagedId()),
                         view.getChangeCount());
-        RowIdSet movedIds = movedDeletes.build();
-        if (!merged.areAllLive(movedIds)) {
-            throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE);
-        }
-        return merged.deleteIds(movedIds);
+        return merged.deleteIds(movedDeletes.build())
+                .orElseThrow(() -> TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE));
     }
 
     private static boolean hasSamePositions(TableSegment previous, @Nullable TableSegment current) {

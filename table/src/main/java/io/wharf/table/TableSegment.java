@@ -62,7 +62,7 @@ final class TableSegment {
     }
 
     TableSegment withMask(PagedMask newMask) {
-        return new TableSegment(rows, newMask);
+        return newMask == mask ? this : new TableSegment(rows, newMask);
     }
 
     TableSegment withRows(SegmentRows newRows) {
@@ -84,33 +84,25 @@ final class TableSegment {
         rows.getRowIds().selectIds(mask.subtractMask(earlierMask), output);
     }
 
-    /** Returns how many of {@code ids} are live rows of this segment, and marks them in {@code editor} if there is one. */
-    int matchLiveIds(RowIdSet ids, PagedMask.@Nullable Editor editor) {
+    /** Returns this segment with the live rows among {@code ids} deleted. */
+    TableSegment deleteIds(RowIdSet ids) {
+        PagedMask.Editor editor = mask.createEditor();
         RowIdSet rowIds = rows.getRowIds();
         int endSlot = ids.findSlot(((getEndRowId() - 1) >>> 6) + 1);
         int ownSlot = 0;
-        int liveCount = 0;
+
         for (int slot = ids.findSlot(firstRowId >>> 6); slot < endSlot; slot++) {
             long wordIndex = ids.getWordIndex(slot);
             if (rowIds.getWordIndex(ownSlot) < wordIndex) {
-                ownSlot = rowIds.getWordIndex(ownSlot + 1) >= wordIndex ? ownSlot + 1 : rowIds.findSlot(wordIndex);
+                ownSlot = rowIds.advanceSlot(ownSlot, wordIndex);
             }
             if (rowIds.getWordIndex(ownSlot) == wordIndex) {
                 int position = rowIds.getSlotRank(ownSlot);
                 long liveBits = Long.compress(ids.getWord(slot), rowIds.getWord(ownSlot)) & ~mask.getBits(position);
-                liveCount += Long.bitCount(liveBits);
-                if (editor != null) {
-                    editor.setBits(position, liveBits);
-                }
+                editor.setBits(position, liveBits);
             }
         }
-        return liveCount;
-    }
-
-    /** Returns this segment with the rows among {@code ids} deleted. */
-    TableSegment deleteIds(RowIdSet ids) {
-        PagedMask.Editor editor = mask.createEditor();
-        return matchLiveIds(ids, editor) == 0 ? this : withMask(editor.build());
+        return withMask(editor.build());
     }
 
     /** Reads {@code columns} of the live rows, in order. */

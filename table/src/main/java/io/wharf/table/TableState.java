@@ -13,6 +13,8 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One table at one version, with the operations that derive the next. Immutable. */
@@ -109,6 +111,11 @@ final class TableState implements TableSnapshot {
         return segment;
     }
 
+    boolean isLive(long rowAddress) {
+        TableSegment segment = getSegmentOfAddress(rowAddress);
+        return !segment.getMask().isDeleted((int) (rowAddress - segment.getFirstRowId()));
+    }
+
     List<SqlType> getColumnTypes() {
         return schema.columnTypes;
     }
@@ -194,19 +201,34 @@ final class TableState implements TableSnapshot {
                 schema, segments.putSegment(appended), counters.advanceCounter(space, file.getRowCount()), changeCount);
     }
 
-    boolean areAllLive(RowIdSet ids) {
-        long liveCount = 0;
-        for (TableSegment segment : listSegmentsWithIds(ids)) {
-            liveCount += segment.matchLiveIds(ids, null);
-        }
-        return liveCount == ids.size();
+    /** Deletes the rows with {@code ids}, or returns empty if one of them is not live. */
+    Optional<TableState> deleteIds(RowIdSet ids) {
+        return deleteRows(ids, ids.size(), segment -> segment.deleteIds(ids));
     }
 
-    /** Deletes the live rows among {@code ids}. */
-    TableState deleteIds(RowIdSet ids) {
+    /** Deletes the rows in {@code file} that are not among {@code restoredIds}, or returns empty if one is not live. */
+    Optional<TableState> deleteIds(DeleteFile file, RowIdSet restoredIds) {
+        int restoredCount =
+                restoredIds.size() - restoredIds.subtract(file.getIds()).size();
+        return deleteRows(
+                file.getIds(), file.getIds().size() - restoredCount, segment -> file.deleteRows(segment, restoredIds));
+    }
+
+    void prepareDeletes(DeleteFile file) {
+        listSegmentsWithIds(file.getIds()).forEach(file::mergeWithMask);
+    }
+
+    private Optional<TableState> deleteRows(
+            RowIdSet ids, int expectedCount, UnaryOperator<TableSegment> deleteFromSegment) {
         List<TableSegment> affected = listSegmentsWithIds(ids);
-        affected.replaceAll(segment -> segment.deleteIds(ids));
-        return affected.isEmpty() ? this : withTree(segments.replaceSegments(affected));
+        int deletedCount = 0;
+        for (int index = 0; index < affected.size(); index++) {
+            TableSegment edited = deleteFromSegment.apply(affected.get(index));
+            deletedCount += affected.set(index, edited).getLiveRowCount() - edited.getLiveRowCount();
+        }
+        return deletedCount == expectedCount
+                ? Optional.of(withTree(segments.replaceSegments(affected)))
+                : Optional.empty();
     }
 
     /** Returns, in order, the segments that share a 64-id word with {@code ids}. */

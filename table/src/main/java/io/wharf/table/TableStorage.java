@@ -2,14 +2,11 @@ package io.wharf.table;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.ObjectReference;
-import io.wharf.table.proto.TableWrite;
-import io.wharf.table.proto.TransactionChanges;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +15,7 @@ import java.util.concurrent.Semaphore;
 /** One node's access to the objects of tables: the store, the local caches and the workers. Thread-safe. */
 public final class TableStorage implements AutoCloseable {
     private static final int DELETE_CACHE_HEAP_DIVISOR = 16;
-    private static final int BYTES_PER_DELETE_SLOT = 20;
+    private static final int BYTES_PER_DELETE_SLOT = 48;
     private static final Duration DELETE_CACHE_EXPIRY = Duration.ofMinutes(5);
     private static final int TRANSFER_THREAD_COUNT = 8;
 
@@ -60,9 +57,13 @@ public final class TableStorage implements AutoCloseable {
     private final WorkerPool computeWorkers;
     private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
     private final Semaphore writeBufferMebibytes;
-    private final Cache<String, RowIdSet> deleteFiles = Caffeine.newBuilder()
-            .maximumWeight(Runtime.getRuntime().maxMemory() / DELETE_CACHE_HEAP_DIVISOR / BYTES_PER_DELETE_SLOT)
-            .weigher((String _, RowIdSet ids) -> ids.getSlotCount())
+    private final int deleteCacheSlotCount =
+            (int) (Runtime.getRuntime().maxMemory() / DELETE_CACHE_HEAP_DIVISOR / BYTES_PER_DELETE_SLOT);
+
+    /** Weights are capped, because a commit can only be checked while its delete files are cached, however large. */
+    private final Cache<String, DeleteFile> deleteFiles = Caffeine.newBuilder()
+            .maximumWeight(deleteCacheSlotCount)
+            .weigher((String _, DeleteFile file) -> Math.min(file.getIds().getSlotCount(), deleteCacheSlotCount / 4))
             .expireAfterAccess(DELETE_CACHE_EXPIRY)
             .build();
 
@@ -93,13 +94,6 @@ public final class TableStorage implements AutoCloseable {
                         .filter(StoredFile::hasKeyColumns)
                         .toList(),
                 StoredFile::loadKeyIndex);
-    }
-
-    /** Loads the delete files of {@code changes}, so that checking and applying them needs no I/O. */
-    public void prefetchDeleteFiles(TransactionChanges changes) {
-        for (TableWrite write : changes.getWritesList()) {
-            write.getDeleteFilesList().forEach(this::loadDeleteFile);
-        }
     }
 
     @Override
@@ -152,7 +146,7 @@ public final class TableStorage implements AutoCloseable {
 
     ObjectReference uploadDeleteFile(String key, RowIdSet ids) {
         ObjectReference object = transfers.uploadBytes(key, ids.encodeSet());
-        deleteFiles.put(key, ids);
+        deleteFiles.put(key, new DeleteFile(ids));
         return object;
     }
 
@@ -160,9 +154,9 @@ public final class TableStorage implements AutoCloseable {
         return deleteFiles.getIfPresent(object.getKey()) != null;
     }
 
-    @CanIgnoreReturnValue
-    RowIdSet loadDeleteFile(ObjectReference object) {
-        return deleteFiles.get(object.getKey(), _ -> RowIdSet.decodeSet(transfers.downloadBytes(object)));
+    DeleteFile loadDeleteFile(ObjectReference object) {
+        return deleteFiles.get(
+                object.getKey(), _ -> new DeleteFile(RowIdSet.decodeSet(transfers.downloadBytes(object))));
     }
 
     private static int convertToPermits(long sizeBytes) {

@@ -80,13 +80,26 @@ public final class TableWriter implements AutoCloseable {
     public Workspace finish() {
         TableState masked = deletes.buildTable();
         TableState table = masked;
+        boolean keysAreChecked = !table.hasPrimaryKey() || policy == RepeatedKeyPolicy.SKIP || !fileWriter.hasRows();
+        if (!keysAreChecked && fitsInline(0, 0)) {
+            checkBufferedKeys(masked);
+            keysAreChecked = true;
+        }
         // A workspace has at most one chunk for each table. A chunk that cannot grow is replaced with its live rows.
         TableSegment chunk = table.findLastChunk(RowIdSpace.STAGED);
         if (chunk != null && fileWriter.hasRows() && !canAppendTo((MemoryChunk) chunk.getRows())) {
             fileWriter.appendRows(chunk.loadLiveRows(table.getDefinition().columns(), 0));
             table = table.withTree(table.getTree().removeSegment(chunk));
         }
-        table = fitsInline(0, 0) ? appendInlineRows(table) : appendFiles(table);
+        if (fitsInline(0, 0)) {
+            table = fileWriter.hasRows() ? table.appendRows(RowIdSpace.STAGED, concatenateBufferedRows()) : table;
+        } else {
+            fileWriter.splitBufferedRows();
+            table = stageFiles(table);
+            if (!keysAreChecked) {
+                checkFileKeys(table);
+            }
+        }
         return workspace.withWrite(table, MaskEdits.findDeletedIds(masked, original));
     }
 
@@ -130,43 +143,35 @@ public final class TableWriter implements AutoCloseable {
         return skipped;
     }
 
-    private TableState appendInlineRows(TableState table) {
-        if (!fileWriter.hasRows()) {
-            return table;
-        }
-        RowBatch rows = RowBatch.concatenate(table.getColumnTypes(), fileWriter.getBufferedBatches());
-        if (table.hasPrimaryKey() && policy != RepeatedKeyPolicy.SKIP) {
-            checkInlineKeys(table, rows.selectColumns(table.getDefinition().primaryKey()));
-        }
-        return table.appendRows(RowIdSpace.STAGED, rows);
+    private RowBatch concatenateBufferedRows() {
+        return RowBatch.concatenate(original.getColumnTypes(), fileWriter.getBufferedBatches());
     }
 
-    private void checkInlineKeys(TableState table, RowBatch keyColumns) {
+    private void checkBufferedKeys(TableState masked) {
+        RowBatch keyColumns = ColumnLists.concatenateKeys(original.getDefinition(), fileWriter.getBufferedBatches());
         KeyBatch keys = KeyBatch.encodeKeys(keyColumns);
         BitSet repeated = keys.findRepeatedKeys();
         if (!repeated.isEmpty() && policy == RepeatedKeyPolicy.CARDINALITY_VIOLATION) {
             throw TableErrors.createCardinalityViolation();
         }
-        long[] addresses = table.findKeys(keys);
+        // Without this statement's deletes, the search for an updated key ends at its newest version instead of
+        // visiting all.
+        long[] addresses = original.findKeys(keys);
         for (int index = 0; index < addresses.length; index++) {
-            if (addresses[index] != TableSnapshot.ABSENT || repeated.get(index)) {
-                throw TableErrors.createUniqueViolation(table, keyColumns, index);
+            if (repeated.get(index) || (addresses[index] != TableSnapshot.ABSENT && masked.isLive(addresses[index]))) {
+                throw TableErrors.createUniqueViolation(original, keyColumns, index);
             }
         }
     }
 
-    private TableState appendFiles(TableState table) {
-        TableState staged = stageFiles(table);
-        if (staged.hasPrimaryKey() && policy != RepeatedKeyPolicy.SKIP) {
-            List<TableSegment> newFiles =
-                    staged.getTree().listSegments(table.getCounters().nextStagedId(), RowIdSpace.STAGED.endId);
-            ConstraintChecks.findDuplicateKey(storage, staged, newFiles).ifPresent(duplicate -> {
-                throw duplicate.bothUnchecked() && policy == RepeatedKeyPolicy.CARDINALITY_VIOLATION
-                        ? TableErrors.createCardinalityViolation()
-                        : TableErrors.createUniqueViolation(staged, duplicate.address());
-            });
-        }
-        return staged;
+    private void checkFileKeys(TableState table) {
+        List<TableSegment> newFiles =
+                table.getTree().listSegments(original.getCounters().nextStagedId(), RowIdSpace.STAGED.endId);
+        ConstraintChecks.findDuplicateKey(storage, table, newFiles).ifPresent(duplicate -> {
+            throw duplicate.bothUnchecked() && policy == RepeatedKeyPolicy.CARDINALITY_VIOLATION
+                    ? TableErrors.createCardinalityViolation()
+                    : TableErrors.createUniqueViolation(table, duplicate.address());
+        });
     }
 
     private TableState stageFiles(TableState table) {

@@ -145,6 +145,7 @@ final class ModelSimulation {
                 return transaction;
             }
             Workspace written = writer.finish();
+            database.head.prefetchDeletes(written.toChanges());
             assertContent(written.getSnapshot(), rows);
             assertContent(transaction.workspace.getSnapshot(), transaction.rows);
             return new Transaction(written, transaction.baseRows, rows);

@@ -104,7 +104,7 @@ class StoredObjectsTest {
         TransactionChanges changes = TestDatabase.insertRows(workspace, createRows(LongStream.range(0, 100)))
                 .toChanges();
         TransactionChanges announcement = Changes.createAnnouncement(changes);
-        reader.storage.prefetchDeleteFiles(announcement);
+        reader.head.prefetchDeletes(announcement);
         reader.storage.prefetchKeyIndexes(
                 reader.head.listNewFiles(announcement).getFirst().files());
         Changes.listObjects(changes).forEach(object -> writer.store.deleteObject(object.getKey()));

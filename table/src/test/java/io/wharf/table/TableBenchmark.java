@@ -126,6 +126,11 @@ public final class TableBenchmark {
 
     private void measureMerge(String name, long rowCount) {
         Workspace workspace = stageMerge(rowCount, rowCount * 4 / 5);
+        TransactionChanges announcement = Changes.createAnnouncement(workspace.toChanges());
+        measure(name + ": prefetchDeletes", () -> {
+            database.head.prefetchDeletes(announcement);
+            return announcement;
+        });
         for (int round = 0; round < 30; round++) {
             commitIngest("ingest during merge", INGEST_ROW_COUNT, INGEST_UPSERT_COUNT);
             Workspace stale = workspace;

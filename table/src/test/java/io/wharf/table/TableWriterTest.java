@@ -117,6 +117,19 @@ class TableWriterTest {
     }
 
     @Test
+    void discardedDeletesCanBeStagedAgain() {
+        database.commitRows(LongStream.range(0, 1000));
+        Workspace workspace = deleteKeys(database.beginTransaction(), LongStream.range(0, 500));
+        Workspace.Discard discard = workspace.rebaseDiscardingKeys(
+                database.head, TABLE_ID, createRows(LongStream.of(1, 400, 900)).selectColumns(List.of(0)));
+        assertThat(discard.discardedKeyCount()).isEqualTo(2);
+        database.commitWorkspace(deleteKeys(discard.workspace(), LongStream.range(400, 999)));
+        assertThat(database.scanTable(database.head).values())
+                .extracting(List::getFirst)
+                .containsExactly(1L, 999L);
+    }
+
+    @Test
     void deleteFromBeforeCompactionIsApplied() {
         database.commitRows(LongStream.range(0, 10));
         Workspace delete = deleteKeys(database.beginTransaction(), LongStream.of(7));

@@ -102,7 +102,7 @@ public final class LogFollower {
             }
             DatabaseState state = current.state();
             for (TransactionChanges changes : entry.parseChanges()) {
-                tableStorage.prefetchDeleteFiles(changes);
+
                 state = state.applyChanges(changes);
             }
             installHead(current.advanceTo(entry, state));

@@ -189,7 +189,7 @@ public final class Owners {
     /** Loads the delete files first, so that the commit loop never waits for them. */
     private void submitWithDeleteFiles(CommitLoop loop, PendingRequest pending) {
         try {
-            environment.tableStorage().prefetchDeleteFiles(pending.changes());
+            loop.getHead().state().prefetchDeletes(pending.changes());
             loop.submitRequest(pending);
         } catch (RuntimeException e) {
             Status status = e instanceof WharfException failure && failure.getSqlState() == SqlState.SNAPSHOT_TOO_OLD

@@ -154,7 +154,7 @@ public final class Subscriptions implements Peers.Listener {
         }
         try {
             TransactionChanges changes = Messages.parseMessage(TransactionChanges.parser(), announcedChanges);
-            environment.tableStorage().prefetchDeleteFiles(changes);
+            replica.getHead().state().prefetchDeletes(changes);
             for (var newFiles : replica.getHead().state().listNewFiles(changes)) {
                 if (replica.hasWritten(newFiles.table().id())) {
                     environment.tableStorage().prefetchKeyIndexes(newFiles.files());

@@ -96,6 +96,11 @@ public final class RowIdSet {
         return slot >= 0 ? slot : -slot - 1;
     }
 
+    /** Does {@link #findSlot} quickly if the result follows {@code slot}, whose word index is below {@code wordIndex}. */
+    public int advanceSlot(int slot, long wordIndex) {
+        return slot + 1 < words.length && wordIndexes[slot + 1] >= wordIndex ? slot + 1 : findSlot(wordIndex);
+    }
+
     /** Returns the number of ids below {@code id}. */
     public int getRank(long id) {
         int slot = findSlot(id >>> 6);
@@ -170,8 +175,8 @@ public final class RowIdSet {
         int otherSlot = other.findSlot(firstId >>> 6);
         for (int slot = 0; slot < getSlotCount(); slot++) {
             long wordIndex = getWordIndex(slot);
-            while (otherSlot < otherSlotCount && other.getWordIndex(otherSlot) < wordIndex) {
-                otherSlot++;
+            if (otherSlot < otherSlotCount && other.getWordIndex(otherSlot) < wordIndex) {
+                otherSlot = other.advanceSlot(otherSlot, wordIndex);
             }
             boolean shared = otherSlot < otherSlotCount && other.getWordIndex(otherSlot) == wordIndex;
             builder.addWord(wordIndex, shared ? getWord(slot) & ~other.getWord(otherSlot) : getWord(slot));

@@ -78,27 +78,42 @@ public final class KeyIndex {
 
     /** Returns the first entry whose code is at least {@code code}, or the size. */
     int findFirstEntry(long code) {
-        int lowFence = 0;
-        int highFence = getFenceCount();
-        while (lowFence < highFence) {
-            int middle = (lowFence + highFence) >>> 1;
-            if (getFence(middle) < code) {
-                lowFence = middle + 1;
+        if (code <= layout.minimumCode()) {
+            return 0;
+        }
+        int lastFence = getFenceCount() - 1;
+        long lastFenceCode = getFence(lastFence);
+        if (code > lastFenceCode) {
+            return searchCodes(
+                    false, lastFence * KeyIndexLayout.FENCE_INTERVAL, size(), lastFenceCode, getCode(size() - 1), code);
+        }
+        int fence = searchCodes(true, 0, lastFence, layout.minimumCode(), lastFenceCode, code);
+        int endEntry = fence * KeyIndexLayout.FENCE_INTERVAL;
+        return searchCodes(
+                false, endEntry - KeyIndexLayout.FENCE_INTERVAL, endEntry, getFence(fence - 1), getFence(fence), code);
+    }
+
+    /**
+     * Returns the first fence or entry in {@code (belowIndex, endIndex]} whose code is at least {@code code}, counting
+     * {@code endIndex} as such. The search starts at an interpolated index and doubles its steps, so evenly spread codes
+     * cost one or two cache lines, and any others a logarithmic number.
+     */
+    private int searchCodes(boolean inFences, int belowIndex, int endIndex, long belowCode, long endCode, long code) {
+        int low = belowIndex;
+        int high = endIndex;
+        double fraction = ((double) code - (double) belowCode) / ((double) endCode - (double) belowCode);
+        long probe = Math.max(low + 1, Math.min(high - 1, low + (long) (Math.min(fraction, 1) * (high - low))));
+        for (long step = 1; high - low > 1; step *= 2) {
+            int index = probe > low && probe < high ? (int) probe : (low + high) >>> 1;
+            if ((inFences ? getFence(index) : getCode(index)) < code) {
+                low = index;
+                probe = index + step;
             } else {
-                highFence = middle;
+                high = index;
+                probe = index - step;
             }
         }
-        int low = Math.max(0, lowFence - 1) * KeyIndexLayout.FENCE_INTERVAL;
-        int high = Math.min(size(), lowFence * KeyIndexLayout.FENCE_INTERVAL);
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (getCode(middle) < code) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        return high;
     }
 
     /** Returns whether two rows whose codes are equal have the same key. */
