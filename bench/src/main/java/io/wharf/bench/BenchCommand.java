@@ -1,6 +1,11 @@
 package io.wharf.bench;
 
 import io.wharf.bench.mixed.MixedCommand;
+import io.wharf.bench.overload.OverloadCommand;
+import io.wharf.bench.tpch.TpchCommand;
+import io.wharf.bench.writes.CommitsCommand;
+import io.wharf.bench.writes.CopyCommand;
+import io.wharf.bench.writes.MergeCommand;
 import picocli.CommandLine.Command;
 
 /** The {@code wharf bench} command. Its workloads use only JDBC, so each runs on Wharf and on PostgreSQL. */
@@ -8,5 +13,12 @@ import picocli.CommandLine.Command;
         name = "bench",
         description = "Runs a workload against Wharf or PostgreSQL and checks its answers.",
         mixinStandardHelpOptions = true,
-        subcommands = {MixedCommand.class})
+        subcommands = {
+            MixedCommand.class,
+            MergeCommand.class,
+            CommitsCommand.class,
+            CopyCommand.class,
+            TpchCommand.class,
+            OverloadCommand.class
+        })
 public final class BenchCommand {}

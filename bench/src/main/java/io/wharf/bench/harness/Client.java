@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One connection that reconnects after a failure and retries what the server did not apply. One thread uses it. */
 public final class Client implements AutoCloseable {
@@ -23,6 +25,7 @@ public final class Client implements AutoCloseable {
         T run(Connection connection) throws SQLException;
     }
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(Client.class);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final long MAX_BACKOFF_MILLIS = 200;
     private static final Set<String> CONFLICT_STATES = Set.of("40001", "40P01");
@@ -124,14 +127,18 @@ public final class Client implements AutoCloseable {
 
     /** Sends blocks of rows in text format, as one COPY, and returns the row count. A retry requests the blocks again. */
     public long copyRows(String table, int blockCount, IntFunction<byte[]> formatBlock) throws SQLException {
-        return sendRequest(connection -> {
-            CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table + " FROM STDIN");
-            for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
-                byte[] block = formatBlock.apply(blockIndex);
-                copy.writeToCopy(block, 0, block.length);
-            }
-            return copy.endCopy();
-        });
+        return sendRequest(connection -> copyRows(connection, table, blockCount, formatBlock));
+    }
+
+    /** Makes one attempt of a COPY. */
+    public static long copyRows(Connection connection, String table, int blockCount, IntFunction<byte[]> formatBlock)
+            throws SQLException {
+        CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table + " FROM STDIN");
+        for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
+            byte[] block = formatBlock.apply(blockIndex);
+            copy.writeToCopy(block, 0, block.length);
+        }
+        return copy.endCopy();
     }
 
     /** Returns how many attempts the server has refused so far. */
@@ -153,12 +160,17 @@ public final class Client implements AutoCloseable {
         return current;
     }
 
-    /** Asks the server to cancel the running statement. Any thread may call it. */
-    public void cancelStatement() throws SQLException {
-        Connection current = connection;
-        if (current != null && !current.isClosed()) {
-            current.unwrap(PGConnection.class).cancelQuery();
+    /** Asks the server to cancel the running statement, and closes the client. Any thread may call it. */
+    public void cancelAndClose() throws SQLException {
+        closed = true;
+        try {
+            if (connection instanceof PGConnection current) {
+                current.cancelQuery();
+            }
+        } catch (SQLException exception) {
+            LOGGER.debug("the connection was already closed", exception);
         }
+        close();
     }
 
     /** Closes the socket, which fails a running request. Any thread may call it. */

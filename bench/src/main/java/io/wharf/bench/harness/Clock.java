@@ -20,10 +20,7 @@ public final class Clock {
     }
 
     public static void sleep(Duration duration) {
-        sleepUntil(getNanos() + duration.toNanos());
-    }
-
-    public static void sleepUntil(long nanos) {
+        long nanos = getNanos() + duration.toNanos();
         for (long remaining = nanos - getNanos(); remaining > 0; remaining = nanos - getNanos()) {
             LockSupport.parkNanos(remaining);
         }

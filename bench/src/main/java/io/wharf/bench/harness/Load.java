@@ -3,10 +3,13 @@ package io.wharf.bench.harness;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /**
@@ -21,6 +24,7 @@ public final class Load {
     private final Schedule schedule;
     private final Function<Client, Request> createRequest;
     private final LatencyRecorder recorder;
+    private final Set<Thread> workerThreads = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> workers;
     private volatile long stopTime = Clock.NEVER;
     private volatile boolean aborted;
@@ -41,21 +45,22 @@ public final class Load {
     /** Stops all the loads at the same instant, and waits a bounded time for the requests scheduled before it. */
     public static void stopLoads(List<Load> loads) {
         long now = Clock.getNanos();
-        loads.forEach(load -> load.stopTime = now);
+        loads.forEach(load -> load.stopSchedule(now));
         Tasks.runConcurrently(loads, Load::drainBacklog);
     }
 
     /** Stops the load, and cancels its running statements. Their failures are not recorded. */
     public void cancelLoad() {
-        stopTime = Clock.getNanos();
+        stopSchedule(Clock.getNanos());
         recorder.stopRecording();
         aborted = true;
-        Tasks.runConcurrently(clients, client -> {
-            try (client) {
-                client.cancelStatement();
-            }
-        });
+        Tasks.runConcurrently(clients, Client::cancelAndClose);
         workers.join();
+    }
+
+    private void stopSchedule(long time) {
+        stopTime = Math.min(stopTime, time);
+        workerThreads.forEach(LockSupport::unpark);
     }
 
     private void drainBacklog() {
@@ -74,12 +79,15 @@ public final class Load {
     }
 
     private void runWorker(Client client) {
+        workerThreads.add(Thread.currentThread());
         for (long sendTime = schedule.takeSendTime(); sendTime < stopTime; sendTime = schedule.takeSendTime()) {
             if (aborted) {
                 recorder.recordFailure("", sendTime, "not sent before the drain timeout");
             } else {
                 Request request = createRequest.apply(client);
-                Clock.sleepUntil(sendTime);
+                while (sendTime < stopTime && Clock.getNanos() < sendTime) {
+                    LockSupport.parkNanos(sendTime - Clock.getNanos());
+                }
                 if (sendTime < stopTime) {
                     sendRequest(client, request, sendTime);
                 }

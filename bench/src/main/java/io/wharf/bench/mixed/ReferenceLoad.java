@@ -1,8 +1,6 @@
 package io.wharf.bench.mixed;
 
-import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
-import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.LatencyRecorder;
 import io.wharf.bench.harness.Load;
 import io.wharf.bench.harness.Run;
@@ -10,7 +8,6 @@ import io.wharf.bench.harness.Schedule;
 import io.wharf.bench.model.HotKeys;
 import io.wharf.bench.model.Reconciliation;
 import io.wharf.bench.model.TableModel;
-import io.wharf.bench.model.Verdict;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,16 +91,10 @@ public final class ReferenceLoad implements AutoCloseable {
         dashboardLoads.clear();
     }
 
-    /** Stops the load, and compares the table with the model in a new session of a group that wrote nothing. */
+    /** Stops the load, and compares the table with the model. */
     public void reconcileTable() throws SQLException {
         close();
-        run.printProgress("Reconciling the table with the model");
-        try (Client client = new Client(run.target(), Group.SCIENCE, database)) {
-            Verdict verdict = Reconciliation.reconcileTable(client, model)
-                    .combineWith(Reconciliation.reconcileScanCounts(client, hotKeys));
-            run.findings().reportAnswer("reconciliation", verdict.problem());
-            run.report().addValue("reconciliation", verdict.problem() == null ? "exact" : "failed");
-        }
+        Reconciliation.reportReconciliation(run, database, model, hotKeys);
     }
 
     @Override

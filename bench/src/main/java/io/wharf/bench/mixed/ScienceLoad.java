@@ -7,15 +7,12 @@ import static io.wharf.bench.model.Column.STATUS;
 import static io.wharf.bench.model.Column.WEIGHT;
 
 import io.wharf.bench.harness.Client;
-import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.LatencyRecorder;
 import io.wharf.bench.harness.Load;
 import io.wharf.bench.harness.Request;
 import io.wharf.bench.harness.Run;
 import io.wharf.bench.harness.Schedule;
-import io.wharf.bench.model.Answer;
-import io.wharf.bench.model.Observation;
 import io.wharf.bench.model.ScanChecker;
 import io.wharf.bench.model.Shape;
 import io.wharf.bench.model.TableModel;
@@ -26,7 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Scans and joins of the whole table, one after another on each connection, in the science and dev groups. */
 public final class ScienceLoad {
-    private static final List<Shape> SHAPES = List.of(
+    public static final List<Shape> SHAPES = List.of(
             Shape.createAggregate(
                     "scan_statuses",
                     "SELECT status, service_level, count(*), sum(weight_grams), sum(charge) FROM shipments GROUP BY status, service_level",
@@ -73,16 +70,7 @@ public final class ScienceLoad {
 
     private Request createRequest() {
         ScanChecker checker = checkers.get(requestCount.getAndIncrement() % checkers.size());
-        Shape shape = checker.getShape();
-        Request request = client -> {
-            long sendTime = Clock.getNanos();
-            Answer answer = client.sendRequest(connection -> Answer.runQuery(connection, shape.sql(), List.of()));
-            Observation observation = Observation.finishQuery(sendTime, Observation.PROMISED_STALENESS);
-            return () -> run.findings()
-                    .reportAnswer(
-                            shape.name(),
-                            checker.checkAnswer(answer, observation).problem());
-        };
-        return request.withShape(shape.name());
+        Request request = client -> client.sendRequest(connection -> checker.runQuery(connection, run.findings()));
+        return request.withShape(checker.getShape().name());
     }
 }

@@ -29,6 +29,12 @@ public final class Commit {
         T run(Client client) throws SQLException;
     }
 
+    /** Records that the write was sent and acknowledged before now. */
+    public void markCommitted() {
+        markSent(Clock.getNanos());
+        markAcknowledged(Clock.getNanos());
+    }
+
     void markSent(long time) {
         sendTime = time;
     }

@@ -2,10 +2,14 @@ package io.wharf.bench.model;
 
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Group;
+import io.wharf.bench.harness.Run;
 import io.wharf.bench.shipments.Shipment;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The final comparison of the whole shipments table with the model. */
 public final class Reconciliation {
@@ -31,13 +35,27 @@ public final class Reconciliation {
     private Reconciliation() {}
 
     /** Requires that the table holds every acknowledged write exactly once, and nothing that was not sent. */
-    public static Verdict reconcileTable(Client client, TableModel model) throws SQLException {
+    public static Verdict reconcileTable(Connection connection, TableModel model) throws SQLException {
         long sendTime = Clock.getNanos();
-        Answer answer = client.sendRequest(connection -> Answer.runQuery(connection, SHAPE.sql(), List.of()));
+        Answer answer = Answer.runQuery(connection, SHAPE.sql(), List.of());
         return new ScanChecker(model, SHAPE).checkAnswer(answer, Observation.finishQuery(sendTime, Duration.ZERO));
     }
 
-    public static Verdict reconcileScanCounts(Client client, HotKeys hotKeys) throws SQLException {
+    /** Reconciles the table in a new session of a group that wrote nothing, and adds the result to the report. */
+    public static void reportReconciliation(Run run, String database, TableModel model, @Nullable HotKeys hotKeys)
+            throws SQLException {
+        run.printProgress("Reconciling the table with the model");
+        try (Client client = new Client(run.target(), Group.SCIENCE, database)) {
+            Verdict verdict = client.sendRequest(connection -> reconcileTable(connection, model));
+            if (hotKeys != null) {
+                verdict = verdict.combineWith(reconcileScanCounts(client, hotKeys));
+            }
+            run.findings().reportAnswer("reconciliation", verdict.problem());
+            run.report().addValue("reconciliation", verdict.problem() == null ? "exact" : "failed");
+        }
+    }
+
+    private static Verdict reconcileScanCounts(Client client, HotKeys hotKeys) throws SQLException {
         long sendTime = Clock.getNanos();
         Answer answer = client.sendRequest(connection -> Answer.runQuery(
                 connection, "SELECT shipment_id, scan_count FROM shipments WHERE scan_count <> 0", List.of()));

@@ -1,5 +1,10 @@
 package io.wharf.bench.model;
 
+import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Findings;
+import io.wharf.bench.harness.Request;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,7 +38,16 @@ public final class ScanChecker {
         return shape;
     }
 
-    public synchronized Verdict checkAnswer(Answer answer, Observation observation) {
+    /** Runs the query, and returns the check that reports its verdict to {@code findings}. */
+    public Request.Check runQuery(Connection connection, Findings findings) throws SQLException {
+        long sendTime = Clock.getNanos();
+        Answer answer = Answer.runQuery(connection, shape.sql(), List.of());
+        Observation observation = Observation.finishQuery(sendTime, Observation.PROMISED_STALENESS);
+        return () -> findings.reportAnswer(
+                shape.name(), checkAnswer(answer, observation).problem());
+    }
+
+    synchronized Verdict checkAnswer(Answer answer, Observation observation) {
         String problem = shape.findStructuralProblem(answer);
         if (problem != null) {
             return Verdict.createWrong(problem);

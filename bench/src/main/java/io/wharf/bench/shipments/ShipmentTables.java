@@ -75,6 +75,14 @@ public final class ShipmentTables {
         return text.toBytes();
     }
 
+    /** Formats the rows {@code start} to {@code end - 1} in blocks, on all cores. */
+    public static List<byte[]> formatBlocks(int start, int end, BiFunction<Integer, Integer, byte[]> formatRange) {
+        return IntStream.range(0, Math.ceilDiv(end - start, BLOCK_ROW_COUNT))
+                .parallel()
+                .mapToObj(block -> formatBlock(start, end, block, formatRange))
+                .toList();
+    }
+
     /** Replaces the database. PostgreSQL builds its key and {@code postgresIndexes} after the load, which is faster. */
     public void createTables(List<String> postgresIndexes) throws SQLException {
         long startTime = Clock.getNanos();
@@ -107,6 +115,10 @@ public final class ShipmentTables {
         long rowCount = client.executeUpdate(formatMerge(merge), List.of());
         run.findings().checkCount("row count of MERGE", dataset.getMergeRowCount(), rowCount);
         return Clock.getSecondsSince(startTime);
+    }
+
+    private static byte[] formatBlock(int start, int end, int block, BiFunction<Integer, Integer, byte[]> formatRange) {
+        return formatRange.apply(start + block * BLOCK_ROW_COUNT, Math.min(end, start + (block + 1) * BLOCK_ROW_COUNT));
     }
 
     private static void createDimensions(Client client) throws SQLException {
@@ -151,9 +163,7 @@ public final class ShipmentTables {
                     client.copyRows(
                             table,
                             Math.ceilDiv(end - start, BLOCK_ROW_COUNT),
-                            block -> formatRange.apply(
-                                    start + block * BLOCK_ROW_COUNT,
-                                    Math.min(end, start + (block + 1) * BLOCK_ROW_COUNT)));
+                            block -> formatBlock(start, end, block, formatRange));
                     long doneCount = loadedCount.addAndGet(end - start);
                     if (doneCount < rowCount && doneCount * 5 / rowCount > (doneCount - (end - start)) * 5 / rowCount) {
                         run.printProgress("Loading " + table + ": " + doneCount * 100 / rowCount + "%");

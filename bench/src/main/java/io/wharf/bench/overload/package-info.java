@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.bench.overload;
+
+import org.jspecify.annotations.NullMarked;

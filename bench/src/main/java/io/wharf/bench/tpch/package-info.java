@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.bench.tpch;
+
+import org.jspecify.annotations.NullMarked;

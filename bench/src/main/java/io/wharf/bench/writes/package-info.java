@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.bench.writes;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,168 @@
+package io.wharf.bench.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.Shipment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AnswerCheckerTest {
+    private static final long SECOND = 1_000_000_000;
+    private static final int BATCH = TableModel.BATCH_ROW_COUNT;
+    private static final Shape TOTALS =
+            Shape.createAggregate("totals", "", List.of(Column.STATUS), Column.COUNT, Column.CHARGE);
+    private static final Shape HEAVIEST =
+            Shape.createRows("heaviest", "", Column.SHIPMENT_ID, Column.WEIGHT).withTopRows(1, 5);
+
+    private final Dataset dataset = new Dataset(1, 10_000, 1000, false, true);
+    private final TableModel model = new TableModel(dataset);
+    private final int historyEnd = dataset.getHistoryEnd();
+
+    /** Batches 0 and 1 overlap, batch 2 follows both, and batch 3 is never sent. The MERGE is in flight throughout. */
+    @BeforeEach
+    void sendWrites() {
+        addBatch(10, 12);
+        addBatch(11, 13);
+        addBatch(14, 15);
+        model.addBatch();
+        model.getMergeCommit().markSent(SECOND);
+    }
+
+    @Test
+    void acceptsEverySnapshotOfASerialOrder() {
+        for (Dataset.Stage stage : List.of(Dataset.Stage.BEFORE_MERGE, Dataset.Stage.AFTER_MERGE)) {
+            for (Set<Integer> batches :
+                    List.of(Set.<Integer>of(), Set.of(0), Set.of(1), Set.of(0, 1), Set.of(0, 1, 2))) {
+                assertThat(checkRows(TOTALS, computeRows(TOTALS, stage, includeBatches(batches)), 16)
+                                .problem())
+                        .isNull();
+            }
+        }
+    }
+
+    @Test
+    void measuresAndLimitsStaleness() {
+        List<long[]> rows = computeRows(TOTALS, Dataset.Stage.BEFORE_MERGE, includeBatches(Set.of(0)));
+        assertThat(checkRows(TOTALS, rows, 16)).isEqualTo(new Verdict(null, 3 * SECOND));
+        assertThat(checkRows(TOTALS, rows, 19).problem()).isNotNull();
+    }
+
+    @Test
+    void rejectsImpossibleSnapshots() {
+        IntPredicate complete = includeBatches(Set.of(0, 1, 2));
+        Map<String, IntPredicate> faults = Map.of(
+                "a later commit without an earlier one", includeBatches(Set.of(0, 2)),
+                "a commit that was never sent", includeBatches(Set.of(0, 1, 2, 3)),
+                "part of a commit", complete.and(position -> position != historyEnd + 2 * BATCH + 7),
+                "a lost row of the history", complete.and(position -> position != 5));
+        faults.forEach((fault, visible) -> assertThat(
+                        checkRows(TOTALS, computeRows(TOTALS, Dataset.Stage.BEFORE_MERGE, visible), 16)
+                                .problem())
+                .as(fault)
+                .isNotNull());
+        List<long[]> partialMerge =
+                computeRows(TOTALS, Dataset.Stage.AFTER_MERGE, complete.and(position -> !dataset.isLate(position)));
+        assertThat(checkRows(TOTALS, partialMerge, 16).problem()).isNotNull();
+    }
+
+    @Test
+    void rejectsAnyChangedValueAndASplitGroup() {
+        List<long[]> rows = computeRows(TOTALS, Dataset.Stage.BEFORE_MERGE, includeBatches(Set.of(0, 1)));
+        for (long[] row : rows) {
+            for (int column = 0; column < row.length; column++) {
+                row[column]++;
+                assertThat(checkRows(TOTALS, rows, 16).problem()).isNotNull();
+                row[column]--;
+            }
+        }
+        rows.getFirst()[1]--;
+        rows.add(new long[] {rows.getFirst()[0], 1, 0});
+        assertThat(checkRows(TOTALS, rows, 16).problem()).contains("duplicate");
+    }
+
+    @Test
+    void rejectsWrongTopRowsAndTopGroups() {
+        for (Shape shape : List.of(HEAVIEST, TOTALS.withTopRows(2, 5))) {
+            List<long[]> rows = computeRows(shape, Dataset.Stage.BEFORE_MERGE, position -> position < historyEnd);
+            rows.sort(Comparator.comparingLong(row -> -row[shape.sortColumn()]));
+            assertThat(checkRows(shape, rows.subList(0, 5), 5).problem()).isNull();
+            assertThat(checkRows(shape, rows.subList(1, 6), 5).problem()).isNotNull();
+            assertThat(checkRows(shape, rows.subList(0, 4), 5).problem()).isNotNull();
+            assertThat(checkRows(shape, rows.subList(0, 5).reversed(), 5).problem())
+                    .contains("order");
+        }
+    }
+
+    @Test
+    void rejectsLostAndRepeatedIncrements() {
+        Counter counter = new Counter();
+        counter.addSentCount(3);
+        counter.markAcknowledged(SECOND);
+        counter.markAcknowledged(2 * SECOND);
+        Observation observation = new Observation(3 * SECOND, 4 * SECOND, 0);
+        assertThat(LongStream.range(0, 5)
+                        .filter(value -> counter.checkValue(value, observation).problem() == null))
+                .containsExactly(2L, 3L);
+    }
+
+    @Test
+    void requiresEveryAcknowledgedWriteInTheReconciliation() {
+        ScanChecker checker = new ScanChecker(model, Reconciliation.SHAPE);
+        Observation observation = new Observation(16 * SECOND, 17 * SECOND, 0);
+        Answer complete = new Answer(
+                computeRows(Reconciliation.SHAPE, Dataset.Stage.AFTER_MERGE, includeBatches(Set.of(0, 1, 2))));
+        Answer incomplete =
+                new Answer(computeRows(Reconciliation.SHAPE, Dataset.Stage.AFTER_MERGE, includeBatches(Set.of(0, 1))));
+        assertThat(checker.checkAnswer(complete, observation).problem()).isNull();
+        assertThat(checker.checkAnswer(incomplete, observation).problem()).isNotNull();
+    }
+
+    private void addBatch(int sendSecond, int acknowledgementSecond) {
+        Commit commit = model.addBatch().commit();
+        commit.markSent(sendSecond * SECOND);
+        commit.markAcknowledged(acknowledgementSecond * SECOND);
+    }
+
+    private IntPredicate includeBatches(Set<Integer> batches) {
+        return position -> position < historyEnd || batches.contains((position - historyEnd) / BATCH);
+    }
+
+    private Verdict checkRows(Shape shape, List<long[]> rows, int sendSecond) {
+        Observation observation = new Observation(sendSecond * SECOND, sendSecond * SECOND + 1, 5 * SECOND);
+        return new AnswerChecker(model)
+                .checkAnswer(shape, Selection.selectRange(0, historyEnd + 4 * BATCH), new Answer(rows), observation);
+    }
+
+    /** Evaluates the query directly, without fingerprints. */
+    private List<long[]> computeRows(Shape shape, Dataset.Stage stage, IntPredicate visible) {
+        Map<List<Long>, long[]> groups = new LinkedHashMap<>();
+        Shipment shipment = new Shipment(dataset);
+        int keyCount = shape.keys().size();
+        for (int position = 0; position < historyEnd + 4 * BATCH; position++) {
+            if (visible.test(position) && shipment.moveToRow(position, stage)) {
+                List<Long> keys = shape.keys().stream()
+                        .map(column -> column.getCode(shipment))
+                        .toList();
+                long[] row = groups.computeIfAbsent(
+                        keys,
+                        _ -> Arrays.copyOf(
+                                keys.stream().mapToLong(Long::longValue).toArray(),
+                                keyCount + shape.sums().size()));
+                for (int index = keyCount; index < row.length; index++) {
+                    row[index] += shape.sums().get(index - keyCount).getCode(shipment);
+                }
+            }
+        }
+        return new ArrayList<>(groups.values());
+    }
+}
