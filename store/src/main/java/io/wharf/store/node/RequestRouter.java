@@ -71,7 +71,7 @@ final class RequestRouter implements AutoCloseable {
 
     /** Returns the number of requests of each kind, and as {@code client_requests} the sum of the kinds that clients send. */
     Map<String, Long> getCounters() {
-        Map<String, Long> counters = new TreeMap<>();
+        Map<String, Long> counters = new TreeMap<>(writeLoop.getCounters());
         requestCounts.forEach((operation, count) -> {
             counters.put(operation.name().toLowerCase(Locale.ROOT), count.sum());
             switch (operation) {

@@ -6,9 +6,11 @@ import io.wharf.store.proto.Request;
 import io.wharf.store.replica.NodeReplicas;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** The thread that applies all changes of a node. The requests that arrive during one sync share the next. */
@@ -22,6 +24,8 @@ final class WriteLoop implements AutoCloseable {
     private final Consumer<Throwable> failureHandler;
     private final BlockingQueue<Entry> queue = new LinkedBlockingQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final LongAdder batchCount = new LongAdder();
+    private final LongAdder batchNanos = new LongAdder();
     private final Thread thread;
 
     /** After any failure the loop ends and calls {@code failureHandler}: memory may no longer match the disk. */
@@ -40,6 +44,11 @@ final class WriteLoop implements AutoCloseable {
         return queue.add(new Entry(request, sizeBytes, replyConsumer));
     }
 
+    /** Returns the number of batches and their total duration, syncs included. */
+    Map<String, Long> getCounters() {
+        return Map.of("write_batches", batchCount.sum(), "write_microseconds", batchNanos.sum() / 1000);
+    }
+
     private void processBatches() {
         try {
             while (true) {
@@ -53,7 +62,10 @@ final class WriteLoop implements AutoCloseable {
                     requests.add(entry.request());
                     batchBytes += entry.sizeBytes();
                 }
+                long startNanos = System.nanoTime();
                 List<Reply> replies = replicas.processWrites(requests);
+                batchNanos.add(System.nanoTime() - startNanos);
+                batchCount.increment();
                 queuedBytes.addAndGet(-batchBytes);
                 for (int i = 0; i < entries.size(); i++) {
                     entries.get(i).replyConsumer().accept(replies.get(i));

@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** The recent write ids that each value carries, by which a retried write learns whether it already took effect. */
 final class Lineage {
-    private static final int MAX_ANCESTOR_COUNT = 16;
+    private static final int MAX_ANCESTOR_COUNT = 64;
 
     private Lineage() {}
 

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class Proposer {
     private static final int MAX_RESERVATION_COUNT = 10_000;
 
+    /** A rejected proposer skips this many ballots, since its rival uses more of them during the backoff. */
+    private static final int COUNTER_LEAD = 64;
+
     /** A read lets a concurrent write finish for this many attempts before it pre-empts the writer. */
     private static final int PASSIVE_READ_COUNT = 5;
 
@@ -74,6 +77,11 @@ public final class Proposer {
                 continue;
             }
             Optional<Ballot> ownWrite = Lineage.findOwnWrite(promise.current(), attempts, promise.purgedEpoch());
+            if (ownWrite.isEmpty() && promise.isChosen()) {
+                // A chosen value with a higher ballot that does not descend from an attempt has superseded it for good.
+                Ballot chosenBallot = promise.current().getBallot();
+                attempts.removeIf(attempt -> Records.isHigher(chosenBallot, attempt));
+            }
             if (ownWrite.isEmpty() && write.condition().test(promise.current())) {
                 attempts.add(promise.ballot());
                 KeyRecord record = KeyRecord.newBuilder()
@@ -208,7 +216,7 @@ public final class Proposer {
         for (Response response : round.responses()) {
             Reply reply = response.reply();
             if (reply.getCode() == Reply.Code.OLD_BALLOT) {
-                ballotCounter.accumulateAndGet(reply.getPromisedBallot().getCounter(), Math::max);
+                ballotCounter.accumulateAndGet(reply.getPromisedBallot().getCounter() + COUNTER_LEAD, Math::max);
             } else if (reply.getCode() == Reply.Code.OLD_EPOCH) {
                 highestEpoch =
                         Math.max(highestEpoch, reply.getStatus().getState().getEpoch());

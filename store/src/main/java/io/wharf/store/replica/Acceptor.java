@@ -9,7 +9,6 @@ import io.wharf.store.proto.Ballot;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.Prepare;
-import io.wharf.store.proto.Purge;
 import io.wharf.store.proto.ReplicaStatus;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Reply.Code;
@@ -61,9 +60,7 @@ final class Acceptor {
             case INSTALL_RECORDS -> {
                 return installRecords(request.getInstallRecords().getRecordsList());
             }
-            case PREPARE_PURGE -> {
-                return preparePurge(request.getPreparePurge());
-            }
+            case PREPARE_PURGE_EPOCH -> preparePurge(request.getPreparePurgeEpoch());
             case RESOLVE_BLOB -> {
                 return resolveBlob(request.getResolveBlob());
             }
@@ -206,18 +203,11 @@ final class Acceptor {
                 && !promises.containsKey(current.getKey());
     }
 
-    /** Fences the ballots that the tombstones have superseded, and replies with the tombstones that this replica has. */
-    private Reply.Builder preparePurge(Purge purge) {
-        raiseEpoch(purge.getEpoch());
-        setState(mergePurgeEpochs(purge.getEpoch(), 0));
+    /** Fences the ballots that the tombstones have superseded. */
+    private void preparePurge(long epoch) {
+        raiseEpoch(epoch);
+        setState(mergePurgeEpochs(epoch, 0));
         status = status.toBuilder().setGeneration(status.getGeneration() + 1).build();
-        Reply.Builder reply = createReply(Code.OK);
-        for (KeyRecord tombstone : purge.getTombstonesList()) {
-            if (table.getRecord(tombstone.getKey()).getBallot().equals(tombstone.getBallot())) {
-                reply.addRecords(tombstone);
-            }
-        }
-        return reply;
     }
 
     private void applyFence(Fence fence) {

@@ -75,7 +75,7 @@ public final class NodeReplicas {
                     ADOPT_PURGED_EPOCH,
                     START_VOTING,
                     MARK_COMPLETE,
-                    PREPARE_PURGE,
+                    PREPARE_PURGE_EPOCH,
                     PURGE -> true;
             default -> false;
         };
@@ -150,7 +150,7 @@ public final class NodeReplicas {
                     WRITE_BLOCKS,
                     RESOLVE_BLOB,
                     MARK_COMPLETE,
-                    PREPARE_PURGE,
+                    PREPARE_PURGE_EPOCH,
                     PURGE -> true;
             default -> false;
         };

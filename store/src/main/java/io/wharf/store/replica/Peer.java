@@ -74,6 +74,14 @@ record Peer(ShardClient shard, int node, ReplicaStatus status) {
         shard.requireReply(node, request.setGuard(createGuard().setGeneration(status.getGeneration())));
     }
 
+    /** Sends a request under the conditions of both {@link #callIfUnfenced} and {@link #callInGeneration}. */
+    void callIfUnchanged(Request.Builder request) {
+        shard.requireReply(
+                node,
+                request.setGuard(
+                        createGuard().setFenceCount(status.getFenceCount()).setGeneration(status.getGeneration())));
+    }
+
     /** Fences the replica and returns it with its new status. */
     Peer applyFence(Fence.Builder fence) {
         return new Peer(

@@ -3,6 +3,7 @@ package io.wharf.store.replica;
 import com.google.common.collect.Lists;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.Purge;
+import io.wharf.store.proto.RecordList;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.ShardLayout;
@@ -40,19 +41,21 @@ final class TombstonePurge {
             }
             return;
         }
-        List<KeyRecord> confirmed = new ArrayList<>();
-        for (List<KeyRecord> batch : Lists.partition(tombstones, TOMBSTONES_PER_REQUEST)) {
-            List<KeyRecord> held = batch;
-            for (Peer replica : replicas.values()) {
-                held = replica.callIfUnfenced(shard.createRequest().setPreparePurge(createPurge(epoch, held)))
-                        .getRecordsList();
-            }
-            confirmed.addAll(held);
+        for (Peer replica : replicas.values()) {
+            tombstones = selectHeldTombstones(replica, tombstones);
         }
-        for (List<KeyRecord> batch : Lists.partition(confirmed, TOMBSTONES_PER_REQUEST)) {
+        if (tombstones.isEmpty()) {
+            return;
+        }
+        replicas.values()
+                .forEach(
+                        replica -> replica.callIfUnchanged(shard.createRequest().setPreparePurgeEpoch(epoch)));
+        for (List<KeyRecord> batch : Lists.partition(tombstones, TOMBSTONES_PER_REQUEST)) {
+            Purge purge =
+                    Purge.newBuilder().setEpoch(epoch).addAllTombstones(batch).build();
             replicas.values()
                     .forEach(replica ->
-                            replica.callIfUnfenced(shard.createRequest().setPurge(createPurge(epoch, batch))));
+                            replica.callIfUnfenced(shard.createRequest().setPurge(purge)));
         }
     }
 
@@ -61,7 +64,19 @@ final class TombstonePurge {
                 .getRecordsList();
     }
 
-    private static Purge.Builder createPurge(long epoch, List<KeyRecord> tombstones) {
-        return Purge.newBuilder().setEpoch(epoch).addAllTombstones(tombstones);
+    private static List<KeyRecord> selectHeldTombstones(Peer replica, List<KeyRecord> tombstones) {
+        List<KeyRecord> held = new ArrayList<>();
+        for (List<KeyRecord> batch : Lists.partition(tombstones, TOMBSTONES_PER_REQUEST)) {
+            RecordList.Builder keys = RecordList.newBuilder().addAllRecords(batch);
+            List<KeyRecord> records = replica.queryReplica(
+                            replica.shard().createRequest().setFetchRecords(keys))
+                    .getRecordsList();
+            for (int i = 0; i < records.size(); i++) {
+                if (records.get(i).getBallot().equals(batch.get(i).getBallot())) {
+                    held.add(batch.get(i));
+                }
+            }
+        }
+        return held;
     }
 }

@@ -72,7 +72,7 @@ final class LocalStorageCluster implements AutoCloseable {
     }
 
     void awaitUp(int node) {
-        await().atMost(Duration.ofSeconds(60)).until(() -> getStatus(node).state() == StorageNodeStatus.State.UP);
+        await().atMost(Duration.ofMinutes(1)).until(() -> getStatus(node).state() == StorageNodeStatus.State.UP);
     }
 
     @Override

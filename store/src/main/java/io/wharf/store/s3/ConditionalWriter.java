@@ -1,0 +1,106 @@
+package io.wharf.store.s3;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.wharf.store.StoreUnavailableException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Single-request writes. A conditional PUT is not idempotent: after a lost response, the SDK's retry is refused because
+ * of the first attempt. So each write stores a unique id in the object's metadata, by which it recognises itself.
+ */
+final class ConditionalWriter {
+    private static final String WRITE_ID_FIELD = "wharf-write-id";
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_CONFLICT_COUNT = 8;
+    private static final int CONFLICT = 409;
+    private static final int PRECONDITION_FAILED = 412;
+
+    private final S3Client client;
+    private final String bucket;
+    private final boolean isCompatibleServer;
+
+    ConditionalWriter(S3Client client, S3Config config) {
+        this.isCompatibleServer = config.endpoint() != null;
+        this.client = client;
+        this.bucket = config.bucket();
+    }
+
+    String putUnconditionally(String key, ByteString content) {
+        return client.putObject(request -> request.bucket(bucket).key(key), createBody(content))
+                .eTag();
+    }
+
+    Optional<String> putIfAbsent(String key, ByteString content) {
+        return putConditionally(key, PutObjectRequest.builder().ifNoneMatch("*"), content);
+    }
+
+    Optional<String> putIfMatch(String key, String expectedEtag, ByteString content) {
+        // MinIO before September 2025 ignores If-Match on a missing key.
+        return fetchMetadata(key)
+                .flatMap(_ -> putConditionally(key, PutObjectRequest.builder().ifMatch(expectedEtag), content));
+    }
+
+    private Optional<String> putConditionally(String key, PutObjectRequest.Builder request, ByteString content) {
+        String writeId = UUID.randomUUID().toString();
+        request.bucket(bucket).key(key).metadata(Map.of(WRITE_ID_FIELD, writeId));
+        request.overrideConfiguration(configuration -> {
+            if (content.size() <= FileUploader.MIN_PART_BYTES) {
+                configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT);
+            }
+            if (isCompatibleServer) {
+                // MinIO closes the connection after a 412 without saying so, which would fail the next request on it.
+                configuration.putHeader("Connection", "close");
+            }
+        });
+        boolean wasRepeated = false;
+        for (int conflictCount = 0; ; conflictCount++) {
+            try {
+                return Optional.of(
+                        client.putObject(request.build(), createBody(content)).eTag());
+            } catch (S3Exception e) {
+                wasRepeated |= e.numAttempts() != null && e.numAttempts() > 1;
+                if (e.statusCode() == PRECONDITION_FAILED || e instanceof NoSuchKeyException) {
+                    return wasRepeated ? Optional.of(findOwnWrite(key, writeId, e)) : Optional.empty();
+                }
+                if (e.statusCode() != CONFLICT || conflictCount == MAX_CONFLICT_COUNT) {
+                    throw e;
+                }
+                // A conflict with a concurrent request decides nothing.
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5L << conflictCount));
+            }
+        }
+    }
+
+    /** If the object is another writer's, it may have replaced this write, so the outcome stays unknown. */
+    private String findOwnWrite(String key, String writeId, S3Exception refusal) {
+        return fetchMetadata(key)
+                .filter(object -> writeId.equals(object.metadata().get(WRITE_ID_FIELD)))
+                .map(HeadObjectResponse::eTag)
+                .orElseThrow(() -> new StoreUnavailableException(
+                        "the outcome of the repeated write of key " + key + " is unknown", refusal));
+    }
+
+    private Optional<HeadObjectResponse> fetchMetadata(String key) {
+        try {
+            return Optional.of(client.headObject(request -> request.bucket(bucket)
+                    .key(key)
+                    .overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))));
+        } catch (NoSuchKeyException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static RequestBody createBody(ByteString content) {
+        return RequestBody.fromContentProvider(content::newInput, content.size(), "application/octet-stream");
+    }
+}

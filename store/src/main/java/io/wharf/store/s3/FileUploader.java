@@ -1,0 +1,89 @@
+package io.wharf.store.s3;
+
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+
+/** Uploads a file in one request, or a large one in concurrent parts. */
+final class FileUploader {
+    static final long MIN_PART_BYTES = 16 << 20;
+
+    private static final int MAX_PART_COUNT = 10_000;
+    private static final int CONCURRENT_PART_COUNT = 4;
+
+    private FileUploader() {}
+
+    /** Returns the object's ETag. */
+    static String uploadFile(S3Client client, String bucket, String key, Path sourceFile) {
+        long sizeBytes;
+        try {
+            sizeBytes = Files.size(sourceFile);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (sizeBytes <= MIN_PART_BYTES) {
+            return client.putObject(request -> request.bucket(bucket).key(key), sourceFile)
+                    .eTag();
+        }
+        long partBytes = Math.max(MIN_PART_BYTES, Math.ceilDiv(sizeBytes, MAX_PART_COUNT));
+        String uploadId = client.createMultipartUpload(
+                        request -> request.bucket(bucket).key(key))
+                .uploadId();
+        try {
+            List<CompletedPart> parts = IntStream.rangeClosed(1, (int) Math.ceilDiv(sizeBytes, partBytes))
+                    .boxed()
+                    .gather(Gatherers.mapConcurrent(CONCURRENT_PART_COUNT, partNumber -> {
+                        long offset = (partNumber - 1) * partBytes;
+                        String etag = client.uploadPart(
+                                        request -> request.bucket(bucket)
+                                                .key(key)
+                                                .uploadId(uploadId)
+                                                .partNumber(partNumber),
+                                        createBody(sourceFile, offset, Math.min(partBytes, sizeBytes - offset)))
+                                .eTag();
+                        return CompletedPart.builder()
+                                .partNumber(partNumber)
+                                .eTag(etag)
+                                .build();
+                    }))
+                    .toList();
+            return client.completeMultipartUpload(request -> request.bucket(bucket)
+                            .key(key)
+                            .uploadId(uploadId)
+                            .multipartUpload(upload -> upload.parts(parts)))
+                    .eTag();
+        } catch (RuntimeException e) {
+            try {
+                client.abortMultipartUpload(
+                        request -> request.bucket(bucket).key(key).uploadId(uploadId));
+            } catch (SdkException abortFailure) {
+                e.addSuppressed(abortFailure);
+            }
+            throw e;
+        }
+    }
+
+    private static RequestBody createBody(Path sourceFile, long offset, long length) {
+        ByteSource part = MoreFiles.asByteSource(sourceFile).slice(offset, length);
+        return RequestBody.fromContentProvider(
+                () -> {
+                    try {
+                        return part.openStream();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                length,
+                "application/octet-stream");
+    }
+}

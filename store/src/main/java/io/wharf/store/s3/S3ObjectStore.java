@@ -1,0 +1,207 @@
+package io.wharf.store.s3;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.store.ByteRanges;
+import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreUnavailableException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** {@link ObjectStore} on a general purpose S3 bucket. The SDK retries throttled and failed requests. */
+public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    /** "Expect: 100-continue" costs a round trip. Without it, the refusal of a large body arrives as a connection reset. */
+    private static final long EXPECT_CONTINUE_BYTES = 64 << 10;
+
+    private final S3Config config;
+    private final S3Client client;
+    private final ConditionalWriter writer;
+
+    S3ObjectStore(S3Config config, S3Client client) {
+        this.config = config;
+        this.client = client;
+        this.writer = new ConditionalWriter(client, config);
+    }
+
+    /**
+     * Connects to the bucket and probes its conditional writes.
+     *
+     * @throws IllegalStateException if the server does not enforce them
+     */
+    public static S3ObjectStore openStore(S3Config config) {
+        S3ObjectStore store =
+                new S3ObjectStore(config, createClientBuilder(config).build());
+        try {
+            ConditionalWriteProbe.verifyStore(store, config.toString());
+        } catch (RuntimeException e) {
+            store.close();
+            throw e;
+        }
+        return store;
+    }
+
+    static S3ClientBuilder createClientBuilder(S3Config config) {
+
+        S3ClientBuilder builder = S3Client.builder()
+                .region(Region.of(config.region()))
+                .serviceConfiguration(service -> service.expectContinueThresholdInBytes(EXPECT_CONTINUE_BYTES));
+        if (config.endpoint() != null) {
+            // Compatible servers differ in their support of virtual hosts and of trailing checksums.
+            builder.endpointOverride(config.endpoint())
+                    .forcePathStyle(true)
+                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED);
+        }
+        if (config.accessKeyId() != null) {
+            builder.credentialsProvider(StaticCredentialsProvider.create(
+                    AwsBasicCredentials.create(config.accessKeyId(), config.secretAccessKey())));
+        }
+        return builder;
+    }
+
+    @Override
+    public String putObject(String key, ByteString content) {
+        return callStore(key, () -> writer.putUnconditionally(qualifyKey(key), content));
+    }
+
+    @Override
+    public void putFile(String key, Path sourceFile) {
+        callStore(key, () -> FileUploader.uploadFile(client, config.bucket(), qualifyKey(key), sourceFile));
+    }
+
+    @Override
+    public Optional<String> putObjectIfAbsent(String key, ByteString content) {
+        return callStore(key, () -> writer.putIfAbsent(qualifyKey(key), content));
+    }
+
+    @Override
+    public Optional<String> putObjectIfMatch(String key, String expectedEtag, ByteString content) {
+        return callStore(key, () -> writer.putIfMatch(qualifyKey(key), expectedEtag, content));
+    }
+
+    @Override
+    public Optional<StoredObject> getObject(String key) {
+        return readKey(key, () -> {
+            ResponseBytes<GetObjectResponse> response =
+                    client.getObjectAsBytes(createGetRequest(key).build());
+            return new StoredObject(
+                    UnsafeByteOperations.unsafeWrap(response.asByteArrayUnsafe()),
+                    response.response().eTag());
+        });
+    }
+
+    @Override
+    public Optional<ByteString> getRange(String key, long offset, int length) {
+        int byteCount = ByteRanges.clampLength(Long.MAX_VALUE, offset, length);
+        // HTTP has no empty range.
+        String range = "bytes=" + offset + "-" + (offset + Math.max(byteCount - 1, 0));
+        return readKey(key, () -> {
+            try {
+                byte[] bytes = client.getObjectAsBytes(
+                                createGetRequest(key).range(range).build())
+                        .asByteArrayUnsafe();
+                return ByteRanges.sliceContent(UnsafeByteOperations.unsafeWrap(bytes), 0, byteCount);
+            } catch (S3Exception e) {
+                if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                    return ByteString.EMPTY;
+                }
+                throw e;
+            }
+        });
+    }
+
+    @Override
+    public boolean getFile(String key, Path targetFile) {
+        ResponseTransformer<GetObjectResponse, Long> copier =
+                (_, input) -> Files.copy(input, targetFile, StandardCopyOption.REPLACE_EXISTING);
+        return readKey(key, () -> client.getObject(createGetRequest(key).build(), copier))
+                .isPresent();
+    }
+
+    @Override
+    public ObjectPage listObjects(String prefix, String startAfterKey, int maxKeyCount) {
+        List<ObjectSummary> objects = new ArrayList<>();
+        String continuationToken = null;
+        // S3 may return a truncated page that is short or even empty.
+        do {
+            String token = continuationToken;
+            ListObjectsV2Response page = callStore(
+                    prefix,
+                    () -> client.listObjectsV2(request -> request.bucket(config.bucket())
+                            .prefix(qualifyKey(prefix))
+                            .startAfter(
+                                    startAfterKey.compareTo(prefix) < 0 || startAfterKey.isEmpty()
+                                            ? null
+                                            : qualifyKey(startAfterKey))
+                            .continuationToken(token)
+                            .maxKeys(maxKeyCount - objects.size())));
+            page.contents()
+                    .forEach(object -> objects.add(new ObjectSummary(
+                            object.key().substring(config.keyPrefix().length()), object.size())));
+            continuationToken = page.isTruncated() ? page.nextContinuationToken() : null;
+        } while (continuationToken != null && objects.size() < maxKeyCount);
+        return new ObjectPage(objects, continuationToken != null);
+    }
+
+    @Override
+    public void deleteObject(String key) {
+        callStore(
+                key,
+                () -> client.deleteObject(
+                        request -> request.bucket(config.bucket()).key(qualifyKey(key))));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private GetObjectRequest.Builder createGetRequest(String key) {
+        return GetObjectRequest.builder().bucket(config.bucket()).key(qualifyKey(key));
+    }
+
+    private String qualifyKey(String key) {
+        return config.keyPrefix() + key;
+    }
+
+    private <T> Optional<T> readKey(String key, Supplier<T> read) {
+        return callStore(key, () -> {
+            try {
+                return Optional.of(read.get());
+            } catch (NoSuchKeyException e) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    @CanIgnoreReturnValue
+    private <T> T callStore(String key, Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (SdkException e) {
+            throw new StoreUnavailableException(
+                    "the request for key " + key + " of " + config + " failed: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.store.s3;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,266 @@
+package io.wharf.store.node;
+
+import static io.wharf.store.ObjectStoreContract.createRandomContent;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.wharf.store.ObjectStore;
+import io.wharf.store.ObjectStore.ObjectSummary;
+import io.wharf.store.StorageNodeStatus.State;
+import io.wharf.store.StoreFullException;
+import io.wharf.store.StoreUnavailableException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Faults of real nodes and disks. The simulation covers the interleavings. */
+class StorageFaultTest {
+    private static final int BLOB_BYTES = 2_500_000;
+    private static final ConditionFactory AWAIT = await().atMost(Duration.ofMinutes(1));
+
+    @TempDir
+    private Path directory;
+
+    private final Map<String, ByteString> expectedObjects = new TreeMap<>();
+    private LocalStorageCluster cluster;
+    private ObjectStore store;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new LocalStorageCluster(directory, 3);
+        store = cluster.createClient(Duration.ofSeconds(30));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    private void putObject(String key, int sizeBytes) {
+        expectedObjects.put(key, createRandomContent(sizeBytes));
+        assertThat(store.putObjectIfAbsent(key, expectedObjects.get(key))).isPresent();
+    }
+
+    private void putLogAndBlob(String prefix) {
+        IntStream.range(0, 20).forEach(slot -> putObject(prefix + "/log/%020d".formatted(slot), 30_000 + slot));
+        putObject(prefix + "/blob", BLOB_BYTES);
+    }
+
+    private void verifyObjects() {
+        assertThat(store.listAllObjects(""))
+                .extracting(ObjectSummary::key)
+                .containsExactlyElementsOf(expectedObjects.keySet());
+        expectedObjects.forEach((key, content) -> assertThat(
+                        content.equals(store.getObject(key).orElseThrow().content()))
+                .as(key)
+                .isTrue());
+    }
+
+    private Path getNodePath(int node) {
+        return cluster.getConfig(node).directory();
+    }
+
+    private List<Path> listFiles(int node, String subdirectory) throws IOException {
+        try (Stream<Path> files = Files.list(getNodePath(node).resolve(subdirectory))) {
+            return files.toList();
+        }
+    }
+
+    private void awaitBlobCount(int expectedCount) {
+        for (int node : List.of(0, 1, 2)) {
+            AWAIT.untilAsserted(() -> assertThat(listFiles(node, "blobs")).hasSize(expectedCount));
+        }
+    }
+
+    private void assertStaysRecovering(int node) {
+        AWAIT.during(Duration.ofSeconds(1)).until(() -> cluster.getStatus(node).state() == State.RECOVERING);
+    }
+
+    private static void copyTree(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+
+    private static void corruptFile(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    @Test
+    void commitsLogEntriesWithoutPreparingThem() {
+        putLogAndBlob("warm");
+        long prepareCount = cluster.getStatus(0).getCounter("prepare");
+        IntStream.range(20, 120).forEach(slot -> putObject("warm/log/%020d".formatted(slot), 100_000));
+        assertThat(cluster.getStatus(0).getCounter("prepare") - prepareCount).isLessThan(20);
+    }
+
+    @Test
+    void survivesLossOfEachDiskInTurn() throws IOException {
+        for (int node = 0; node < 3; node++) {
+            cluster.stopNode(node);
+            putLogAndBlob("without-" + node);
+            NodeDirectory.deleteTree(getNodePath(node));
+            cluster.startNodeAndAwaitUp(node);
+        }
+        verifyObjects();
+    }
+
+    @Test
+    void reclaimsDeletedObjectsAndKeepsOldDiskFromRestoringThem() throws IOException {
+        putLogAndBlob("deleted");
+        awaitBlobCount(1);
+        cluster.stopNode(2);
+        copyTree(getNodePath(2), directory.resolve("backup"));
+        cluster.startNodeAndAwaitUp(2);
+        expectedObjects.keySet().forEach(store::deleteObject);
+        expectedObjects.clear();
+        awaitBlobCount(0);
+        AWAIT.until(() -> cluster.getStatus(2).getCounter("purge") > 0);
+        putLogAndBlob("kept");
+
+        cluster.stopNode(2);
+        NodeDirectory.deleteTree(getNodePath(2));
+        copyTree(directory.resolve("backup"), getNodePath(2));
+        cluster.startNodeAndAwaitUp(2);
+        awaitBlobCount(1);
+        cluster.stopNode(0);
+        verifyObjects();
+    }
+
+    @Test
+    void restartsTwoNodesInTurnWhileThirdIsDead() throws IOException {
+        putLogAndBlob("before");
+        awaitBlobCount(1);
+        cluster.stopNode(0);
+        putLogAndBlob("degraded");
+        AWAIT.until(() -> cluster.getStatus(1).excludedNodes().contains(0)
+                && cluster.getStatus(2).excludedNodes().contains(0));
+        for (int node = 1; node < 3; node++) {
+            cluster.stopNode(node);
+            NodeDirectory.deleteTree(getNodePath(node));
+            cluster.startNodeAndAwaitUp(node);
+            verifyObjects();
+        }
+        cluster.startNodeAndAwaitUp(0);
+        cluster.stopNode(1);
+        verifyObjects();
+    }
+
+    @Test
+    void waitsForThirdNodeUnlessDiskIsTrusted() {
+        putLogAndBlob("before");
+        awaitBlobCount(1);
+        cluster.stopNode(0);
+        cluster.stopNode(1);
+        cluster.startNode(cluster.getConfig(1));
+        assertStaysRecovering(1);
+        ObjectStore shortTimeoutStore = cluster.createClient(Duration.ofMillis(200));
+        assertThatThrownBy(() -> shortTimeoutStore.getObject("before/blob"))
+                .isInstanceOf(StoreUnavailableException.class);
+
+        cluster.stopNode(1);
+        cluster.startNode(cluster.getConfig(1).withTrustDisk(true));
+        cluster.awaitUp(1);
+        verifyObjects();
+    }
+
+    @Test
+    void refusesTwoEmptyDisksEvenIfTrusted() throws IOException {
+        cluster.stopNode(0);
+        cluster.stopNode(1);
+        for (int node = 0; node < 2; node++) {
+            NodeDirectory.deleteTree(getNodePath(node));
+            cluster.startNode(cluster.getConfig(node).withTrustDisk(true));
+            assertStaysRecovering(node);
+        }
+        assertStaysRecovering(0);
+    }
+
+    @Test
+    void refusesToFormatOrReassignUsedDirectory() {
+        cluster.stopNode(0);
+        StorageNodeConfig config = cluster.getConfig(0);
+        assertThatThrownBy(() -> StorageNode.formatDirectory(config)).hasMessageContaining("already holds");
+        assertThatThrownBy(
+                        () -> cluster.startNode(new StorageNodeConfig(config.directory(), 1, config.nodeAddresses())))
+                .hasMessageContaining("node 0 of 3");
+    }
+
+    @Test
+    void repairsCorruptAndMissingBlobsAndRemovesUnreferencedOnes() throws IOException {
+        putObject("blob", BLOB_BYTES);
+        awaitBlobCount(1);
+        Path goodCopy = listFiles(0, "blobs").getFirst();
+        Path corruptCopy = listFiles(1, "blobs").getFirst();
+        Path missingCopy = listFiles(2, "blobs").getFirst();
+        corruptFile(corruptCopy);
+        Files.delete(missingCopy);
+        verifyObjects();
+        AWAIT.until(() -> Files.mismatch(goodCopy, corruptCopy) == -1 && Files.exists(missingCopy));
+
+        assertThat(store.putObjectIfAbsent("blob", createRandomContent(BLOB_BYTES + 1)))
+                .isEmpty();
+        awaitBlobCount(1);
+        verifyObjects();
+    }
+
+    @Test
+    void rebuildsCorruptRecords() throws IOException {
+        putLogAndBlob("before");
+        // Opening the database moves its log into table and blob files.
+        cluster.stopNode(0);
+        cluster.startNodeAndAwaitUp(0);
+        cluster.stopNode(0);
+        Path contentFile = listFiles(0, "records").stream()
+                .filter(file -> file.toString().endsWith(".blob"))
+                .findFirst()
+                .orElseThrow();
+        corruptFile(contentFile);
+        byte[] corruptBytes = Files.readAllBytes(contentFile);
+        cluster.startNode(cluster.getConfig(0));
+        AWAIT.until(() -> !Files.exists(contentFile) || !Arrays.equals(Files.readAllBytes(contentFile), corruptBytes));
+        cluster.awaitUp(0);
+        cluster.stopNode(1);
+        verifyObjects();
+    }
+
+    @Test
+    void refusesWritesOnFullDisksButReadsAndDeletes() {
+        putLogAndBlob("before");
+        awaitBlobCount(1);
+        for (int node = 0; node < 2; node++) {
+            cluster.stopNode(node);
+            cluster.startNode(cluster.getConfig(node).withReservedBytes(Long.MAX_VALUE));
+            cluster.awaitUp(node);
+            if (node == 0) {
+                // One full disk costs no availability.
+                putLogAndBlob("one-full");
+            }
+        }
+        for (int sizeBytes : new int[] {10, BLOB_BYTES}) {
+            assertThatThrownBy(() -> store.putObject("refused", createRandomContent(sizeBytes)))
+                    .isInstanceOf(StoreFullException.class);
+        }
+        store.deleteObject("before/blob");
+        assertThat(store.getObject("before/blob")).isEmpty();
+        assertThat(store.getObject("one-full/blob")).isPresent();
+    }
+}

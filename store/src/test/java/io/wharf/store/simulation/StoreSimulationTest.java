@@ -1,0 +1,77 @@
+package io.wharf.store.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.store.simulation.StoreSimulation.Summary;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The properties {@code wharf.simulation.seeds} and {@code wharf.simulation.firstSeed} select the seeds. */
+class StoreSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("wharf.simulation.firstSeed", 0);
+    private static final long SEED_COUNT = Long.getLong("wharf.simulation.seeds", 100);
+    private static final int MAX_PLANTED_BUG_SEED_COUNT = 3000;
+
+    /** Runs the loop on a virtual thread too, which makes switching to its coroutines cheap. */
+    private static Summary runSeed(long seed, PlantedBug bug) {
+        try {
+            return CompletableFuture.supplyAsync(
+                            () -> new StoreSimulation(seed, bug).runSimulation(), Thread::startVirtualThread)
+                    .join();
+        } catch (CompletionException e) {
+            throw new AssertionError(
+                    "seed " + seed + " failed; repeat it with -Dwharf.simulation.firstSeed=" + seed
+                            + " -Dwharf.simulation.seeds=1",
+                    e.getCause());
+        }
+    }
+
+    @Test
+    void staysLinearizableAndRecovers() {
+        List<Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> runSeed(seed, PlantedBug.NONE))
+                .toList();
+        System.out.printf(
+                "%d seeds: %d operations, %d disk faults, %d restarts under exclusion%n",
+                SEED_COUNT,
+                summaries.stream().mapToLong(Summary::operationCount).sum(),
+                summaries.stream().mapToLong(Summary::diskFaultCount).sum(),
+                summaries.stream().mapToLong(Summary::restartsUnderExclusion).sum());
+        assertThat(summaries.stream()
+                        .mapToLong(Summary::operationCount)
+                        .average()
+                        .orElseThrow())
+                .isGreaterThan(20);
+    }
+
+    @Test
+    void repeatsRunOfSameSeed() {
+        assertThat(runSeed(7, PlantedBug.NONE)).isEqualTo(runSeed(7, PlantedBug.NONE));
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    void findsPlantedBug(PlantedBug bug) {
+        OptionalLong failingSeed = LongStream.range(0, MAX_PLANTED_BUG_SEED_COUNT)
+                .filter(seed -> violatesLinearizability(seed, bug))
+                .findFirst();
+        System.out.println(bug + " is found by seed " + failingSeed);
+        assertThat(failingSeed).isPresent();
+    }
+
+    private static boolean violatesLinearizability(long seed, PlantedBug bug) {
+        try {
+            var _ = runSeed(seed, bug);
+            return false;
+        } catch (AssertionError e) {
+            return e.getCause() instanceof StoreSimulation.LinearizabilityError;
+        }
+    }
+}
