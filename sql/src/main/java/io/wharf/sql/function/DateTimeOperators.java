@@ -15,16 +15,16 @@ final class DateTimeOperators {
     private DateTimeOperators() {}
 
     static void defineAll(Registry registry) {
-        defineCommutative(
-                registry,
-                "+",
-                "date",
-                "int4",
-                "date",
-                "{0} + {1}",
-                (call, date, days) -> addDays(call.getLong(date), call.getLong(days)));
+        // DuckDB's range of dates is wider than PostgreSQL's.
+        String isLarge = " NOT BETWEEN -1000000 AND 1000000";
+        registry.define("+(date, int4) -> date")
+                .withSql("{0} + {1}", "{1}" + isLarge)
+                .withJava(call -> addDays(call.getLong(0), call.getLong(1)));
+        registry.define("+(int4, date) -> date")
+                .withSql("{0} + {1}", "{0}" + isLarge)
+                .withJava(call -> addDays(call.getLong(1), call.getLong(0)));
         registry.define("-(date, int4) -> date")
-                .withSql("{0} - {1}")
+                .withSql("{0} - {1}", "{1}" + isLarge)
                 .withJava(call -> addDays(call.getLong(0), -call.getLong(1)));
         registry.define("-(date, date) -> int4")
                 .withSql("{0} - {1}", "isinf({0}) OR isinf({1})")

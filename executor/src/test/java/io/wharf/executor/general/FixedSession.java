@@ -1,0 +1,48 @@
+package io.wharf.executor.general;
+
+import io.wharf.data.SessionContext;
+import java.time.ZoneId;
+import java.util.List;
+
+/** A session with a chosen time zone, whose clock stands at 1970. */
+record FixedSession(ZoneId getTimeZone) implements SessionContext {
+    @Override
+    public long getTransactionStartMicros() {
+        return 0;
+    }
+
+    @Override
+    public long getStatementStartMicros() {
+        return 0;
+    }
+
+    @Override
+    public String getUserName() {
+        return "admin";
+    }
+
+    @Override
+    public String getDatabaseName() {
+        return "wharf";
+    }
+
+    @Override
+    public int getProcessId() {
+        return 1;
+    }
+
+    @Override
+    public List<String> getSearchPath() {
+        return List.of("public");
+    }
+
+    @Override
+    public String findSetting(String name) {
+        return null;
+    }
+
+    @Override
+    public void changeSetting(String name, String value, boolean transactionLocal) {
+        throw new UnsupportedOperationException(name);
+    }
+}

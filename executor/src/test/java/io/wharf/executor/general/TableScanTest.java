@@ -1,0 +1,101 @@
+package io.wharf.executor.general;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.data.SqlType;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Scans a table of three files, with ids 1 to 30,000, and a tail with ids 30,001 to 30,100. */
+class TableScanTest {
+    private TestDatabase database;
+
+    @BeforeEach
+    void createTable(@TempDir Path directory) {
+        database = new TestDatabase(directory, settings -> settings);
+        database.executeStatement("CREATE TABLE t (id int PRIMARY KEY, code text, day date)");
+        for (int first = 1; first <= 30_001; first += TestDatabase.FILE_ROW_COUNT) {
+            database.executeStatement(
+                    "INSERT INTO t SELECT i, i, date '2020-01-01' + i / 1000 FROM generate_series(%d, least(%d + 9999, 30100)) i"
+                            .formatted(first, first));
+        }
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    @Test
+    void appliesDeletesAndUpdatesToFilesAndTail() {
+        database.executeStatement("DELETE FROM t WHERE id % 10 = 0 AND id > 10000");
+        database.executeStatement("UPDATE t SET code = 'new' WHERE id IN (1, 15001, 30001)");
+        assertThat(database.runQuery("SELECT count(*) FROM t")).isEqualTo("28090");
+        assertThat(database.runQuery(
+                        "SELECT id, code FROM t WHERE id IN (1, 2, 10000, 10010, 15001, 30001, 30010) ORDER BY id"))
+                .isEqualTo("1|new; 2|2; 10000|10000; 15001|new; 30001|new");
+    }
+
+    @Test
+    void readsMissingValueOfAddedColumn() {
+        database.addColumn("t", "amount", SqlType.NUMERIC, "1.50");
+        database.executeStatement("UPDATE t SET amount = 2 WHERE id <= 5000");
+        assertThat(database.runQuery("SELECT amount, count(*) FROM t GROUP BY 1 ORDER BY 1"))
+                .isEqualTo("1.50|25100; 2|5000");
+    }
+
+    @Test
+    void evaluatesNoExpressionOnDeletedRows() {
+        database.executeStatement(
+                "INSERT INTO t SELECT i, CASE WHEN i = 40001 THEN 'bad' ELSE '1' END FROM generate_series(40000, 45000) i");
+        database.executeStatement("INSERT INTO t VALUES (50000, 'bad')");
+        database.executeStatement("DELETE FROM t WHERE code = 'bad' OR id IN (7, 30007)");
+        assertThat(database.runQuery("SELECT count(*) FROM t WHERE code::int = 1"))
+                .isEqualTo("5001");
+        assertThat(database.runQuery("SELECT count(*) FROM t WHERE 1 / (id - 7) = 1"))
+                .isEqualTo("1");
+        assertThat(database.runQuery(
+                        "SELECT count(*) FROM (SELECT 1 / (id - 30007) AS q FROM t) s WHERE q = 1 AND q < 5"))
+                .isEqualTo("1");
+        assertThat(database.runQuery("SELECT count(*) FROM t a JOIN t b ON a.id = b.code::int WHERE a.id = 1"))
+                .isEqualTo("5001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            t WHERE id = 10000;                                 2; 1
+            t WHERE 10000 < id;                                 3; 20100
+            t WHERE id BETWEEN 10000 AND 10001;                 3; 2
+            t WHERE id IN (5, 25000) OR id < 0;                 3; 2
+            t WHERE id > 20000.5;                               2; 10100
+            t WHERE id = ANY ('{5,6}');                         2; 2
+            t WHERE id <> 5;                                    4; 30099
+            t WHERE code IS NULL;                               1; 0
+            t WHERE day >= timestamptz '2020-01-30 12:00';      2; 101
+            (SELECT id AS key FROM t) s WHERE key = 3;          2; 1
+            (SELECT id FROM t ORDER BY id LIMIT 5) s WHERE id > 20000; 4; 0
+            t LEFT JOIN (VALUES (1)) v (x) ON id = 5;           4; 30100
+            (VALUES (1)) v (x) LEFT JOIN t ON id = 5;           2; 1
+            (VALUES (1)) v (x) LEFT JOIN t ON id = x WHERE id IS NULL; 4; 0
+            """)
+    void prunesFilesByStatistics(String source, int expectedSegmentCount, String expectedRowCount) {
+        String sql = "SELECT count(*) FROM " + source;
+        assertThat(database.explainQuery(sql).get(1))
+                .startsWith("Scan on t: " + expectedSegmentCount + " of 4 segments");
+        assertThat(database.runQuery(sql)).isEqualTo(expectedRowCount);
+    }
+
+    @Test
+    void prunesFilesByParameters() {
+        assertThat(database.explainQuery("SELECT code FROM t WHERE id = $1 + 1", 14_999L)
+                        .get(1))
+                .startsWith("Scan on t: 2 of 4");
+        assertThat(database.runQuery("SELECT code FROM t WHERE id = $1 + 1", 14_999L))
+                .isEqualTo("15000");
+    }
+}
