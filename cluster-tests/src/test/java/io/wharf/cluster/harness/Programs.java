@@ -28,17 +28,25 @@ public final class Programs {
     private Programs() {}
 
     public static Result runProgram(List<String> command, Map<String, String> environment, String input) {
+        return runProcess(prepareProgram(command, environment), input);
+    }
+
+    private static ProcessBuilder prepareProgram(List<String> command, Map<String, String> environment) {
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment().putAll(environment);
+        return builder;
+    }
+
+    private static Result runProcess(ProcessBuilder builder, String input) {
         try {
             Path inputFile = Files.writeString(Files.createTempFile("wharf-test", ".in"), input);
             Path outputFile = Files.createTempFile("wharf-test", ".out");
             Path errorFile = Files.createTempFile("wharf-test", ".err");
             try {
-                ProcessBuilder builder = new ProcessBuilder(command)
-                        .redirectInput(inputFile.toFile())
+                Process process = builder.redirectInput(inputFile.toFile())
                         .redirectOutput(outputFile.toFile())
-                        .redirectError(errorFile.toFile());
-                builder.environment().putAll(environment);
-                Process process = builder.start();
+                        .redirectError(errorFile.toFile())
+                        .start();
                 if (!process.waitFor(TIMEOUT)) {
                     process.destroyForcibly().waitFor();
                 }
@@ -49,17 +57,22 @@ public final class Programs {
                 }
             }
         } catch (IOException | InterruptedException exception) {
-            throw new IllegalStateException("cannot run " + command, exception);
+            throw new IllegalStateException("cannot run " + builder.command(), exception);
         }
     }
 
-    /** Runs {@code bin/wharf} on the classes of this build. */
     public static Result runWharf(List<String> arguments) {
+        return runProcess(prepareWharf(arguments), "");
+    }
+
+    /** Prepares {@code bin/wharf} to run on the classes of this build. */
+    public static ProcessBuilder prepareWharf(List<String> arguments) {
         String launcher =
                 Path.of(System.getProperty("wharf.home"), "bin", "wharf").toString();
         Map<String, String> environment = Map.of(
                 "WHARF_CLASSPATH", System.getProperty("java.class.path"), "JAVA_HOME", System.getProperty("java.home"));
-        return runProgram(Stream.concat(Stream.of(launcher), arguments.stream()).toList(), environment, "");
+        return prepareProgram(
+                Stream.concat(Stream.of(launcher), arguments.stream()).toList(), environment);
     }
 
     /** Returns a program of the PostgreSQL installation that {@code bin/test} provides. */

@@ -1,0 +1,83 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.cluster.harness.Programs;
+import io.wharf.cluster.harness.TestCluster;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.duckdb.ParquetFiles;
+import io.wharf.server.node.ComputeNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoadCommandTest {
+    @TempDir
+    static Path directory;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.start(directory, "etl");
+    }
+
+    @AfterAll
+    static void killCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void loadsCsvAndParquetTogether() throws Exception {
+        cluster.executeSql(
+                "etl-0",
+                "CREATE TABLE orders (id int PRIMARY KEY, \"Due Date\" date, cost numeric(8,2), photo bytea, note text DEFAULT 'none')");
+        Path csvFile = Files.writeString(
+                directory.resolve("orders.csv"), "\uFEFFID;due date;Cost\r\n1;31.01.2024;1.234,5\r\n;;\r\n2;;\r\n\r\n");
+        Path parquetFile = directory.resolve("orders [1].parquet");
+        List<SqlType> types = List.of(SqlType.BIGINT, SqlType.DATE, SqlType.BYTEA, SqlType.TEXT);
+        try (DuckDbInstance duckDb = ComputeNode.openFileCodec(directory)) {
+            RowBatch rows = RowBatch.of(types, List.of(List.of(3L, 1L, new byte[] {0, 'a'}, "a\tb")));
+            new ParquetFiles(duckDb)
+                    .writeFile(
+                            parquetFile,
+                            List.of("id", "due_date", "photo", "note"),
+                            types,
+                            RowStream.of(List.of(rows)));
+        }
+
+        assertThat(cluster.runWharf(
+                        "load",
+                        "--table=orders",
+                        "--date-order=dmy",
+                        "--decimal-mark=comma",
+                        csvFile.toString(),
+                        parquetFile.toString()))
+                .contains("Loaded 3 rows");
+        assertThat(cluster.runPsql("etl-0", "SELECT * FROM orders ORDER BY id"))
+                .isEqualTo("1|2024-01-31|1234.50||none\n2||||none\n3|1970-01-02||\\x0061|a\tb\n");
+    }
+
+    @Test
+    void errorNamesTheFileLineAndColumnAndLoadsNothing() throws Exception {
+        cluster.executeSql("etl-0", "CREATE TABLE stock (amount int, note text)");
+        Path goodFile = Files.writeString(directory.resolve("good.csv"), "amount\n1\n");
+        Path badFile = Files.writeString(
+                directory.resolve("bad.csv"), "Stock report\namount,note\n1,\"two\nlines\"\n\nmany,x\n");
+
+        Programs.Result result = cluster.tryWharf("load", "--table=stock", goodFile.toString(), badFile.toString());
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors())
+                .contains("bad.csv: line 6, column amount: invalid input syntax for type integer: \"many\"");
+        assertThat(cluster.queryLong("etl-0", "SELECT count(*) FROM stock")).isZero();
+    }
+}
