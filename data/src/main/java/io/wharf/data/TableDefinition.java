@@ -16,6 +16,11 @@ public record TableDefinition(
         List<Integer> primaryKey,
         int nextColumnId)
         implements RelationDefinition {
+    /** Returns the name of the primary key's constraint and index. */
+    public String getPrimaryKeyName() {
+        return name + "_pkey";
+    }
+
     public List<SqlType> getColumnTypes() {
         return columns.stream().map(ColumnDefinition::type).toList();
     }

@@ -6,8 +6,7 @@ import java.util.List;
  * A view, which the binder expands on each use.
  *
  * @param querySql the text of the defining query
- * @param searchPath the schema search path under which {@code querySql} is bound
- * @param dependencyIds the ids of the relations that the query names
+ * @param dependencies what the relation names in {@code querySql} meant when the view was created
  */
 public record ViewDefinition(
         long id,
@@ -15,6 +14,16 @@ public record ViewDefinition(
         String name,
         List<ColumnDefinition> columns,
         String querySql,
-        List<String> searchPath,
-        List<Long> dependencyIds)
-        implements RelationDefinition {}
+        List<Dependency> dependencies)
+        implements RelationDefinition {
+    /** The relation that {@code writtenName} stands for, with the columns that it had then. */
+    public record Dependency(String writtenName, long relationId, List<DependencyColumn> columns) {}
+
+    /** {@code used} tells whether the query refers to the column. */
+    public record DependencyColumn(int id, String name, boolean used) {}
+
+    /** Returns the ids of the relations that the query names. */
+    public List<Long> dependencyIds() {
+        return dependencies.stream().map(Dependency::relationId).distinct().toList();
+    }
+}

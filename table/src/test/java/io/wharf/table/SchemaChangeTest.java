@@ -41,7 +41,12 @@ class SchemaChangeTest {
     private static final ColumnDefinition VALUE = TABLE.columns().get(1);
     private static final ColumnDefinition ADDED = new ColumnDefinition(2, "note", SqlType.TEXT, true, "'none'", "none");
     private static final ViewDefinition VIEW = new ViewDefinition(
-            9, "public", "w", TABLE.columns(), "SELECT * FROM t", List.of("public"), List.of(TABLE_ID));
+            9,
+            "public",
+            "w",
+            TABLE.columns(),
+            "SELECT * FROM t",
+            List.of(new ViewDefinition.Dependency("t", TABLE_ID, List.of())));
 
     private TestDatabase database;
 

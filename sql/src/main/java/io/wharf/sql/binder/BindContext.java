@@ -128,6 +128,10 @@ final class BindContext {
         }
     }
 
+    boolean isInStoredText() {
+        return source == null;
+    }
+
     /** Bounds the depth of the bound tree, which every later stage walks recursively. */
     void enterNode() {
         chargeNodes(1);

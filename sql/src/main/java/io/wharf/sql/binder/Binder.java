@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.SchemaSyntax;
@@ -54,11 +53,12 @@ public final class Binder {
             case SchemaSyntax.CreateView create -> new CreateBinder(context).bindCreateView(create);
             case SchemaSyntax.Drop drop -> new DropBinder(context).bindDrop(drop);
             case SchemaSyntax.Truncate truncate -> new DropBinder(context).bindTruncate(truncate);
-            case SchemaSyntax.Alter _ -> throw WharfException.createUnsupported("ALTER TABLE");
+            case SchemaSyntax.Alter alter -> new AlterBinder(context).bindAlter(alter);
         };
     }
 
     private static Command.Query bindQuery(BindContext context, QuerySyntax query) {
-        return QueryBinder.bindQuery(context, query, Scope.EMPTY).toCommand(context);
+        return QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY)
+                .toCommand(context);
     }
 }

@@ -12,12 +12,14 @@ import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds calls of operators and of scalar, aggregate, window and set-returning functions. */
@@ -46,6 +48,9 @@ final class CallBinder {
             "uuid",
             SqlType.UUID);
 
+    private static final Set<String> TEXT_FUNCTIONS =
+            Set.of("format", "concat", "concat_ws", "quote_literal", "quote_nullable");
+
     private final ExpressionBinder binder;
     private final BindContext context;
     private final Clause clause;
@@ -61,7 +66,7 @@ final class CallBinder {
     /** Returns the name of a built-in function, without its schema. */
     static String resolveName(FunctionCall call) {
         String schemaName = call.name().getQualifier();
-        if (schemaName != null && !RelationResolver.isSystemSchema(schemaName)) {
+        if (schemaName != null && !SystemCatalog.isSystemSchema(schemaName)) {
             throw new WharfException(SqlState.UNDEFINED_FUNCTION, "function " + call.name() + " does not exist");
         }
         return call.name().getLastPart();
@@ -110,7 +115,15 @@ final class CallBinder {
                         .orElseThrow(() -> new WharfException(
                                 SqlState.SYNTAX_ERROR,
                                 "MERGE_ACTION() can only be used in the RETURNING list of a MERGE command"));
-            default -> createFunctionCall(name, binder.bindAll(call.arguments()));
+            default ->
+                createFunctionCall(
+                        name,
+                        binder.bindAll(
+                                TEXT_FUNCTIONS.contains(name)
+                                        ? call.arguments().stream()
+                                                .map(CatalogCalls::convertToName)
+                                                .toList()
+                                        : call.arguments()));
         };
     }
 
@@ -130,7 +143,10 @@ final class CallBinder {
     }
 
     Expression createFunctionCall(String name, List<Expression> arguments) {
-        return createCall(FunctionCatalog.resolveScalar(name, Coercions.getTypes(arguments)), arguments);
+        return SystemCatalog.findMacro(name, arguments.size())
+                .map(macro -> new CatalogCalls(binder).expandMacro(macro, arguments))
+                .orElseGet(() ->
+                        createCall(FunctionCatalog.resolveScalar(name, Coercions.getTypes(arguments)), arguments));
     }
 
     Expression createOperatorCall(String symbol, List<Expression> operands) {

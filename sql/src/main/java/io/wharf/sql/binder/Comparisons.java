@@ -170,7 +170,7 @@ final class Comparisons {
     private static SqlType selectOperandType(String symbol, SqlType left, SqlType right) {
         SqlType type = Coercions.removeModifiers(
                 TypeResolution.findCommonType(List.of(left, right))
-                        .or(() -> Stream.of(right, left)
+                        .or(() -> Stream.of(right, left, SqlType.TEXT)
                                 .filter(candidate -> isImplicit(left, candidate) && isImplicit(right, candidate))
                                 .findFirst())
                         .filter(common -> common.kind() != TypeKind.JSON)

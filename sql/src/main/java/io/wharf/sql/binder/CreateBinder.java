@@ -14,6 +14,7 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.system.SystemCatalog;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -43,7 +44,7 @@ final class CreateBinder {
             throw new WharfException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"")
                     .withDetail("The prefix \"pg_\" is reserved for system schemas.");
         }
-        if (catalog.getSchemaNames().contains(name) || RelationResolver.isSystemSchema(name)) {
+        if (catalog.getSchemaNames().contains(name) || SystemCatalog.isSystemSchema(name)) {
             return skipExisting(
                     "CREATE SCHEMA",
                     create.ifNotExists(),
@@ -65,8 +66,8 @@ final class CreateBinder {
 
     private String selectSchema(QualifiedName name, boolean temporary) {
         String schemaName = relations.findSchemaName(name);
-        if (temporary || (schemaName != null && RelationResolver.isTemporarySchema(schemaName))) {
-            if (schemaName != null && !RelationResolver.isTemporarySchema(schemaName)) {
+        if (temporary || (schemaName != null && SystemCatalog.isTemporarySchema(schemaName))) {
+            if (schemaName != null && !SystemCatalog.isTemporarySchema(schemaName)) {
                 throw context.createError(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot create temporary relation in non-temporary schema",
@@ -76,7 +77,7 @@ final class CreateBinder {
         }
         if (schemaName == null) {
             return context.getEnvironment().searchPath().stream()
-                    .filter(candidate -> !RelationResolver.isTemporarySchema(candidate)
+                    .filter(candidate -> !SystemCatalog.isTemporarySchema(candidate)
                             && catalog.getSchemaNames().contains(candidate))
                     .findFirst()
                     .orElseThrow(() -> context.createError(
@@ -186,8 +187,7 @@ final class CreateBinder {
         }
         List<RelationDefinition> dependencies = relations.getScannedRelations();
         boolean temporary = create.relation().temporary()
-                || dependencies.stream()
-                        .anyMatch(relation -> RelationResolver.isTemporarySchema(relation.schemaName()));
+                || dependencies.stream().anyMatch(relation -> SystemCatalog.isTemporarySchema(relation.schemaName()));
         TableDefinition shape = defineColumns(
                 new SchemaSyntax.NewRelation(create.relation().name(), temporary, false),
                 create.columnNames(),
@@ -202,8 +202,7 @@ final class CreateBinder {
                 shape.name(),
                 shape.columns(),
                 create.querySql(),
-                context.getEnvironment().searchPath(),
-                dependencies.stream().map(RelationDefinition::id).toList());
+                relations.getDependencies().listDependencies());
         if (replaced == null) {
             return createRelation("CREATE VIEW", view, false);
         }

@@ -7,6 +7,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ExpressionSyntax.SubqueryKind;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.parser.Collations;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names and types of the expressions of one clause. */
@@ -120,6 +122,7 @@ final class ExpressionBinder {
 
     private Expression referenceField(Expression value, int offset) {
         context.repeatExpression(value);
+        context.getRelations().getDependencies().recordUse(value);
         return value instanceof Expression.Column column
                 ? context.recordOffset(new Expression.Column(column.symbol()), offset)
                 : value;
@@ -127,8 +130,7 @@ final class ExpressionBinder {
 
     private Expression bindNode(ExpressionSyntax syntax) {
         return switch (syntax) {
-            case ExpressionSyntax.ParameterReference parameter ->
-                context.getParameters().referenceParameter(parameter.number());
+            case ExpressionSyntax.ParameterReference parameter -> bindParameter(parameter);
             case ExpressionSyntax.IntegerLiteral literal ->
                 new Expression.Constant(
                         literal.value() == (int) literal.value() ? SqlType.INTEGER : SqlType.BIGINT, literal.value());
@@ -153,9 +155,9 @@ final class ExpressionBinder {
             case ExpressionSyntax.Conditional conditional -> new ConditionalBinder(this).bindCase(conditional);
             case ExpressionSyntax.ArrayLiteral array -> bindArray(array, null);
             case ExpressionSyntax.Collate collate -> bindCollate(collate);
-            case ExpressionSyntax.ObjectIdentifierCast cast ->
-                throw WharfException.createUnsupported("type " + cast.typeName());
-            case ExpressionSyntax.FieldSelection _, ExpressionSyntax.Row _ ->
+            case ExpressionSyntax.ObjectIdentifierCast cast -> new CatalogCalls(this).bindCast(cast);
+            case ExpressionSyntax.FieldSelection selection -> new CatalogCalls(this).bindFieldSelection(selection);
+            case ExpressionSyntax.Row _ ->
                 throw WharfException.createUnsupported("a composite value outside a comparison");
             case ExpressionSyntax.Star _ -> throw WharfException.createUnsupported("a whole-row reference");
             case ExpressionSyntax.NamedArgument _ ->
@@ -163,6 +165,15 @@ final class ExpressionBinder {
             case ExpressionSyntax.Default _ ->
                 throw new WharfException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
         };
+    }
+
+    private Expression bindParameter(ExpressionSyntax.ParameterReference parameter) {
+        // Stored text has no parameters of its own, except that a catalog function's arguments are fields with such
+        // names.
+        return context.isInStoredText()
+                ? context.repeatExpression(
+                        scope.resolveColumn(new QualifiedName(List.of("$" + parameter.number()), parameter.offset())))
+                : context.getParameters().referenceParameter(parameter.number());
     }
 
     private Expression bindCast(ExpressionSyntax.TypeCast cast) {
@@ -178,7 +189,11 @@ final class ExpressionBinder {
                 throw context.locateError(error, literal.offset());
             }
         }
-        return coercions.coerce(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
+        boolean toText = Comparisons.isDirectlyComparable(cast.type(), SqlType.TEXT);
+        return coercions.coerce(
+                bind(toText ? CatalogCalls.convertToName(cast.operand()) : cast.operand()),
+                cast.type(),
+                CastContext.EXPLICIT);
     }
 
     private Expression bindArray(ExpressionSyntax.ArrayLiteral array, @Nullable SqlType declaredType) {
@@ -224,9 +239,10 @@ final class ExpressionBinder {
             return new CallBinder(this)
                     .createOperatorCall(
                             symbol,
-                            left == null
-                                    ? List.of(bind(operator.right()))
-                                    : List.of(bind(left), bind(operator.right())));
+                            bindAll(Stream.of(left, operator.right())
+                                    .filter(Objects::nonNull)
+                                    .map(CatalogCalls::convertToName)
+                                    .toList()));
         }
         List<Expression> leftFields = bindFields(left);
         if (left instanceof ExpressionSyntax.Row

@@ -14,6 +14,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -114,20 +115,22 @@ final class FromBinder {
         }
         RelationResolver relations = context.getRelations();
         RelationDefinition relation = relations.resolveScanned(name);
-        Plan plan = switch (relation) {
+        BoundQuery scan = switch (relation) {
             case TableDefinition definition ->
-                RelationResolver.isSystemSchema(definition.schemaName())
-                        ? context.createSystemScan(definition)
-                        : context.createScan(definition, false);
+                BoundQuery.of(
+                        SystemCatalog.isSystemSchema(definition.schemaName())
+                                ? context.createSystemScan(definition)
+                                : context.createScan(definition, false),
+                        List.of());
             case ViewDefinition view -> relations.expandView(view);
         };
-        List<Expression> columns = Field.referenceSymbols(plan.outputs());
+
         List<Expression> primaryKey = relation instanceof TableDefinition definition
-                ? definition.primaryKey().stream().map(columns::get).toList()
+                ? definition.primaryKey().stream().map(scan.outputs()::get).toList()
                 : List.of();
-        List<Field> fields = renameFields(relations.nameColumns(relation, columns), alias);
+        List<Field> fields = renameFields(relations.nameColumns(name, relation, scan), alias);
         return new Source(
-                plan,
+                scan.input(),
                 Namespace.of(
                         alias == null
                                 ? new Namespace.Relation(
@@ -142,6 +145,9 @@ final class FromBinder {
         ExpressionBinder binder =
                 new ExpressionBinder(context, outer.createChild(preceding), Clause.of("functions in FROM"));
         String name = CallBinder.resolveName(table.call());
+        if (name.equals("pg_get_keywords")) {
+            return bindNamedTable(new TableSyntax.NamedTable(table.call().name(), table.alias()));
+        }
         List<String> names = new ArrayList<>(List.of(name));
         Plan plan;
         if (FunctionCatalog.isTableFunction(name)) {

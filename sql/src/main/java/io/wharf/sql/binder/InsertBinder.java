@@ -105,7 +105,7 @@ final class InsertBinder {
     private void checkConflictTarget(WriteSyntax.OnConflict onConflict) {
         String constraintName = onConflict.constraintName();
         if (constraintName != null
-                && (table.primaryKey().isEmpty() || !constraintName.equals(table.name() + "_pkey"))) {
+                && (table.primaryKey().isEmpty() || !constraintName.equals(table.getPrimaryKeyName()))) {
             throw new WharfException(
                     SqlState.UNDEFINED_OBJECT,
                     "constraint \"" + constraintName + "\" for table \"" + table.name() + "\" does not exist");

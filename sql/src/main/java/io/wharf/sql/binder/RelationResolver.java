@@ -3,12 +3,12 @@ package io.wharf.sql.binder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.parser.Parser;
-import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.Plan;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -22,19 +22,12 @@ final class RelationResolver {
     private final BindContext context;
     private final BindEnvironment environment;
     private final Set<RelationDefinition> scannedRelations = new LinkedHashSet<>();
+    private final ViewDependencies dependencies = new ViewDependencies();
     private @Nullable ViewDefinition expandedView;
 
     RelationResolver(BindContext context, BindEnvironment environment) {
         this.context = context;
         this.environment = environment;
-    }
-
-    static boolean isSystemSchema(String schemaName) {
-        return schemaName.equals("pg_catalog") || schemaName.equals("information_schema");
-    }
-
-    static boolean isTemporarySchema(String schemaName) {
-        return schemaName.startsWith(TEMPORARY_SCHEMA_ALIAS);
     }
 
     /** Returns the tables and views whose values the statement's own text reads. */
@@ -43,7 +36,7 @@ final class RelationResolver {
     }
 
     void recordScan(RelationDefinition relation) {
-        if (expandedView == null && !isSystemSchema(relation.schemaName())) {
+        if (expandedView == null && !SystemCatalog.isSystemSchema(relation.schemaName())) {
             scannedRelations.add(relation);
         }
     }
@@ -74,22 +67,34 @@ final class RelationResolver {
     }
 
     static void checkUserSchema(String schemaName) {
-        if (isSystemSchema(schemaName)) {
+        if (SystemCatalog.isSystemSchema(schemaName)) {
             throw new WharfException(
                     SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + schemaName + "\" is a system schema");
         }
     }
 
     Optional<RelationDefinition> findRelation(QualifiedName name) {
-        String schemaName = findSchemaName(name);
-        List<String> searchPath = expandedView != null ? expandedView.searchPath() : environment.searchPath();
-        for (String candidate : schemaName != null ? List.of(schemaName) : searchPath) {
-            Optional<RelationDefinition> relation = environment.catalog().findRelation(candidate, name.getLastPart());
-            if (relation.isPresent()) {
-                return relation;
-            }
+        SchemaCatalog catalog = environment.catalog();
+        Optional<ViewDefinition.Dependency> dependency = findDependency(name);
+        if (dependency.isPresent()) {
+            return catalog.getRelations().stream()
+                    .filter(relation -> relation.id() == dependency.get().relationId())
+                    .findFirst();
         }
-        return Optional.empty();
+        String schemaName = findSchemaName(name);
+        // Any other name in a view or a catalog function is that of a system relation.
+        return schemaName != null
+                ? SystemCatalog.findRelation(catalog, schemaName, name.getLastPart())
+                : SystemCatalog.searchRelation(
+                        catalog,
+                        context.isInStoredText()
+                                ? List.of(SystemCatalog.CATALOG_SCHEMA, SystemCatalog.INFORMATION_SCHEMA)
+                                : environment.searchPath(),
+                        name.getLastPart());
+    }
+
+    private Optional<ViewDefinition.Dependency> findDependency(QualifiedName name) {
+        return expandedView == null ? Optional.empty() : ViewDependencies.findDependency(expandedView, name);
     }
 
     /** Returns the schema that {@code name} specifies, or null if it is unqualified. */
@@ -106,7 +111,7 @@ final class RelationResolver {
                     name.offset());
         }
         String schemaName = name.getQualifier();
-        if (schemaName == null || !isTemporarySchema(schemaName)) {
+        if (schemaName == null || !SystemCatalog.isTemporarySchema(schemaName)) {
             return schemaName;
         }
         if (!schemaName.equals(TEMPORARY_SCHEMA_ALIAS)
@@ -119,22 +124,33 @@ final class RelationResolver {
 
     String getTemporarySchemaName() {
         return environment.searchPath().stream()
-                .filter(RelationResolver::isTemporarySchema)
+                .filter(SystemCatalog::isTemporarySchema)
                 .findFirst()
                 .orElse(TEMPORARY_SCHEMA_ALIAS);
     }
 
-    /** Returns the names under which the columns of {@code relation} are visible. */
-    List<Field> nameColumns(RelationDefinition relation, List<Expression> columns) {
-        return Field.createAll(Field.getColumnNames(relation), columns);
+    /** Returns the fields under which the {@code columns} of {@code relation}, written as {@code name}, are visible. */
+    List<Field> nameColumns(QualifiedName name, RelationDefinition relation, BoundQuery columns) {
+        if (expandedView == null && !SystemCatalog.isSystemSchema(relation.schemaName())) {
+            dependencies.recordScan(name, relation, columns.outputs());
+        }
+        return findDependency(name)
+                .map(dependency -> ViewDependencies.restoreFields(dependency, relation, columns.outputs()))
+                .orElseGet(() -> Field.createAll(
+                        relation.columns().isEmpty() ? columns.names() : Field.getColumnNames(relation),
+                        columns.outputs()));
     }
 
-    Plan expandView(ViewDefinition view) {
+    ViewDependencies getDependencies() {
+        return dependencies;
+    }
+
+    BoundQuery expandView(ViewDefinition view) {
         ViewDefinition enclosingView = expandedView;
         expandedView = view;
         BoundQuery query = context.bindStoredText(
                 () -> QueryBinder.bindQuery(context, Parser.parseQuery(view.querySql()), Scope.EMPTY));
         expandedView = enclosingView;
-        return query.toPlan(context);
+        return BoundQuery.of(query.toPlan(context), query.names());
     }
 }

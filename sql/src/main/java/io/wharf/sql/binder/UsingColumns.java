@@ -33,6 +33,8 @@ final class UsingColumns {
                         SqlState.DUPLICATE_COLUMN,
                         "column name \"" + name + "\" appears more than once in USING clause");
             }
+            context.getRelations().getDependencies().recordUse(left);
+            context.getRelations().getDependencies().recordUse(right);
             SqlType type = coercions.selectCommonType(List.of(left, right), "JOIN/USING");
             equalities.add(new Comparisons(context).compareValues("=", left, right));
             List<Expression> sides = coercions.coerceAll(List.of(left, right), type, CastContext.IMPLICIT);

@@ -26,6 +26,7 @@ public final class FunctionCatalog {
 
     static {
         ArithmeticOperators.defineAll(SCALARS);
+        TypeNameFunctions.defineAll(SCALARS);
         MathFunctions.defineAll(SCALARS);
         NumberFormatting.defineAll(SCALARS);
         StringFunctions.defineAll(SCALARS);

@@ -171,7 +171,9 @@ final class ExpressionParser {
             case COLLATE -> {
                 tokens.expect("collate");
                 yield new ExpressionSyntax.Collate(
-                        left, tokens.parseQualifiedName().getLastPart(), offset);
+                        left,
+                        tokens.parseNameSuffix(tokens.parseLabel(), offset).getLastPart(),
+                        offset);
             }
             default -> parseRightOperand(parseOperatorSymbol(), left, precedence, offset);
         };

@@ -1,6 +1,8 @@
 package io.wharf.sql.parser;
 
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** PostgreSQL's keyword categories, and the quoting of identifiers that follows from them. */
 public final class Keywords {
@@ -27,6 +29,14 @@ public final class Keywords {
 
     static Set<String> splitWords(String words) {
         return Set.of(words.split("\\s+", -1));
+    }
+
+    /** Returns the keywords that cannot be used as names everywhere, sorted. */
+    public static List<String> listRestrictedWords() {
+        return Stream.of(RESERVED, FUNCTION_NAME_ONLY, COLUMN_NAME_ONLY)
+                .flatMap(Set::stream)
+                .sorted()
+                .toList();
     }
 
     static boolean isReserved(String word) {

@@ -60,8 +60,9 @@ public final class DefinitionEncoding {
             case ViewDefinition view ->
                 builder.getViewBuilder()
                         .setQuerySql(view.querySql())
-                        .addAllSearchPath(view.searchPath())
-                        .addAllDependencyIds(view.dependencyIds());
+                        .addAllDependencies(view.dependencies().stream()
+                                .map(DefinitionEncoding::encodeDependency)
+                                .toList());
         }
         return builder.build();
     }
@@ -86,8 +87,32 @@ public final class DefinitionEncoding {
                 relation.getName(),
                 columns,
                 view.getQuerySql(),
-                List.copyOf(view.getSearchPathList()),
-                List.copyOf(view.getDependencyIdsList()));
+                view.getDependenciesList().stream()
+                        .map(DefinitionEncoding::decodeDependency)
+                        .toList());
+    }
+
+    private static RelationRecord.Dependency encodeDependency(ViewDefinition.Dependency dependency) {
+        RelationRecord.Dependency.Builder builder = RelationRecord.Dependency.newBuilder()
+                .setWrittenName(dependency.writtenName())
+                .setRelationId(dependency.relationId());
+        dependency
+                .columns()
+                .forEach(column -> builder.addColumnsBuilder()
+                        .setId(column.id())
+                        .setName(column.name())
+                        .setUsed(column.used()));
+        return builder.build();
+    }
+
+    private static ViewDefinition.Dependency decodeDependency(RelationRecord.Dependency dependency) {
+        return new ViewDefinition.Dependency(
+                dependency.getWrittenName(),
+                dependency.getRelationId(),
+                dependency.getColumnsList().stream()
+                        .map(column ->
+                                new ViewDefinition.DependencyColumn(column.getId(), column.getName(), column.getUsed()))
+                        .toList());
     }
 
     public static SchemaChangeRecord encodeChange(SchemaChange change) {

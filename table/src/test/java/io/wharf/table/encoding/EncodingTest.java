@@ -106,8 +106,14 @@ class EncodingTest {
                 new SchemaChange.CreateSchema("s"),
                 new SchemaChange.DropSchema("s"),
                 new SchemaChange.CreateRelation(new TableDefinition(1, "s", "t", columns, List.of(1, 0), 5)),
-                new SchemaChange.AlterRelation(
-                        new ViewDefinition(2, "s", "v", columns, "SELECT 1", List.of("s"), List.of(1L))),
+                new SchemaChange.AlterRelation(new ViewDefinition(
+                        2,
+                        "s",
+                        "v",
+                        columns,
+                        "SELECT 1",
+                        List.of(new ViewDefinition.Dependency(
+                                "s.t", 1, List.of(new ViewDefinition.DependencyColumn(1, "a", true)))))),
                 new SchemaChange.DropRelation(2),
                 new SchemaChange.TruncateTable(1));
         assertThat(changes.stream().map(DefinitionEncoding::encodeChange).map(DefinitionEncoding::decodeChange))

@@ -1,0 +1,179 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.Casts;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.data.format.TextFormat;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.ast.SchemaSyntax.ObjectKind;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.system.SystemCatalog;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Binds ALTER TABLE and ALTER VIEW. No action rewrites data. */
+final class AlterBinder {
+    private final BindContext context;
+    private final SchemaCatalog catalog;
+    private final List<SchemaChange> changes = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
+
+    AlterBinder(BindContext context) {
+        this.context = context;
+        this.catalog = context.getEnvironment().catalog();
+    }
+
+    Command bindAlter(SchemaSyntax.Alter alter) {
+        if (alter.ifExists()
+                && context.getRelations().findRelation(alter.name()).isEmpty()) {
+            notices.add("relation \"" + alter.name().getLastPart() + "\" does not exist, skipping");
+        } else {
+            RelationDefinition relation = context.getRelations().resolveRelation(alter.name());
+            DropBinder.checkKind(relation, relation instanceof ViewDefinition ? ObjectKind.VIEW : alter.kind());
+            changes.add(new SchemaChange.AlterRelation(
+                    switch (alter.alterations().getFirst()) {
+                        case SchemaSyntax.RenameRelation rename ->
+                            moveRelation(relation, relation.schemaName(), rename.newName());
+                        case SchemaSyntax.SetSchema move -> moveToSchema(relation, move.schemaName());
+                        default -> alterColumns(relation, alter.alterations());
+                    }));
+        }
+        return new Command.ChangeSchema(
+                "ALTER " + alter.kind(), changes.stream().distinct().toList(), notices);
+    }
+
+    private RelationDefinition moveToSchema(RelationDefinition relation, String schemaName) {
+        RelationResolver.checkUserSchema(schemaName);
+        if (SystemCatalog.isTemporarySchema(schemaName) || SystemCatalog.isTemporarySchema(relation.schemaName())) {
+            throw new WharfException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "cannot move objects into or out of temporary schemas");
+        } else if (!catalog.getSchemaNames().contains(schemaName)) {
+            throw new WharfException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + schemaName + "\" does not exist");
+        }
+        return schemaName.equals(relation.schemaName())
+                ? relation
+                : moveRelation(relation, schemaName, relation.name());
+    }
+
+    private RelationDefinition moveRelation(RelationDefinition relation, String schemaName, String name) {
+        if (catalog.findRelation(schemaName, name).isPresent()) {
+            throw CreateBinder.createDuplicateRelationError(name);
+        }
+        return switch (relation) {
+            case TableDefinition table ->
+                new TableDefinition(
+                        table.id(), schemaName, name, table.columns(), table.primaryKey(), table.nextColumnId());
+            case ViewDefinition view ->
+                new ViewDefinition(view.id(), schemaName, name, view.columns(), view.querySql(), view.dependencies());
+        };
+    }
+
+    private TableDefinition alterColumns(RelationDefinition relation, List<SchemaSyntax.Alteration> alterations) {
+        if (!(relation instanceof TableDefinition table)) {
+            throw WharfException.createUnsupported("altering the columns of a view");
+        }
+        TableBuilder builder = new TableBuilder(context, table);
+        for (SchemaSyntax.Alteration alteration : alterations) {
+            switch (alteration) {
+                case SchemaSyntax.AddColumn add -> addColumn(builder, add);
+                case SchemaSyntax.DropColumn drop -> dropColumn(table, builder, drop);
+                case SchemaSyntax.RenameColumn rename -> builder.renameColumn(rename.columnName(), rename.newName());
+                case SchemaSyntax.SetDefault set -> builder.setDefault(set.columnName(), set.defaultClause());
+                case SchemaSyntax.SetNotNull set -> builder.setNotNull(set.columnName(), set.notNull());
+                case SchemaSyntax.PrimaryKeyElement key -> builder.setPrimaryKey(key.columnNames(), key.offset());
+                case SchemaSyntax.DropConstraint drop -> dropConstraint(table, builder, drop);
+                case SchemaSyntax.RenameRelation _, SchemaSyntax.SetSchema _ ->
+                    throw new IllegalArgumentException(alteration + " cannot follow another action");
+            }
+        }
+        return builder.build();
+    }
+
+    private void addColumn(TableBuilder builder, SchemaSyntax.AddColumn add) {
+        String name = add.column().name().name();
+        if (add.ifNotExists() && builder.findColumn(name).isPresent()) {
+            notices.add(builder.describeColumn(name) + " already exists, skipping");
+            return;
+        }
+        builder.addColumn(add.column());
+        SchemaSyntax.DefaultClause clause = add.column().defaultClause();
+        if (clause != null) {
+            ColumnDefinition column = builder.getColumn(name);
+            Object value = evaluateConstant(WriteTarget.bindDefault(context, clause.expression(), column));
+            builder.setMissingValue(
+                    name, value == null ? null : TextFormat.formatValue(value, column.type(), ZoneOffset.UTC));
+        }
+    }
+
+    private @Nullable Object evaluateConstant(Expression expression) {
+        return switch (expression) {
+            case Expression.Constant constant -> constant.value();
+            case Expression.Cast cast ->
+                Casts.castValue(
+                        evaluateConstant(cast.operand()),
+                        cast.operand().type(),
+                        cast.type(),
+                        cast.context(),
+                        context.getEnvironment().timeZone());
+            case Expression.ArrayConstructor array ->
+                array.elements().stream().map(this::evaluateConstant).toList();
+            default ->
+                throw WharfException.createUnsupported("adding a column whose default is not a constant")
+                        .withHint("Add the column, set its default, then UPDATE the existing rows.");
+        };
+    }
+
+    private void dropColumn(TableDefinition table, TableBuilder builder, SchemaSyntax.DropColumn drop) {
+        String name = drop.columnName();
+        if (drop.ifExists() && builder.findColumn(name).isEmpty()) {
+            notices.add(builder.describeColumn(name) + " does not exist, skipping");
+            return;
+        }
+        int columnId = builder.getColumn(name).id();
+        dropViews(
+                "column " + name + " of " + DropBinder.describeRelation(table),
+                table,
+                column -> column.id() == columnId && column.used(),
+                drop.cascade());
+        builder.dropColumn(name);
+    }
+
+    private void dropViews(
+            String subject,
+            TableDefinition table,
+            Predicate<ViewDefinition.DependencyColumn> isAffected,
+            boolean cascade) {
+        List<RelationDefinition> views = catalog.getRelations().stream()
+                .filter(relation -> relation instanceof ViewDefinition view
+                        && view.dependencies().stream()
+                                .anyMatch(dependency -> dependency.relationId() == table.id()
+                                        && dependency.columns().stream().anyMatch(isAffected)))
+                .toList();
+        changes.addAll(
+                DropBinder.dropDependents(subject, DropBinder.addDependentViews(catalog, views), cascade, notices));
+    }
+
+    private void dropConstraint(TableDefinition table, TableBuilder builder, SchemaSyntax.DropConstraint drop) {
+        if (builder.hasPrimaryKey() && drop.constraintName().equals(table.getPrimaryKeyName())) {
+            builder.dropPrimaryKey();
+            return;
+        }
+        String message =
+                "constraint \"" + drop.constraintName() + "\" of relation \"" + table.name() + "\" does not exist";
+        if (!drop.ifExists()) {
+            throw new WharfException(SqlState.UNDEFINED_OBJECT, message)
+                    .withHint("A primary key is always named " + table.getPrimaryKeyName() + ".");
+        }
+        notices.add(message + ", skipping");
+    }
+}

@@ -1,0 +1,84 @@
+package io.wharf.sql.binder;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.plan.Expression;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Ties a view to the relations and columns that its names meant when it was created, so that it keeps its meaning when
+ * they are renamed, gain columns or are shadowed on the search path.
+ */
+final class ViewDependencies {
+    private record Scan(String writtenName, RelationDefinition relation, List<Expression> columns) {}
+
+    private final List<Scan> scans = new ArrayList<>();
+    private final Set<Expression> usedColumns = new HashSet<>();
+
+    static String formatName(QualifiedName name) {
+        return name.parts().stream().map(Keywords::quoteIdentifier).collect(Collectors.joining("."));
+    }
+
+    static Optional<ViewDefinition.Dependency> findDependency(ViewDefinition view, QualifiedName name) {
+        String writtenName = formatName(name);
+        return view.dependencies().stream()
+                .filter(dependency -> dependency.writtenName().equals(writtenName))
+                .findFirst();
+    }
+
+    /** Returns the fields that {@code dependency} had, given the present {@code columns} of its {@code relation}. */
+    static List<Field> restoreFields(
+            ViewDefinition.Dependency dependency, RelationDefinition relation, List<Expression> columns) {
+        List<Integer> columnIds =
+                relation.columns().stream().map(ColumnDefinition::id).toList();
+        // A dropped column is one that the view does not use; it only keeps its position.
+        return dependency.columns().stream()
+                .map(column -> new Field(
+                        column.name(),
+                        columnIds.contains(column.id())
+                                ? columns.get(columnIds.indexOf(column.id()))
+                                : Coercions.createNull(SqlType.TEXT)))
+                .toList();
+    }
+
+    void recordScan(QualifiedName name, RelationDefinition relation, List<Expression> columns) {
+        scans.add(new Scan(formatName(name), relation, columns));
+    }
+
+    void recordUse(Expression column) {
+        usedColumns.add(column);
+    }
+
+    /** Returns the dependencies of the query that was bound. */
+    List<ViewDefinition.Dependency> listDependencies() {
+        Map<String, List<Scan>> scansByName = scans.stream()
+                .collect(Collectors.groupingBy(Scan::writtenName, LinkedHashMap::new, Collectors.toList()));
+        return scansByName.values().stream().map(this::createDependency).toList();
+    }
+
+    private ViewDefinition.Dependency createDependency(List<Scan> sameNameScans) {
+        RelationDefinition relation = sameNameScans.getFirst().relation();
+        List<ViewDefinition.DependencyColumn> columns = IntStream.range(
+                        0, relation.columns().size())
+                .mapToObj(index -> new ViewDefinition.DependencyColumn(
+                        relation.columns().get(index).id(),
+                        relation.columns().get(index).name(),
+                        sameNameScans.stream()
+                                .anyMatch(scan ->
+                                        usedColumns.contains(scan.columns().get(index)))))
+                .toList();
+        return new ViewDefinition.Dependency(sameNameScans.getFirst().writtenName(), relation.id(), columns);
+    }
+}

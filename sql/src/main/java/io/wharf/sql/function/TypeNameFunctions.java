@@ -1,0 +1,98 @@
+package io.wharf.sql.function;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.parser.Parser;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog functions that need no catalog: they convert between names, type OIDs and sizes and their text. */
+final class TypeNameFunctions {
+    private static final List<String> SIZE_UNITS = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
+    private static final long MAX_SIZE_IN_UNITS = 10 * 1024;
+
+    private TypeNameFunctions() {}
+
+    static void defineAll(Registry registry) {
+        registry.define("format_type(oid, int4) -> text")
+                .withNullArguments()
+                .withJava(call ->
+                        call.findValue(0) instanceof Long oid ? formatType(oid, (Long) call.findValue(1)) : null);
+        registry.define("to_regtype(text) -> oid").withJava(call -> findTypeOid(call.getText(0)));
+        registry.define("wharf_normalize_name(text) -> text").withJava(call -> normalizeName(call.getText(0)));
+        registry.define("wharf_reject_name(text, text) -> oid")
+                .withVolatility(Volatility.VOLATILE)
+                .withJava(call -> {
+                    SqlState sqlState = switch (call.getText(0)) {
+                        case "relation" -> SqlState.UNDEFINED_TABLE;
+                        case "schema" -> SqlState.INVALID_SCHEMA_NAME;
+                        default -> SqlState.UNDEFINED_OBJECT;
+                    };
+                    throw new WharfException(sqlState, call.getText(0) + " \"" + call.getText(1) + "\" does not exist");
+                });
+        registry.define("pg_size_pretty(T) -> text for T in int8, numeric")
+                .withJava(call -> formatSize(((Number) call.getValue(0)).longValue()));
+    }
+
+    private static String formatType(long oid, @Nullable Long modifiers) {
+        return SqlType.findByOid((int) oid)
+                .map(type -> {
+                    TypeKind kind =
+                            Objects.requireNonNullElse(type.elementType(), type).kind();
+                    String name =
+                            modifiers == null ? kind.getDisplayName() : formatModifiedType(kind, modifiers.intValue());
+                    return type.elementType() == null ? name : name + "[]";
+                })
+                .orElse(oid == 0 ? "-" : "???");
+    }
+
+    private static String formatModifiedType(TypeKind kind, int modifiers) {
+        if (modifiers < 0) {
+            return kind == TypeKind.CHAR ? kind.getCatalogName() : kind.getDisplayName();
+        }
+        int payload = modifiers - Integer.BYTES;
+        SqlType type = switch (kind) {
+            case NUMERIC -> SqlType.createNumeric(payload >> Short.SIZE, (short) payload);
+            case VARCHAR, CHAR -> SqlType.of(kind, payload);
+            default -> SqlType.of(kind, modifiers);
+        };
+        return type.toString();
+    }
+
+    private static @Nullable Long findTypeOid(String typeName) {
+        try {
+            return (long) Parser.parseType(typeName).getOid();
+        } catch (WharfException error) {
+            if (error.getSqlState() == SqlState.SYNTAX_ERROR) {
+                throw error;
+            }
+            return null;
+        }
+    }
+
+    private static @Nullable String normalizeName(String text) {
+        try {
+            return Parser.parseName(text).parts().stream()
+                    .map(Keywords::quoteIdentifier)
+                    .collect(Collectors.joining("."));
+        } catch (WharfException _) {
+            // Text that is no name matches no object.
+            return null;
+        }
+    }
+
+    private static String formatSize(long sizeBytes) {
+        int unitIndex = 0;
+        long size = sizeBytes;
+        while (Math.abs(size) >= MAX_SIZE_IN_UNITS && unitIndex < SIZE_UNITS.size() - 1) {
+            unitIndex++;
+            size = Long.signum(sizeBytes) * (((Math.abs(sizeBytes) >> (10 * unitIndex - 1)) + 1) / 2);
+        }
+        return size + " " + SIZE_UNITS.get(unitIndex);
+    }
+}

@@ -1,0 +1,266 @@
+package io.wharf.sql.system;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
+import io.wharf.data.ViewDefinition;
+import io.wharf.sql.parser.Keywords;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The rows that describe schemas, relations, columns and constraints. A primary key appears as an index. */
+final class SchemaRows {
+    private static final long HEAP_METHOD_OID = 2;
+    private static final long BTREE_METHOD_OID = 403;
+
+    private final SchemaCatalog catalog;
+    private final List<String> searchPath;
+    private final ClusterInformation cluster;
+    private final ObjectIdentifiers oids;
+    private final Map<String, List<Map<String, Object>>> rowsByTable = new HashMap<>();
+
+    SchemaRows(SchemaCatalog catalog, List<String> searchPath, ClusterInformation cluster) {
+        this.catalog = catalog;
+        this.searchPath = searchPath;
+        this.cluster = cluster;
+        this.oids = new ObjectIdentifiers(catalog);
+        Stream.concat(
+                        Stream.of(SystemCatalog.CATALOG_SCHEMA, SystemCatalog.INFORMATION_SCHEMA),
+                        catalog.getSchemaNames().stream().sorted())
+                .filter(this::isListed)
+                .forEach(name -> addRow(
+                        "pg_namespace",
+                        Map.of(
+                                "oid",
+                                ObjectIdentifiers.getSchemaOid(name),
+                                "nspname",
+                                name,
+                                "nspowner",
+                                ObjectIdentifiers.hashName(cluster.getSchemaOwner(name)))));
+        oids.getRelations().stream()
+                .filter(relation -> isListed(relation.schemaName()))
+                .forEach(this::addRelation);
+    }
+
+    /** The temporary schemas of other sessions are not listed. */
+    private boolean isListed(String schemaName) {
+        return !SystemCatalog.isTemporarySchema(schemaName) || searchPath.contains(schemaName);
+    }
+
+    List<Map<String, Object>> listRows(String tableName) {
+        return rowsByTable.getOrDefault(tableName, List.of());
+    }
+
+    private Map<String, Object> addRow(String tableName, Map<String, Object> values) {
+        Map<String, Object> row = new HashMap<>(values);
+        rowsByTable.computeIfAbsent(tableName, _ -> new ArrayList<>()).add(row);
+        return row;
+    }
+
+    private static String qualifyName(RelationDefinition relation, String name) {
+        return Keywords.quoteIdentifier(relation.schemaName()) + "." + Keywords.quoteIdentifier(name);
+    }
+
+    /** Adds {@code relation} itself or its index, and returns the row of {@code pg_class}. */
+    private Map<String, Object> addClass(
+            RelationDefinition relation,
+            long oid,
+            String name,
+            List<ColumnDefinition> columns,
+            Map<String, Object> objectValues) {
+        boolean visible = SystemCatalog.searchRelation(catalog, searchPath, relation.name())
+                .filter(found -> found.id() == relation.id())
+                .isPresent();
+        addRow(
+                        "wharf_objects",
+                        Map.of(
+                                "oid",
+                                oid,
+                                "qualified_name",
+                                qualifyName(relation, name),
+                                "is_visible",
+                                visible,
+                                "display_name",
+                                visible ? Keywords.quoteIdentifier(name) : qualifyName(relation, name)))
+                .putAll(objectValues);
+        for (int index = 0; index < columns.size(); index++) {
+            addAttribute(oid, index + 1, columns.get(index));
+        }
+        return addRow(
+                "pg_class",
+                Map.of(
+                        "oid",
+                        oid,
+                        "relname",
+                        name,
+                        "relnamespace",
+                        ObjectIdentifiers.getSchemaOid(relation.schemaName()),
+                        "relnatts",
+                        columns.size(),
+                        "relowner",
+                        ObjectIdentifiers.hashName(cluster.getRelationOwner(relation)),
+                        "relpersistence",
+                        SystemCatalog.isTemporarySchema(relation.schemaName()) ? "t" : "p"));
+    }
+
+    private void addAttribute(long relationOid, int number, ColumnDefinition column) {
+        SqlType type = column.type();
+        int length = type.kind().getStorageLength();
+        addRow(
+                        "pg_attribute",
+                        Map.of(
+                                "attrelid",
+                                relationOid,
+                                "attname",
+                                column.name(),
+                                "attnum",
+                                number,
+                                "attnotnull",
+                                column.notNull(),
+                                "atthasdef",
+                                column.defaultSql() != null,
+                                "atthasmissing",
+                                column.missingValueText() != null))
+                .putAll(Map.of(
+                        "atttypid",
+                        type.getOid(),
+                        "attlen",
+                        length,
+                        "atttypmod",
+                        type.encodeModifiers(),
+                        "attndims",
+                        type.elementType() == null ? 0 : 1,
+                        "attstorage",
+                        length > 0 ? "p" : type.kind() == TypeKind.NUMERIC ? "m" : "x",
+                        "attcollation",
+                        TypeRows.getCollationOid(type)));
+    }
+
+    private void addRelation(RelationDefinition relation) {
+        long oid = oids.getRelationOid(relation);
+        switch (relation) {
+            case ViewDefinition view ->
+                addClass(view, oid, view.name(), view.columns(), Map.of("definition", " " + view.querySql() + ";"))
+                        .put("relkind", "v");
+            case TableDefinition table -> {
+                long sizeBytes =
+                        SystemCatalog.isSystemSchema(table.schemaName()) ? 0 : cluster.getTableSizeBytes(table);
+                addClass(table, oid, table.name(), table.columns(), Map.of("size_bytes", sizeBytes))
+                        .putAll(Map.of(
+                                "relkind",
+                                "r",
+                                "relam",
+                                HEAP_METHOD_OID,
+                                "relreplident",
+                                "d",
+                                "relhasindex",
+                                !table.primaryKey().isEmpty()));
+                IntStream.range(0, table.columns().size()).forEach(index -> addColumnConstraints(table, index));
+                if (!table.primaryKey().isEmpty()) {
+                    addPrimaryKey(table);
+                }
+            }
+        }
+    }
+
+    private void addColumnConstraints(TableDefinition table, int columnIndex) {
+        ColumnDefinition column = table.columns().get(columnIndex);
+        String defaultSql = column.defaultSql();
+        if (defaultSql != null) {
+            String typeName =
+                    column.type().toString().replaceFirst("\\(.*\\)", "").replaceFirst("^character$", "bpchar");
+            addRow(
+                    "pg_attrdef",
+                    Map.of(
+                            "oid",
+                            oids.getPartOid(table, "default " + column.id()),
+                            "adrelid",
+                            oids.getRelationOid(table),
+                            "adnum",
+                            columnIndex + 1,
+                            "adbin",
+                            defaultSql.matches("'(?:[^']++|'')*+'") ? defaultSql + "::" + typeName : defaultSql));
+        }
+        if (column.notNull()) {
+            addConstraint(
+                            table,
+                            "not null " + column.id(),
+                            table.name() + "_" + column.name() + "_not_null",
+                            "NOT NULL " + Keywords.quoteIdentifier(column.name()))
+                    .putAll(Map.of("contype", "n", "conkey", List.of(columnIndex + 1L)));
+        }
+    }
+
+    private Map<String, Object> addConstraint(TableDefinition table, String partName, String name, String definition) {
+        long oid = oids.getPartOid(table, partName);
+        addRow("wharf_objects", Map.of("oid", oid, "definition", definition));
+        return addRow(
+                "pg_constraint",
+                Map.of(
+                        "oid",
+                        oid,
+                        "conname",
+                        name,
+                        "connamespace",
+                        ObjectIdentifiers.getSchemaOid(table.schemaName()),
+                        "conrelid",
+                        oids.getRelationOid(table)));
+    }
+
+    private void addPrimaryKey(TableDefinition table) {
+        long indexOid = oids.getIndexOid(table);
+        String name = table.getPrimaryKeyName();
+        List<ColumnDefinition> columns = table.primaryKey().stream()
+                .map(table.columns()::get)
+                .map(column -> new ColumnDefinition(column.id(), column.name(), column.type(), false))
+                .toList();
+        String columnList = columns.stream()
+                .map(column -> Keywords.quoteIdentifier(column.name()))
+                .collect(Collectors.joining(", ", "(", ")"));
+        List<Long> columnNumbers =
+                table.primaryKey().stream().map(index -> index + 1L).toList();
+        List<Long> zeros = Collections.nCopies(columns.size(), 0L);
+        addClass(
+                        table,
+                        indexOid,
+                        name,
+                        columns,
+                        Map.of(
+                                "definition",
+                                "CREATE UNIQUE INDEX " + Keywords.quoteIdentifier(name) + " ON "
+                                        + qualifyName(table, table.name()) + " USING btree " + columnList))
+                .putAll(Map.of("relkind", "i", "relam", BTREE_METHOD_OID));
+        addRow(
+                "pg_index",
+                Map.of(
+                        "indexrelid",
+                        indexOid,
+                        "indrelid",
+                        oids.getRelationOid(table),
+                        "indnatts",
+                        columns.size(),
+                        "indnkeyatts",
+                        columns.size(),
+                        "indkey",
+                        columnNumbers,
+                        "indclass",
+                        zeros,
+                        "indoption",
+                        zeros,
+                        "indcollation",
+                        columns.stream()
+                                .map(column -> TypeRows.getCollationOid(column.type()))
+                                .toList()));
+        addConstraint(table, "primary key", name, "PRIMARY KEY " + columnList)
+                .putAll(Map.of("contype", "p", "conindid", indexOid, "conkey", columnNumbers, "connoinherit", true));
+    }
+}

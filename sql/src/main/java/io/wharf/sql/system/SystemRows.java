@@ -1,0 +1,75 @@
+package io.wharf.sql.system;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.format.TextFormat;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.sql.parser.Keywords;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the rows of the system tables for one execution of a statement. Thread-safe. */
+public final class SystemRows {
+    private static final Set<String> SCHEMA_TABLES = Set.of(
+            "pg_namespace", "pg_class", "pg_attribute", "pg_attrdef", "pg_index", "pg_constraint", "wharf_objects");
+
+    private final SchemaCatalog catalog;
+    private final List<String> searchPath;
+    private final ClusterInformation cluster;
+    private final Map<String, RowBatch> batchesByName = new HashMap<>();
+    private @Nullable SchemaRows schemaRows;
+
+    /** {@code searchPath} is the one with which the statement was bound. */
+    public SystemRows(SchemaCatalog catalog, List<String> searchPath, ClusterInformation cluster) {
+        this.catalog = catalog;
+        this.searchPath = searchPath;
+        this.cluster = cluster;
+    }
+
+    /** Returns the rows of one of a bound statement's input relations. */
+    public synchronized RowBatch readRelation(String inputRelationName) {
+        return batchesByName.computeIfAbsent(inputRelationName, name -> createBatch(SystemCatalog.getTable(name)));
+    }
+
+    private RowBatch createBatch(TableDefinition table) {
+        List<Map<String, Object>> rows = listRows(table.name());
+        List<ColumnVector> vectors = new ArrayList<>();
+        for (ColumnDefinition column : table.columns()) {
+            String defaultText = column.missingValueText();
+            Object defaultValue =
+                    defaultText == null ? null : TextFormat.parseValue(defaultText, column.type(), ZoneOffset.UTC);
+            VectorBuilder builder = new VectorBuilder(column.type(), rows.size());
+            for (Map<String, Object> row : rows) {
+                Object value = row.getOrDefault(column.name(), defaultValue);
+                builder.appendValue(value instanceof Integer number ? (Object) number.longValue() : value);
+            }
+            vectors.add(builder.build());
+        }
+        return new RowBatch(vectors, rows.size());
+    }
+
+    private List<Map<String, Object>> listRows(String tableName) {
+        if (SCHEMA_TABLES.contains(tableName)) {
+            if (schemaRows == null) {
+                schemaRows = new SchemaRows(catalog, searchPath, cluster);
+            }
+            return schemaRows.listRows(tableName);
+        }
+        return switch (tableName) {
+            case "pg_type" -> TypeRows.listRows();
+            case "pg_get_keywords" ->
+                Keywords.listRestrictedWords().stream()
+                        .map(word -> Map.<String, Object>of("word", word))
+                        .toList();
+            default -> cluster.listRows(tableName);
+        };
+    }
+}

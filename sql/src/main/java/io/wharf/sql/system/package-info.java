@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.sql.system;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,85 @@
+-- The system tables. A row that has no value for a column gets its default, which must be a literal.
+
+-- Computed from the schema.
+CREATE TABLE pg_namespace (oid oid, nspname name, nspowner oid, nspacl text[]);
+CREATE TABLE pg_class (
+    oid oid, relname name, relnamespace oid, reltype oid DEFAULT 0, reloftype oid DEFAULT 0, relowner oid,
+    relam oid DEFAULT 0, relfilenode oid DEFAULT 0, reltablespace oid DEFAULT 0, relpages int DEFAULT 0,
+    reltuples real DEFAULT -1, relallvisible int DEFAULT 0, reltoastrelid oid DEFAULT 0, relhasindex bool DEFAULT false,
+    relisshared bool DEFAULT false, relpersistence "char", relkind "char", relnatts smallint,
+    relchecks smallint DEFAULT 0, relhasrules bool DEFAULT false, relhastriggers bool DEFAULT false,
+    relhassubclass bool DEFAULT false, relrowsecurity bool DEFAULT false, relforcerowsecurity bool DEFAULT false,
+    relispopulated bool DEFAULT true, relreplident "char" DEFAULT 'n', relispartition bool DEFAULT false,
+    relacl text[], reloptions text[], relpartbound text);
+CREATE TABLE pg_attribute (
+    attrelid oid, attname name, atttypid oid, attlen smallint, attnum smallint, atttypmod int, attndims smallint,
+    attstorage "char", attcompression "char" DEFAULT '', attnotnull bool, atthasdef bool, atthasmissing bool,
+    attidentity "char" DEFAULT '', attgenerated "char" DEFAULT '', attisdropped bool DEFAULT false,
+    attislocal bool DEFAULT true, attinhcount smallint DEFAULT 0, attcollation oid, attstattarget smallint,
+    attacl text[], attoptions text[], attfdwoptions text[]);
+CREATE TABLE pg_attrdef (oid oid, adrelid oid, adnum smallint, adbin text);
+CREATE TABLE pg_index (
+    indexrelid oid, indrelid oid, indnatts smallint, indnkeyatts smallint, indisunique bool DEFAULT true,
+    indnullsnotdistinct bool DEFAULT false, indisprimary bool DEFAULT true, indisexclusion bool DEFAULT false,
+    indimmediate bool DEFAULT true, indisclustered bool DEFAULT false, indisvalid bool DEFAULT true,
+    indisready bool DEFAULT true, indislive bool DEFAULT true, indisreplident bool DEFAULT false, indkey smallint[],
+    indcollation oid[], indclass oid[], indoption smallint[], indexprs text, indpred text);
+CREATE TABLE pg_constraint (
+    oid oid, conname name, connamespace oid, contype "char", condeferrable bool DEFAULT false,
+    condeferred bool DEFAULT false, conenforced bool DEFAULT true, convalidated bool DEFAULT true, conrelid oid,
+    contypid oid DEFAULT 0, conindid oid DEFAULT 0, conparentid oid DEFAULT 0, confrelid oid DEFAULT 0,
+    confupdtype "char" DEFAULT ' ', confdeltype "char" DEFAULT ' ', confmatchtype "char" DEFAULT ' ',
+    conislocal bool DEFAULT true, coninhcount smallint DEFAULT 0, connoinherit bool DEFAULT false,
+    conperiod bool DEFAULT false, conkey smallint[], confkey smallint[], conexclop oid[], conbin text);
+CREATE TABLE pg_type (
+    oid oid, typname name, typnamespace oid DEFAULT 11, typowner oid DEFAULT 0, typlen smallint,
+    typtype "char" DEFAULT 'b', typcategory "char", typisdefined bool DEFAULT true, typdelim "char" DEFAULT ',',
+    typrelid oid DEFAULT 0, typelem oid DEFAULT 0, typarray oid DEFAULT 0, typinput text, typreceive text,
+    typnotnull bool DEFAULT false, typbasetype oid DEFAULT 0, typtypmod int DEFAULT -1, typndims int DEFAULT 0,
+    typcollation oid, typdefault text, typacl text[]);
+CREATE TABLE pg_get_keywords (word text);
+-- What the catalog functions look up about a relation or constraint. display_name is its text as a regclass.
+CREATE TABLE wharf_objects (
+    oid oid, qualified_name text, display_name text, is_visible bool, definition text, size_bytes bigint DEFAULT 0);
+
+-- Supplied through ClusterInformation.listRows.
+CREATE TABLE pg_database (
+    oid oid, datname name, datdba oid, encoding int DEFAULT 6, datlocprovider "char" DEFAULT 'c',
+    datistemplate bool DEFAULT false, datallowconn bool DEFAULT true, datconnlimit int DEFAULT -1,
+    dattablespace oid DEFAULT 1663, datcollate text DEFAULT 'C', datctype text DEFAULT 'C', datlocale text,
+    daticurules text, datacl text[]);
+CREATE TABLE pg_roles (
+    rolname name, rolsuper bool, rolinherit bool DEFAULT true, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool,
+    rolreplication bool DEFAULT false, rolconnlimit int DEFAULT -1, rolpassword text DEFAULT '********',
+    rolvaliduntil timestamptz, rolbypassrls bool DEFAULT false, rolconfig text[], oid oid);
+CREATE TABLE pg_settings (name text, setting text, unit text, short_desc text, boot_val text);
+
+-- Always empty, because Wharf has no such objects.
+CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int, description text);
+CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);
+CREATE TABLE pg_depend (
+    classid oid, objid oid, objsubid int, refclassid oid, refobjid oid, refobjsubid int, deptype "char");
+CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name);
+CREATE TABLE pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extversion text);
+CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
+CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, definition text);
+CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcnamespace oid, opcintype oid, opcdefault bool);
+CREATE TABLE pg_partitioned_table (partrelid oid, partstrat "char", partnatts smallint, partattrs smallint[]);
+CREATE TABLE pg_policy (
+    oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[], polqual text,
+    polwithcheck text);
+CREATE TABLE pg_proc (
+    oid oid, proname name, pronamespace oid, proowner oid, prokind "char", proretset bool, pronargs smallint,
+    prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes "char"[], proargnames text[], prosrc text);
+CREATE TABLE pg_publication (oid oid, pubname name, pubowner oid, puballtables bool);
+CREATE TABLE pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
+CREATE TABLE pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs smallint[]);
+CREATE TABLE pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
+CREATE TABLE pg_rewrite (oid oid, rulename name, ev_class oid, ev_type "char", ev_enabled "char", is_instead bool);
+CREATE TABLE pg_sequence (
+    seqrelid oid, seqtypid oid, seqstart bigint, seqincrement bigint, seqmax bigint, seqmin bigint, seqcache bigint,
+    seqcycle bool);
+CREATE TABLE pg_statistic_ext (
+    oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxkeys smallint[], stxstattarget smallint,
+    stxkind "char"[]);
+CREATE TABLE pg_trigger (oid oid, tgrelid oid, tgname name, tgenabled "char", tgisinternal bool, tgconstraint oid);

@@ -1,0 +1,110 @@
+-- The system views. An unqualified name is in pg_catalog.
+CREATE VIEW pg_am AS
+SELECT * FROM (VALUES (2::oid, 'heap'::name, 't'::"char"), (403, 'btree', 'i')) methods (oid, amname, amtype);
+
+CREATE VIEW pg_collation AS
+SELECT oid, collname, 11::oid AS collnamespace
+FROM (VALUES (100::oid, 'default'::name), (950, 'C'), (951, 'POSIX')) collations (oid, collname);
+
+CREATE VIEW pg_tablespace AS
+SELECT 1663::oid AS oid, 'pg_default'::name AS spcname, 0::oid AS spcowner, NULL::text[] AS spcacl;
+
+CREATE VIEW pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
+       rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil
+FROM pg_roles WHERE rolcanlogin;
+
+CREATE VIEW pg_tables AS
+SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL::name AS tablespace,
+       relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS hastriggers, relrowsecurity AS rowsecurity
+FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+
+CREATE VIEW pg_views AS
+SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
+       pg_get_viewdef(c.oid) AS definition
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
+
+CREATE VIEW pg_indexes AS
+SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL::name AS tablespace,
+       pg_get_indexdef(i.oid) AS indexdef
+FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid
+JOIN pg_namespace n ON n.oid = t.relnamespace;
+
+CREATE VIEW information_schema.schemata AS
+SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner,
+       NULL::name AS default_character_set_catalog, NULL::name AS default_character_set_schema,
+       NULL::name AS default_character_set_name, NULL::varchar AS sql_path
+FROM pg_namespace;
+
+CREATE VIEW information_schema.tables AS
+SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+       (CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'r' THEN 'BASE TABLE' ELSE 'VIEW' END)::varchar
+           AS table_type,
+       NULL::name AS self_referencing_column_name, NULL::varchar AS reference_generation,
+       NULL::name AS user_defined_type_catalog, NULL::name AS user_defined_type_schema,
+       NULL::name AS user_defined_type_name,
+       (CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END)::varchar AS is_insertable_into, 'NO'::varchar AS is_typed,
+       NULL::varchar AS commit_action
+FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+       definition::varchar AS view_definition, 'NONE'::varchar AS check_option, 'NO'::varchar AS is_updatable,
+       'NO'::varchar AS is_insertable_into
+FROM pg_views;
+
+CREATE VIEW information_schema.columns AS
+SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
+       attnum::int AS ordinal_position, adbin::varchar AS column_default,
+       (CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END)::varchar AS is_nullable,
+       (CASE WHEN attndims > 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END)::varchar AS data_type,
+       CASE WHEN typname IN ('varchar', 'bpchar') THEN modifier END AS character_maximum_length,
+       CASE WHEN typname IN ('varchar', 'bpchar', 'text') THEN coalesce(4 * modifier, 1073741824) END
+           AS character_octet_length,
+       CASE typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24
+           WHEN 'float8' THEN 53 WHEN 'numeric' THEN modifier / 65536 END AS numeric_precision,
+       CASE WHEN typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2 WHEN typname = 'numeric' THEN 10 END
+           AS numeric_precision_radix,
+       CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0 WHEN typname = 'numeric' THEN modifier % 65536 END
+           AS numeric_scale,
+       CASE WHEN typname = 'date' THEN 0
+           WHEN typname IN ('time', 'timestamp', 'timestamptz', 'interval') THEN coalesce(modifier + 4, 6) END
+           AS datetime_precision,
+       NULL::varchar AS interval_type, NULL::int AS interval_precision, NULL::name AS character_set_name,
+       NULL::name AS collation_name, NULL::name AS domain_schema, NULL::name AS domain_name,
+       current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema, typname AS udt_name,
+       'NO'::varchar AS is_identity, NULL::varchar AS identity_generation, 'NEVER'::varchar AS is_generated,
+       NULL::varchar AS generation_expression, (CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END)::varchar AS is_updatable
+FROM (SELECT *, nullif(atttypmod, -1) - 4 AS modifier FROM pg_attribute) attributes
+JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = atttypid
+LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+WHERE relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.table_constraints AS
+SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
+       current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+       (CASE contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'CHECK' END)::varchar AS constraint_type,
+       'NO'::varchar AS is_deferrable, 'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced,
+       NULL::varchar AS nulls_distinct
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace;
+
+CREATE VIEW information_schema.key_column_usage AS
+SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
+       current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
+       array_position(conkey, attnum) AS ordinal_position, NULL::int AS position_in_unique_constraint
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
+JOIN pg_attribute ON attrelid = conrelid
+WHERE contype = 'p' AND attnum = ANY (conkey);
+
+CREATE VIEW information_schema.constraint_column_usage AS
+SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
+       current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
+JOIN pg_attribute ON attrelid = conrelid
+WHERE attnum = ANY (conkey);
+
+CREATE VIEW information_schema.referential_constraints AS
+SELECT constraint_catalog, constraint_schema, constraint_name, constraint_catalog AS unique_constraint_catalog,
+       constraint_schema AS unique_constraint_schema, constraint_name AS unique_constraint_name,
+       NULL::varchar AS match_option, NULL::varchar AS update_rule, NULL::varchar AS delete_rule
+FROM information_schema.table_constraints WHERE constraint_type = 'FOREIGN KEY';
