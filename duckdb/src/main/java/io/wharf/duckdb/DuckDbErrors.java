@@ -29,6 +29,14 @@ final class DuckDbErrors {
             new Rule("^IO Error", SqlState.IO_ERROR, null),
             new Rule("^Permission Error", SqlState.INSUFFICIENT_PRIVILEGE, null),
             new Rule("^Not implemented Error", SqlState.FEATURE_NOT_SUPPORTED, null),
+            new Rule(
+                    "^Binder Error: .* must (be a constant|not be NULL)",
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a separator or percentile that is not a non-NULL constant is not supported"),
+            new Rule(
+                    "^Binder Error: PERCENTILE",
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "percentile value is not between 0 and 1"),
             new Rule("(?i)^[\\w ]+: (division|modulo) by zero", SqlState.DIVISION_BY_ZERO, "division by zero"),
             new Rule(
                     "^[\\w ]+: More than one row returned by a subquery",

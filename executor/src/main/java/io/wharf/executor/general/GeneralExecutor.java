@@ -10,6 +10,7 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.printer.ExactOutputs;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
@@ -55,15 +56,30 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
 
     @Override
     public PreparedQuery prepareQuery(Plan plan) {
+        ExactOutputs outputs = new ExactOutputs(plan);
+        List<SqlType> types = outputs.getPlan().getOutputTypes();
         return new PreparedQuery() {
             @Override
             public RowStream execute(ExecutionContext context) {
-                return startQuery(new BoundQuery(plan, context), "", plan.getOutputTypes(), context.cancellation());
+                RowStream rows =
+                        startQuery(new BoundQuery(outputs.getPlan(), context), "", types, context.cancellation());
+                return new RowStream() {
+                    @Override
+                    public @Nullable RowBatch readBatch() {
+                        RowBatch batch = rows.readBatch();
+                        return batch == null ? null : outputs.restoreBatch(batch);
+                    }
+
+                    @Override
+                    public void close() {
+                        rows.close();
+                    }
+                };
             }
 
             @Override
             public List<String> explainPlan(ExecutionContext context) {
-                BoundQuery query = new BoundQuery(plan, context);
+                BoundQuery query = new BoundQuery(outputs.getPlan(), context);
                 List<String> lines = new ArrayList<>(
                         List.of("General executor, " + (isLight(query) ? lightLane : heavyLane).getName() + " lane"));
                 lines.addAll(query.describeScans());

@@ -2,12 +2,14 @@ package io.wharf.executor.printer;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
 import io.wharf.executor.printer.SelectBlock.Clause;
 import io.wharf.sql.function.AggregateForm;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
@@ -38,13 +40,14 @@ final class AggregatePrinter {
                             : name);
         }
         for (Plan.AggregateCall call : aggregate.calls()) {
-            String orderBy =
-                    call.orderBy().isEmpty() ? "" : " ORDER BY " + ExpressionPrinter.printSortKeys(call.orderBy());
+
+            checkDistinctCall(call);
             items.add(printCall(
                     call.symbol(),
                     call.function(),
                     printArguments(call.arguments(), aggregate.input()),
-                    template -> insertModifiers(template, call.distinct(), orderBy) + printFilter(call.filter())));
+                    template ->
+                            removeEqualElements(insertModifiers(template, call) + printFilter(call.filter()), call)));
         }
         String groupBy =
                 aggregate.groupingSets().size() <= 1 && !aggregate.keys().isEmpty()
@@ -65,6 +68,14 @@ final class AggregatePrinter {
                     template -> template + suffix));
         }
         return input.addClause(Clause.SELECT, String.join(", ", items));
+    }
+
+    /** Such an aggregate collects keys and values separately, so DISTINCT would not apply to the pairs. */
+    private static void checkDistinctCall(Plan.AggregateCall call) {
+        if (call.distinct() && call.function().name().endsWith("_object_agg")) {
+            throw WharfException.createUnsupported(
+                    "DISTINCT in " + call.function().name());
+        }
     }
 
     private static String printGroupingSets(List<List<Symbol>> sets) {
@@ -109,10 +120,31 @@ final class AggregatePrinter {
                 .toList();
     }
 
-    private static String insertModifiers(String call, boolean distinct, String orderBy) {
-        int start = call.indexOf('(') + 1;
-        return call.substring(0, start) + (distinct ? "DISTINCT " : "") + call.substring(start, call.length() - 1)
+    /** PostgreSQL removes duplicates by sorting, and users rely on that order in arrays and strings. */
+    private static String insertModifiers(String sql, Plan.AggregateCall call) {
+        String orderBy = call.orderBy().isEmpty() ? "" : " ORDER BY " + ExpressionPrinter.printSortKeys(call.orderBy());
+        if (call.distinct() && (sql.startsWith("list(") || sql.startsWith("string_agg("))) {
+            SortKey key = call.orderBy().isEmpty()
+                    ? new SortKey(call.arguments().getFirst(), false, false)
+                    : call.orderBy().getFirst();
+            orderBy =
+                    " ORDER BY " + ExpressionPrinter.printSymbol(key.symbol()) + ExpressionPrinter.printDirection(key);
+        }
+        int start = sql.indexOf('(') + 1;
+        return sql.substring(0, start) + (call.distinct() ? "DISTINCT " : "") + sql.substring(start, sql.length() - 1)
                 + orderBy + ")";
+    }
+
+    /** DuckDB's DISTINCT keeps both 1.0 and 1.00, which are adjacent in the sorted list. */
+    private static String removeEqualElements(String sql, Plan.AggregateCall call) {
+        if (!call.distinct()
+                || !sql.startsWith("list(")
+                || !ExpressionPrinter.needsKey(call.arguments().getFirst().type())) {
+            return sql;
+        }
+        SqlType type = call.arguments().getFirst().type();
+        return "invoke(lambda l: list_filter(l, lambda e, i: i = 1 OR " + ExpressionPrinter.printKey("e", type)
+                + " IS DISTINCT FROM " + ExpressionPrinter.printKey("l[i - 1]", type) + "), " + sql + ")";
     }
 
     private static String printFilter(@Nullable Symbol filter) {

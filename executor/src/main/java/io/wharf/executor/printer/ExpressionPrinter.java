@@ -21,6 +21,9 @@ import java.util.stream.Collectors;
 
 /** Prints expressions. Each result is atomic, so it needs no parentheses, and has exactly the expression's type. */
 final class ExpressionPrinter {
+    /** Matches a JSON string, to keep it, or the zeros at the end of a number's fraction. */
+    private static final String JSON_TRAILING_ZEROS = "(\"(?:[^\"\\\\]|\\\\.)*\")|\\.0+\\b|(\\.\\d*[1-9])0+\\b";
+
     private final PlanPrinter plans;
     private final CallPrinter calls;
     private final Map<Symbol, String> fragments = new HashMap<>();
@@ -39,11 +42,15 @@ final class ExpressionPrinter {
         if (type.elementType() != null && needsKey(type)) {
             return "list_transform(" + sql + ", lambda element: " + printKey("element", type.elementType()) + ")";
         }
+        if (type.kind() == TypeKind.JSONB) {
+            return "regexp_replace(" + sql + ", '" + JSON_TRAILING_ZEROS + "', '\\1\\2', 'g')";
+        }
         return needsKey(type) ? "struct_extract(" + sql + ", 'value')" : sql;
     }
 
     static boolean needsKey(SqlType type) {
-        return NumericTypes.isUnconstrained(Objects.requireNonNullElse(type.elementType(), type));
+        SqlType scalarType = Objects.requireNonNullElse(type.elementType(), type);
+        return NumericTypes.isUnconstrained(scalarType) || scalarType.kind() == TypeKind.JSONB;
     }
 
     static String printKeys(List<Symbol> symbols) {
@@ -57,9 +64,12 @@ final class ExpressionPrinter {
                 .map(key -> printKey(
                                 printSymbol(key.symbol()),
                                 checkOrdered(key.symbol().type()))
-                        + (key.descending() ? " DESC" : " ASC")
-                        + (key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+                        + printDirection(key))
                 .collect(Collectors.joining(", "));
+    }
+
+    static String printDirection(SortKey key) {
+        return (key.descending() ? " DESC" : " ASC") + (key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST");
     }
 
     /** Returns an expression that prints as the atomic {@code sql}. */

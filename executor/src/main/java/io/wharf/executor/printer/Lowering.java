@@ -46,7 +46,7 @@ final class Lowering {
         return new Expression.Case(SqlType.BOOLEAN, whens, new Expression.Constant(SqlType.BOOLEAN, comparison.all()));
     }
 
-    /** Lowers a set operation on unconstrained numerics, in which 1.0 and 1.00 are duplicates. */
+    /** Lowers a set operation on unconstrained numerics or jsonb, in which 1.0 and 1.00 are duplicates. */
     static Plan lowerSetOperation(Plan.SetOperation operation) {
         List<Symbol> outputs = operation.outputs();
         if (operation.operator() == Plan.SetOperator.UNION) {
@@ -56,7 +56,8 @@ final class Lowering {
                     List.of());
         }
         if (operation.all()) {
-            throw WharfException.createUnsupported(operation.operator() + " ALL on numerics of varying scale");
+            throw WharfException.createUnsupported(
+                    operation.operator() + " ALL on jsonb or on numerics of varying scale");
         }
         List<Expression> leftColumns = operation.left().outputs().stream()
                 .<Expression>map(Expression.Column::new)

@@ -82,8 +82,7 @@ public final class PlanPrinter {
             }
             case Plan.InputRelation input -> createBlock(target.printInput(input), input.outputs());
             case Plan.Values values -> createBlock(printValues(values), values.outputs());
-            case Plan.TableFunction function ->
-                createBlock("(" + printTableFunction(function) + ")", function.outputs());
+            case Plan.TableFunction function -> printTableFunction(function);
             case Plan.Filter filter ->
                 printBlock(filter.input()).addClause(Clause.WHERE, expressions.printExpression(filter.condition()));
             case Plan.Project project ->
@@ -105,7 +104,7 @@ public final class PlanPrinter {
                                                 "0"));
             case Plan.DistinctOn distinct -> printDistinctOn(distinct);
             case Plan.SetOperation operation ->
-                comparesNumerics(operation)
+                comparesKeys(operation)
                         ? printBlock(Lowering.lowerSetOperation(operation))
                         : createBlock("(" + printSetOperation(operation) + ")", operation.outputs());
             case Plan.With with ->
@@ -168,31 +167,45 @@ public final class PlanPrinter {
                 .collect(Collectors.joining(", ", "(VALUES ", ")"));
     }
 
-    private String printTableFunction(Plan.TableFunction function) {
+    private SelectBlock printTableFunction(Plan.TableFunction function) {
+        if (IntegerSeries.countRows(function).isEmpty()) {
+            return expandRows(createBlock("(SELECT 1)", List.of()), function);
+        }
+        String value =
+                ConstantPrinter.printCast("v", function.outputs().getFirst().type());
+        String series = "generate_series("
+                + joinItems(function.arguments().stream()
+                        .map(expressions::printExpression)
+                        .toList()) + ")";
+        return createBlock(
+                function.withOrdinality()
+                        ? "(SELECT " + value + ", n FROM " + series + " WITH ORDINALITY series(v, n))"
+                        : "(SELECT " + value + " FROM " + series + " series(v))",
+                function.outputs());
+    }
+
+    /** Repeats each row of {@code input} for each row of {@code function}. Unlike a lateral join, this keeps the order. */
+    private SelectBlock expandRows(SelectBlock input, Plan.TableFunction function) {
         List<Expression> arguments = function.arguments();
         List<SetFunction.Column> columns = FunctionCatalog.resolveTableFunction(
                         function.name(),
                         arguments.stream().map(Expression::type).toList())
                 .columns();
-        if (IntegerSeries.countRows(function).isPresent()) {
-            return "SELECT " + ConstantPrinter.printCast("v", columns.getFirst().type())
-                    + (function.withOrdinality() ? ", n" : "")
-                    + " FROM generate_series("
-                    + joinItems(
-                            arguments.stream().map(expressions::printExpression).toList())
-                    + (function.withOrdinality() ? ") WITH ORDINALITY series(v, n)" : ") series(v)");
+        List<String> arrays = new ArrayList<>(List.of("*"));
+        List<String> items = new ArrayList<>(List.of("*"));
+        for (int index = 0; index < function.outputs().size(); index++) {
+            Symbol output = function.outputs().get(index);
+            String array = "a" + output.id();
+            if (index < columns.size()) {
+                arrays.add(expressions.printExpression(
+                                new Expression.Call(columns.get(index).values(), arguments)) + " AS " + array);
+            } else {
+                array = "generate_series(1, len(a"
+                        + function.outputs().getFirst().id() + "))";
+            }
+            items.add("unnest(" + array + ") AS " + ExpressionPrinter.printSymbol(output));
         }
-        List<String> arrays = new ArrayList<>();
-        List<String> items = new ArrayList<>();
-        for (SetFunction.Column column : columns) {
-            arrays.add(expressions.printExpression(new Expression.Call(column.values(), arguments)) + " AS a"
-                    + items.size());
-            items.add("unnest(a" + items.size() + ")");
-        }
-        if (function.withOrdinality()) {
-            items.add("unnest(generate_series(1, len(a0)))");
-        }
-        return "SELECT " + joinItems(items) + " FROM (SELECT " + joinItems(arrays) + ")";
+        return input.addClause(Clause.SELECT, joinItems(arrays)).addClause(Clause.SELECT, joinItems(items));
     }
 
     private SelectBlock printJoin(Plan.Join join) {
@@ -201,6 +214,11 @@ public final class PlanPrinter {
         if (join.lateral()
                 && !Collections.disjoint(
                         Plans.getFreeSymbols(join.right()), join.left().outputs())) {
+            if (join.kind() == Plan.JoinKind.INNER
+                    && isUnconditional
+                    && join.right() instanceof Plan.TableFunction function) {
+                return expandRows(left, function);
+            }
             // DuckDB accepts only simple conditions on an outer lateral join.
             Plan right = isUnconditional ? join.right() : new Plan.Filter(join.right(), join.condition());
             return left.addJoin(join.kind() + " JOIN LATERAL", printBlock(right), " ON TRUE");
@@ -240,7 +258,7 @@ public final class PlanPrinter {
                 List.of());
     }
 
-    private static boolean comparesNumerics(Plan.SetOperation operation) {
+    private static boolean comparesKeys(Plan.SetOperation operation) {
         boolean comparesRows = !operation.all() || operation.operator() != Plan.SetOperator.UNION;
         return comparesRows && operation.getOutputTypes().stream().anyMatch(ExpressionPrinter::needsKey);
     }

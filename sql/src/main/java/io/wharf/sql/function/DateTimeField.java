@@ -43,6 +43,7 @@ enum DateTimeField {
     DOY(""),
     ISOYEAR(""),
     EPOCH("", 6, 0),
+    JULIAN(""),
     TIMEZONE(""),
     TIMEZONE_HOUR(""),
     TIMEZONE_MINUTE("");
@@ -127,6 +128,7 @@ enum DateTimeField {
                     case ISODOW -> date.getDayOfWeek().getValue();
                     case DOY -> date.getDayOfYear();
                     case ISOYEAR -> skipYearZero(date.get(IsoFields.WEEK_BASED_YEAR));
+                    case JULIAN -> throw createUnsupported(kind);
                     case TIMEZONE_HOUR -> (local - timestamp) / MICROS_PER_HOUR;
                     case TIMEZONE_MINUTE -> (local - timestamp) % MICROS_PER_HOUR / MICROS_PER_MINUTE;
                     default -> (local - timestamp) / MICROS_PER_SECOND;

@@ -154,7 +154,8 @@ final class DateTimeFormatting {
     }
 
     private static String formatNumber(DateTimePattern element, long value, int width) {
-        String digits = Strings.padStart(Long.toString(Math.abs(value)), element.padded() ? width : 0, '0');
+        int digitCount = value < 0 && element.keyword().equals("DD") ? width - 1 : width;
+        String digits = Strings.padStart(Long.toString(Math.abs(value)), element.padded() ? digitCount : 0, '0');
         return (value < 0 ? "-" : "") + digits + NumberFormatting.formatOrdinalSuffix(value, element.ordinalSuffix());
     }
 }

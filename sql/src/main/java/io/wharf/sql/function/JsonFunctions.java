@@ -37,7 +37,12 @@ final class JsonFunctions {
 
     private void defineAccessors(Registry registry) {
         defineAccessor(registry, "->", "->>", "text", call -> JsonValues.findMember(call.getText(0), call.getText(1)));
-        defineAccessor(registry, "->", "->>", "int4", call -> JsonValues.findElement(call.getText(0), call.getInt(1)));
+        defineAccessor(
+                registry,
+                "->",
+                "->>",
+                "int4",
+                call -> JsonValues.findElement(wrapScalar(call.getText(0)), call.getInt(1)));
         defineAccessor(registry, "#>", "#>>", "text[]", call -> JsonValues.findPath(call.getText(0), call.getList(1)));
         defineAccessor(
                 registry,
@@ -51,6 +56,11 @@ final class JsonFunctions {
         registry.define(type + "_array_length(" + type + ") -> int4")
                 .withJava(call ->
                         JsonValues.listChildren(call.getText(0), "array").size());
+    }
+
+    /** PostgreSQL stores a jsonb scalar as an array of one element, and its subscript operator shows that. */
+    private String wrapScalar(String json) {
+        return type.equals("jsonb") && !json.startsWith("[") && !json.startsWith("{") ? "[" + json + "]" : json;
     }
 
     private void defineAccessor(

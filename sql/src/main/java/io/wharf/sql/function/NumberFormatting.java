@@ -21,6 +21,7 @@ final class NumberFormatting {
                     + "(S)?(?<integer>[90,G]*)(?:(?<point>[.D])(?<fraction>[90]*))?(?<sign>S|MI)?(?<ordinal>TH)?"
                     + LITERAL + "(?<fill>FM)?",
             Pattern.CASE_INSENSITIVE);
+    private static final int FLOAT_DIGITS = 15;
     private static final int PREFIX_GROUP = 2;
     private static final int LEADING_SIGN_GROUP = 3;
     private static final int SUFFIX_GROUP = 9;
@@ -62,7 +63,10 @@ final class NumberFormatting {
         if (countDigits(integerPattern) + fractionPattern.length() == 0) {
             return pattern.replace("\"", "");
         }
-        BigDecimal value = roundNumber(number, fractionPattern.length());
+        int maxScale = number instanceof Double
+                ? Math.max(0, FLOAT_DIGITS - roundNumber(number, 0).precision())
+                : Integer.MAX_VALUE;
+        BigDecimal value = roundNumber(number, Math.min(fractionPattern.length(), maxScale));
         String digits = Strings.padStart(value.unscaledValue().abs().toString(), value.scale(), '0');
         String integerDigits = digits.substring(0, digits.length() - value.scale());
         String fractionDigits = digits.substring(integerDigits.length());

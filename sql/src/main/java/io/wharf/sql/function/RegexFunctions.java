@@ -38,6 +38,10 @@ final class RegexFunctions {
                     int occurrence = checkPositive(call.getInt(3, 1), "n");
                     return occurrence > matches.size() ? null : matches.get(occurrence - 1);
                 });
+        registry.define("regexp_instr(text, text) -> int4").withJava(call -> {
+            Matcher matcher = createMatcher(call, "");
+            return matcher.find() ? call.getText(0).codePointCount(0, matcher.start()) + 1 : 0;
+        });
         registry.define("regexp_replace(text, text, text, text?) -> text").withJava(RegexFunctions::replaceMatches);
         registry.define("regexp_split_to_array(text, text, text?) -> text[]").withJava(RegexFunctions::splitText);
         setColumns.define("regexp_split_to_table(text, text, text?) -> text[]").withJava(RegexFunctions::splitText);
