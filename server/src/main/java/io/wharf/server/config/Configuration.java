@@ -2,11 +2,15 @@ package io.wharf.server.config;
 
 import com.google.common.net.HostAndPort;
 import io.wharf.server.UsageException;
+import io.wharf.store.s3.S3Config;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +27,11 @@ public record Configuration(
     public static final String STORAGE_GROUP = "storage";
 
     /** {@code nodes} holds the {@code host:port} of each storage node, in the same order on all hosts. */
-    public record Storage(List<String> nodes) {
+    public record Storage(List<String> nodes, @Nullable S3 s3) {
         public Storage {
+            if (s3 != null && !nodes.isEmpty()) {
+                throw new UsageException("nodes and s3 exclude each other");
+            }
             if (!nodes.isEmpty() && Set.copyOf(nodes).size() != STORAGE_NODE_COUNT) {
                 throw new UsageException(
                         "nodes must hold " + STORAGE_NODE_COUNT + " different addresses, but was " + nodes);
@@ -38,12 +45,40 @@ public record Configuration(
 
         public List<InetSocketAddress> resolveAddresses() {
             if (nodes.isEmpty()) {
-                throw new UsageException("the configuration must set storage.nodes");
+                throw new UsageException("the configuration must set storage.nodes or storage.s3");
             }
             return nodes.stream()
                     .map(HostAndPort::fromString)
                     .map(node -> new InetSocketAddress(node.getHost(), node.getPort()))
                     .toList();
+        }
+    }
+
+    /** Without a key, the credentials come from the AWS SDK's default chain. {@code endpoint} is null for AWS. */
+    public record S3(
+            @Nullable String bucket,
+            @Nullable String keyPrefix,
+            @Nullable String region,
+            @Nullable URI endpoint,
+            @Nullable String accessKeyId,
+            @Nullable Path secretAccessKeyFile) {
+        public S3 {
+            if (bucket == null || region == null) {
+                throw new UsageException("bucket and region must be set");
+            }
+            if ((accessKeyId == null) != (secretAccessKeyFile == null)) {
+                throw new UsageException("access_key_id and secret_access_key_file must be set together");
+            }
+        }
+
+        public S3Config readClientConfig() throws IOException {
+            return new S3Config(
+                    Objects.requireNonNull(bucket),
+                    Objects.requireNonNullElse(keyPrefix, ""),
+                    Objects.requireNonNull(region),
+                    endpoint,
+                    accessKeyId,
+                    secretAccessKeyFile == null ? null : PrivateFiles.readSecret(secretAccessKeyFile));
         }
     }
 
@@ -104,7 +139,8 @@ public record Configuration(
     }
 
     public Configuration withStorage(Path newSecretFile, List<String> storageNodes) {
-        return new Configuration(newSecretFile, new Storage(storageNodes), compute, clientTls, nodeTls, local);
+        return new Configuration(
+                newSecretFile, new Storage(storageNodes, storage.s3), compute, clientTls, nodeTls, local);
     }
 
     private static void checkRange(String key, long value, long min, long max) {

@@ -147,6 +147,14 @@ public final class LocalCluster {
                 .local()
                 .groups()
                 .forEach((name, group) -> nodeCounts.put(name, keepsConfiguration ? 0 : group.nodes()));
+        boolean usesS3 = configuration.storage().s3() != null;
+        if (exists
+                && usesS3 != layout.listGroupNodes(Configuration.STORAGE_GROUP).isEmpty()) {
+            throw new UsageException("storage.s3 cannot be added to or removed from an existing cluster");
+        }
+        if (usesS3) {
+            nodeCounts.remove(Configuration.STORAGE_GROUP);
+        }
         directory.writeCluster(layout.growGroups(nodeCounts), configuration);
     }
 

@@ -8,6 +8,8 @@ import io.wharf.server.config.PrivateFiles;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.s3.S3Config;
+import io.wharf.store.s3.S3ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,12 +25,23 @@ public final class StoreConnection implements AutoCloseable {
     private static final Duration WAIT_REPORT_PERIOD = Duration.ofSeconds(10);
 
     private final RpcTransport transport;
-    private final ReplicatedObjectStore store;
+    private final ObjectStore store;
+    private final Runnable storeCloser;
 
     /** Bulk traffic counts against the share of {@code groupName}. */
     public StoreConnection(Configuration configuration, String groupName) throws IOException {
         transport = createTransport(configuration);
-        store = new ReplicatedObjectStore(configuration.storage().resolveAddresses(), transport, groupName);
+        Configuration.S3 s3 = configuration.storage().s3();
+        if (s3 == null) {
+            ReplicatedObjectStore replicatedStore =
+                    new ReplicatedObjectStore(configuration.storage().resolveAddresses(), transport, groupName);
+            store = replicatedStore;
+            storeCloser = replicatedStore::close;
+        } else {
+            S3ObjectStore s3Store = openBucket(s3.readClientConfig());
+            store = s3Store;
+            storeCloser = s3Store::close;
+        }
     }
 
     /** Opens a connection for an administrative command. */
@@ -53,6 +66,14 @@ public final class StoreConnection implements AutoCloseable {
                                 tls.certificateFile(),
                                 tls.privateKeyFile(),
                                 Objects.requireNonNull(tls.authorityFile())));
+    }
+
+    private static S3ObjectStore openBucket(S3Config config) {
+        try {
+            return S3ObjectStore.openStore(config);
+        } catch (IllegalStateException | StoreUnavailableException exception) {
+            throw new UsageException("cannot use " + config + ": " + exception.getMessage(), exception);
+        }
     }
 
     public ObjectStore getStore() {
@@ -84,7 +105,7 @@ public final class StoreConnection implements AutoCloseable {
 
     @Override
     public void close() {
-        store.close();
+        storeCloser.run();
         transport.close();
     }
 }

@@ -2,19 +2,13 @@ package io.wharf.store.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.ObjectStoreContract;
 import io.wharf.store.StoreUnavailableException;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,58 +23,28 @@ import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.SdkHttpResponse;
-import software.amazon.awssdk.services.s3.S3Client;
 
 /** Runs against a real MinIO on loopback. WHARF_MINIO_BIN names the directory that holds the program. */
 @EnabledIfEnvironmentVariable(named = "WHARF_MINIO_BIN", matches = ".+")
 class S3ObjectStoreTest extends ObjectStoreContract {
     private static final ByteString CONTENT = ByteString.copyFromUtf8("content");
 
-    private static Process server;
+    private static MinioServer server;
     private static S3Config config;
     private static S3ObjectStore store;
 
     @BeforeAll
     static void startServer(@TempDir Path directory) throws IOException {
-        String address = findFreeAddress();
-        config = new S3Config(
-                "wharf", "cluster/", "us-east-1", URI.create("http://" + address), "test-user", "test-password");
-        ProcessBuilder builder = new ProcessBuilder(
-                        Path.of(System.getenv("WHARF_MINIO_BIN"), "minio").toString(),
-                        "server",
-                        directory.resolve("data").toString(),
-                        "--address",
-                        address,
-                        "--certs-dir",
-                        directory.resolve("certs").toString())
-                .redirectErrorStream(true)
-                .redirectOutput(directory.resolve("minio.log").toFile());
-        builder.environment()
-                .putAll(Map.of(
-                        "MINIO_ROOT_USER", config.accessKeyId(),
-                        "MINIO_ROOT_PASSWORD", config.secretAccessKey(),
-                        "MINIO_UPDATE", "off",
-                        "MINIO_CALLHOME_ENABLE", "off",
-                        "MINIO_BROWSER", "off"));
-        server = builder.start();
-        try (S3Client client = S3ObjectStore.createClientBuilder(config).build()) {
-            await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(client::listBuckets);
-            client.createBucket(request -> request.bucket(config.bucket()));
-        }
+        server = new MinioServer(directory);
+        config = server.getConfig();
         store = S3ObjectStore.openStore(config);
     }
 
     @AfterAll
-    static void stopServer() throws InterruptedException {
-        server.destroyForcibly().waitFor();
+    static void stopServer() {
+        server.close();
         if (store != null) {
             store.close();
-        }
-    }
-
-    private static String findFreeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getInetAddress().getHostAddress() + ":" + socket.getLocalPort();
         }
     }
 
