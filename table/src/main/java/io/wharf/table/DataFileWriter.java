@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
 
 /** Cuts a sequence of rows into data files, which workers encode, index and upload while more rows arrive. */
 final class DataFileWriter implements AutoCloseable {
+    private static final long MIN_FILE_MEMORY_BYTES = 8L << 20;
     private static final long MAX_FILE_MEMORY_BYTES = 192L << 20;
 
     /** The most files into which the last rows are split. None is smaller than this fraction of a full file. */
@@ -47,8 +49,10 @@ final class DataFileWriter implements AutoCloseable {
         }
         bufferedBatches.add(rows);
         bufferedRowCount += rows.rowCount();
-        bufferedBytes += rows.getSizeBytes();
-        if (bufferedRowCount >= storage.getOptions().fileRowCount() || bufferedBytes >= MAX_FILE_MEMORY_BYTES) {
+        long sizeBytes = rows.getSizeBytes();
+        bufferedBytes += sizeBytes;
+        long byteLimit = storage.addUnendedFileBytes(sizeBytes) ? MIN_FILE_MEMORY_BYTES : MAX_FILE_MEMORY_BYTES;
+        if (bufferedRowCount >= storage.getOptions().fileRowCount() || bufferedBytes >= byteLimit) {
             endFile();
         }
     }
@@ -101,6 +105,7 @@ final class DataFileWriter implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        takeBufferedBatches();
     }
 
     private void endFile() {
@@ -114,9 +119,11 @@ final class DataFileWriter implements AutoCloseable {
                 .whenComplete((_, _) -> releaseBuffer.run()));
     }
 
+    @CanIgnoreReturnValue
     private List<RowBatch> takeBufferedBatches() {
         List<RowBatch> batches = bufferedBatches;
         bufferedBatches = new ArrayList<>();
+        storage.addUnendedFileBytes(-bufferedBytes);
         bufferedRowCount = 0;
         bufferedBytes = 0;
         return batches;

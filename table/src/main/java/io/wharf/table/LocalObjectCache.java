@@ -65,6 +65,10 @@ final class LocalObjectCache {
         }
     }
 
+    synchronized @Nullable Entry findEntry(String key) {
+        return entries.get(key);
+    }
+
     synchronized long getSizeBytes() {
         return sizeBytes;
     }

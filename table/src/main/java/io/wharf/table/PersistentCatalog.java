@@ -6,10 +6,13 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
 import io.wharf.data.ViewDefinition;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.pcollections.HashTreePMap;
@@ -100,6 +103,9 @@ final class PersistentCatalog implements SchemaCatalog {
 
     PersistentCatalog addRelation(RelationDefinition relation, long definitionVersion) {
         checkSchemaExists(relation.schemaName());
+        if (relation instanceof TableDefinition table) {
+            ColumnLists.listKeyColumns(table).forEach(column -> checkKeyType(column.type()));
+        }
         QualifiedName name = new QualifiedName(relation);
         if (relationsByName.containsKey(name) || relationsById.containsKey(relation.id())) {
             throw new WharfException(
@@ -160,6 +166,14 @@ final class PersistentCatalog implements SchemaCatalog {
 
     static WharfException createUndefinedError(long relationId) {
         return new WharfException(SqlState.UNDEFINED_TABLE, "relation with id " + relationId + " does not exist");
+    }
+
+    /** Equal jsonb values can have different texts, and json has no equality. */
+    private static void checkKeyType(SqlType type) {
+        TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
+        if (kind == TypeKind.JSON || kind == TypeKind.JSONB) {
+            throw WharfException.createUnsupported("a primary key column of type " + type);
+        }
     }
 
     private void checkSchemaExists(String schemaName) {

@@ -134,34 +134,32 @@ final class SegmentTree {
         };
     }
 
-    /** Searches, newest first, the segments whose ids overlap {@code [fromRowId, toRowId)}. */
+    /** Searches, newest first, the segments whose first row id is in {@code [fromRowId, toRowId)}. */
     void findKeys(KeyLookup lookup, long fromRowId, long toRowId) {
-        findKeys(root, lookup, 0, lookup.getRankCount(), fromRowId, toRowId);
+        SegmentKeySearch search = new SegmentKeySearch(lookup);
+        findKeys(root, search, 0, lookup.getRankCount(), fromRowId, toRowId);
+        search.searchDeferredFiles();
     }
 
     private static void findKeys(
-            @Nullable Node node, KeyLookup lookup, int fromRank, int toRank, long fromRowId, long toRowId) {
+            @Nullable Node node, SegmentKeySearch search, int fromRank, int toRank, long fromRowId, long toRowId) {
         if (node == null) {
             return;
         }
+        KeyLookup lookup = search.getLookup();
         int firstRank = lookup.findFirstRank(node.keyRange, fromRank, toRank);
         int endRank = lookup.findEndRank(node.keyRange, firstRank, toRank);
         if (!lookup.hasPendingKey(firstRank, endRank)) {
             return;
         }
         if (node.firstRowId < toRowId) {
-            findKeys(node.right, lookup, firstRank, endRank, fromRowId, toRowId);
-            SegmentRows rows = node.segment.getRows();
-            int firstOwnRank = lookup.findFirstRank(rows.getKeyRange(), firstRank, endRank);
-            int endOwnRank = lookup.findEndRank(rows.getKeyRange(), firstOwnRank, endRank);
-            if (lookup.hasPendingKey(firstOwnRank, endOwnRank)
-                    && node.segment.getEndRowId() > fromRowId
-                    && node.segment.getLiveRowCount() > 0) {
-                rows.findKeys(lookup, firstOwnRank, endOwnRank, node.segment.getMask()::isDeleted);
+            findKeys(node.right, search, firstRank, endRank, fromRowId, toRowId);
+            if (node.firstRowId >= fromRowId) {
+                search.searchSegment(node.segment, firstRank, endRank);
             }
         }
         if (node.firstRowId > fromRowId) {
-            findKeys(node.left, lookup, firstRank, endRank, fromRowId, toRowId);
+            findKeys(node.left, search, firstRank, endRank, fromRowId, toRowId);
         }
     }
 

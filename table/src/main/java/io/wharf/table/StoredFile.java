@@ -63,6 +63,30 @@ final class StoredFile implements DataFile, SegmentRows {
         return descriptor;
     }
 
+    TableStorage getStorage() {
+        return storage;
+    }
+
+    /** Returns the key index if using it needs no download. */
+    @Nullable
+    KeyIndex findMappedKeyIndex() {
+        LocalObjectCache.Entry entry = keyIndexEntry;
+        KeyIndex index = entry == null ? null : entry.findMappedIndex();
+        if (index != null) {
+            return index;
+        }
+        // Another instance of this file, such as the announced one, may have mapped the index.
+        entry = storage.getObjectCache().findEntry(getKeyIndexCacheKey());
+        keyIndexEntry = entry;
+        return entry == null ? null : entry.findMappedIndex();
+    }
+
+    private String getKeyIndexCacheKey() {
+        return hasStoredKeyIndex(descriptor, keyColumns)
+                ? descriptor.getKeyIndex().getObject().getKey()
+                : getObjectKey() + ColumnLists.listColumnIds(keyColumns);
+    }
+
     boolean hasKeyColumns() {
         return !keyColumns.isEmpty();
     }
@@ -119,21 +143,20 @@ final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public KeyIndex loadKeyIndex() {
-        LocalObjectCache.Entry entry = keyIndexEntry;
-        KeyIndex index = entry == null ? null : entry.findMappedIndex();
+        KeyIndex index = findMappedKeyIndex();
         if (index != null) {
             return index;
         }
         try (LocalObjectCache.Pin pin = hasStoredKeyIndex(descriptor, keyColumns)
                 ? storage.openObject(descriptor.getKeyIndex().getObject())
                 : openLocalKeyIndex()) {
-            keyIndexEntry = pin.getEntry();
+
             return pin.getEntry().mapIndex();
         }
     }
 
     private LocalObjectCache.Pin openLocalKeyIndex() {
-        return storage.getObjectCache().openObject(getObjectKey() + ColumnLists.listColumnIds(keyColumns), path -> {
+        return storage.getObjectCache().openObject(getKeyIndexCacheKey(), path -> {
             RowBatch keys = RowBatch.concatenate(
                     ColumnLists.listColumnTypes(keyColumns),
                     readColumns(keyColumns).readAllBatches());

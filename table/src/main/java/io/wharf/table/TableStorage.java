@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.store.ObjectStore;
@@ -11,19 +12,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One node's access to the objects of tables: the store, the local caches and the workers. Thread-safe. */
 public final class TableStorage implements AutoCloseable {
     private static final int DELETE_CACHE_HEAP_DIVISOR = 16;
     private static final int BYTES_PER_DELETE_SLOT = 48;
     private static final Duration DELETE_CACHE_EXPIRY = Duration.ofMinutes(5);
-    private static final int TRANSFER_THREAD_COUNT = 8;
+    static final int TRANSFER_THREAD_COUNT = 8;
 
     /**
      * The limits of one node.
      *
      * @param directory holds the cached files, in a subdirectory that is emptied at start
-     * @param writeBufferBytes bounds the rows, of all writers together, that wait for or are being encoded to files
+     * @param writeBufferBytes bounds the rows, of all writers together, that wait for or are being encoded to files.
+     *     Writers end their files early while they hold more than half as much again
      * @param inlineRowLimit the most new rows of one table that a commit carries inline
      * @param inlineDeleteSlotLimit the most 64-id words of deleted ids of one table that a commit carries inline
      * @param fileRowCount the number of rows at which a data file ends
@@ -57,6 +60,7 @@ public final class TableStorage implements AutoCloseable {
     private final WorkerPool computeWorkers;
     private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
     private final Semaphore writeBufferMebibytes;
+    private final AtomicLong unendedFileBytes = new AtomicLong();
     private final int deleteCacheSlotCount =
             (int) (Runtime.getRuntime().maxMemory() / DELETE_CACHE_HEAP_DIVISOR / BYTES_PER_DELETE_SLOT);
 
@@ -135,6 +139,12 @@ public final class TableStorage implements AutoCloseable {
         try (LocalObjectCache.Pin pin = objectCache.openObject(key, loader)) {
             return transfers.uploadFile(key, pin.getPath());
         }
+    }
+
+    /** Adds to the size of the rows that writers hold for files that have not ended, and returns whether it is too large. */
+    @CanIgnoreReturnValue
+    boolean addUnendedFileBytes(long sizeBytes) {
+        return unendedFileBytes.addAndGet(sizeBytes) > options.writeBufferBytes / 2;
     }
 
     /** Waits for room in the write buffer, and returns the action that releases it. */

@@ -100,6 +100,7 @@ public final class TableWriter implements AutoCloseable {
                 checkFileKeys(table);
             }
         }
+        fileWriter.close();
         return workspace.withWrite(table, MaskEdits.findDeletedIds(masked, original));
     }
 

@@ -145,6 +145,13 @@ class SchemaChangeTest {
     }
 
     @Test
+    void jsonbCannotBeAKey() {
+        assertFails(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                () -> database.createTable(TestDatabase.defineTable(2, "u", List.of(SqlType.JSONB))));
+    }
+
+    @Test
     void columnTypeCannotChange() {
         assertFails(
                 SqlState.FEATURE_NOT_SUPPORTED,
