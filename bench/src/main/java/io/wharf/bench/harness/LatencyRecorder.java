@@ -35,7 +35,9 @@ public final class LatencyRecorder {
         }
     }
 
-    private record Key(String phase, String shape, long second) {}
+    private record Key(String phase, String shape) {}
+
+    private record Second(String phase, long index) {}
 
     /** The figures of a set of requests. */
     public record Summary(
@@ -50,6 +52,7 @@ public final class LatencyRecorder {
     private final Findings findings;
     private final String groupName;
     private final Map<Key, Sample> samples = new ConcurrentHashMap<>();
+    private final Map<Second, Sample> secondSamples = new ConcurrentHashMap<>();
     private volatile boolean stopped;
 
     public LatencyRecorder(String groupName, Timeline timeline, Findings findings) {
@@ -66,8 +69,9 @@ public final class LatencyRecorder {
         long latency = Math.max(Clock.getNanos() - scheduledTime, missed ? LATENCY_LIMIT.toNanos() : 0);
         String phase = timeline.getPhase(scheduledTime);
         if (!stopped && !phase.equals(Timeline.UNMEASURED)) {
-            Key key = new Key(phase, shape, TimeUnit.NANOSECONDS.toSeconds(scheduledTime));
-            samples.computeIfAbsent(key, _ -> new Sample()).addLatency(latency / 1000, missed);
+            Second second = new Second(phase, TimeUnit.NANOSECONDS.toSeconds(scheduledTime));
+            samples.computeIfAbsent(new Key(phase, shape), _ -> new Sample()).addLatency(latency / 1000, missed);
+            secondSamples.computeIfAbsent(second, _ -> new Sample()).addLatency(latency / 1000, missed);
         }
     }
 
@@ -112,9 +116,9 @@ public final class LatencyRecorder {
     /** Returns the highest p99 of any 10 consecutive seconds of {@code phases}, or of all of them if they are shorter. */
     public double findWorstWindowMillis(List<String> phases) {
         TreeMap<Long, Sample> seconds = new TreeMap<>();
-        samples.forEach((key, sample) -> {
-            if (phases.contains(key.phase())) {
-                seconds.computeIfAbsent(key.second(), _ -> new Sample()).addSample(sample);
+        secondSamples.forEach((second, sample) -> {
+            if (phases.contains(second.phase())) {
+                seconds.computeIfAbsent(second.index(), _ -> new Sample()).addSample(sample);
             }
         });
         long worstMicros = 0;

@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Runs JDBC work on virtual threads. */
+/**
+ * Runs JDBC work on platform threads. The kernel preempts those, whereas busy virtual threads of one group would delay
+ * another group's requests inside the client.
+ */
 public final class Tasks {
     @FunctionalInterface
     public interface Action<T> {
@@ -17,7 +20,9 @@ public final class Tasks {
     /** Starts a thread for each item. The future completes when all have ended, with a failure if there was one. */
     public static <T> CompletableFuture<Void> startConcurrently(List<T> items, Action<T> action) {
         return CompletableFuture.allOf(items.stream()
-                .map(item -> CompletableFuture.runAsync(() -> runAction(action, item), Thread::startVirtualThread))
+                .map(item -> CompletableFuture.runAsync(
+                        () -> runAction(action, item),
+                        task -> Thread.ofPlatform().daemon().start(task)))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -1,6 +1,9 @@
 package io.wharf.bench.harness;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -13,14 +16,30 @@ public final class Timeline {
     private final ConcurrentSkipListMap<Long, String> phases =
             new ConcurrentSkipListMap<>(Map.of(Long.MIN_VALUE, UNMEASURED));
 
-    public void startPhase(String phase) {
-        phases.put(Clock.getNanos(), phase);
+    private final Map<String, Double> clientCores = new LinkedHashMap<>();
+    private long phaseStartCpuNanos;
+
+    public synchronized void startPhase(String phase) {
+        Map.Entry<Long, String> previous = phases.lastEntry();
+        long now = Clock.getNanos();
+        phases.put(now, phase);
+        long cpuNanos =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+        if (!previous.getValue().equals(UNMEASURED)) {
+            clientCores.put(previous.getValue(), (double) (cpuNanos - phaseStartCpuNanos) / (now - previous.getKey()));
+        }
+        phaseStartCpuNanos = cpuNanos;
     }
 
     /** Starts {@code phase}, and returns after {@code duration}. */
     public void runPhase(String phase, Duration duration) {
         startPhase(phase);
         Clock.sleep(duration);
+    }
+
+    /** Reports how many cores this process used in each phase, which shows whether the client was the bottleneck. */
+    synchronized void addToReport(Report report) {
+        clientCores.forEach((phase, cores) -> report.addRow("client", phase, Map.of("cores", cores)));
     }
 
     String getPhase(long time) {

@@ -121,6 +121,7 @@ public abstract class WorkloadCommand implements Callable<Integer> {
                                     ? sqlException.getSQLState() + " " + cause.getMessage()
                                     : String.valueOf(cause));
         }
+        run.timeline().addToReport(run.report());
         run.findings().addToReport(run.report());
         PrintWriter output = getSpec().commandLine().getOut();
         output.print(run.report().formatText());

@@ -24,17 +24,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Scans and joins of the whole table, one after another on each connection, in the science and dev groups. */
 public final class ScienceLoad {
     public static final List<Shape> SHAPES = List.of(
-            Shape.createAggregate(
-                    "scan_statuses",
-                    "SELECT status, service_level, count(*), sum(weight_grams), sum(charge) FROM shipments GROUP BY status, service_level",
-                    List.of(STATUS, SERVICE_LEVEL),
-                    COUNT,
-                    WEIGHT,
-                    CHARGE),
+            Shape.createAggregate("scan_statuses", """
+                    SELECT status, service_level, count(*), sum(weight_grams), sum(charge), sum(charge * {factor})
+                    FROM shipments GROUP BY status, service_level""", List.of(STATUS, SERVICE_LEVEL), COUNT, WEIGHT, CHARGE),
             Shape.createAggregate(
                     "scan_segments",
                     """
-                    SELECT c.segment, k.mode, count(*), sum(s.charge)
+                    SELECT c.segment, k.mode, count(*), sum(s.charge), sum(s.charge * {factor})
                     FROM shipments s JOIN customers c ON c.customer_id = s.customer_id JOIN carriers k ON k.carrier_id = s.carrier_id
                     GROUP BY c.segment, k.mode""",
                     List.of(

@@ -34,9 +34,9 @@ final class Flood {
     private static final int COPY_BLOCK_COUNT = 1000;
     private static final Shape SELF_JOIN =
             Shape.createAggregate("self_join", """
-            SELECT a.service_level, count(*), sum(b.weight_grams)
+            SELECT a.service_level, count(*), sum(b.charge), sum(b.charge * {factor})
             FROM shipments a JOIN shipments b ON a.tracking_code = b.tracking_code AND a.shipment_id = b.shipment_id
-            GROUP BY a.service_level""", List.of(Column.SERVICE_LEVEL), Column.COUNT, Column.WEIGHT);
+            GROUP BY a.service_level""", List.of(Column.SERVICE_LEVEL), Column.COUNT, Column.CHARGE);
 
     private final Run run;
     private final String database;

@@ -1,0 +1,49 @@
+# Flush and compaction
+
+## Problem
+
+Ingest appends 50,000 to 500,000 rows/s to a tail that every reading node holds in memory, and the owner refuses writes when a database's tail reaches 256 MB. So chunks must become files within seconds. A chunk seals at 60,000 rows, which would be 3,000 files an hour at the reference load. The design experiments showed what that costs: checking 500 random keys took 0.9 ms against 25 files and 19.5 ms against 500.
+
+Rewriting is not free for other groups either. Each new file is downloaded and indexed by the nodes that read or write the table, so write amplification is paid on the dashboard nodes too.
+
+## Design
+
+Flush and compaction are one operation: concatenate segments that are adjacent in row id order, without their deleted rows. Keeping the order keeps files clustered by commit time, which is what lets readers prune by time and by increasing keys.
+
+| Task | When | Input |
+|---|---|---|
+| Seal | An open chunk of at least 1 MB has not grown for 10 s, or the database's tails reach a quarter of the limit | The open chunk |
+| Flush | A chunk is sealed | All sealed chunks, up to one file's worth, so a backlog is flushed in larger steps |
+| Merge | Four or more adjacent files under 500,000 live rows would together triple the largest of them, or no further file fits in 1 million rows | Those files |
+| Purge | More than 30% of a file's rows are deleted | That file |
+
+A table runs one flush and one compaction at a time, on separate thread pools, so that a long merge never delays a flush. After a purge, the table's compaction pauses for as long as the purge took.
+
+## Numbers
+
+The policy, simulated over 2,000 flushes (`CompactionPolicyTest`):
+
+| Rows per flush | Rewrites of each row after its flush | Files at the end | Rows |
+|---|---|---|---|
+| 60,000 | 1.66 | 168 | 120 million |
+| 60,000 to 250,000 | 1.03 | 414 | 310 million |
+| 1 to 500,000 | 1.00 | 576 | 502 million |
+| 1 to 2,000 | 4.40 | 8 | 2 million |
+
+## Options that we rejected, by reasoning and not by measurement
+
+- **Leveled compaction by key.** It would help random keys, but it rewrites each row ten times or more, and destroys the clustering by time.
+- **Merging any four small files.** One growing file would absorb every three new ones, and be rewritten each time. The rule that a merge must triple its largest input makes the number of rewrites logarithmic.
+- **A low purge threshold.** A MERGE of 500,000 rows into 100 million touches every file and deletes 0.4% of each. The experiments measured scans with a mask at 1.2 to 1.5 times the clean time for 0.1% deleted and 1.2 to 1.9 times for 10%, so purging early would rewrite the whole table to gain little. At 30%, a purge writes at most 2.3 rows for each row that it removes.
+- **Files of 2 to 4 million rows.** That is one more tier, so one more rewrite of every row, and a file is also the unit of prefetch and of parallel encoding. The policy takes its target from the writer's file size, so the two cannot disagree.
+- **Sealing every idle tail.** A small dimension table is faster to read from memory than from a tiny file.
+
+## Finding work without polling
+
+The responsible node is chosen for each database by rendezvous hashing within the `maintenance` group, or within another group when that has no node. It reads the owners' heartbeats once a second, which list the latest version of each database, and opens a snapshot only of databases that changed or have work pending. While a database is active, it is inspected every 100 ms from the pushed versions, without a storage request.
+
+## Known limits
+
+- An inspection walks all of a table's segments, so its cost grows with the file count.
+- A small file between two large ones is never merged. The file count stays within about twice the number of large files.
+- Files that reached the writer's byte limit with few rows are remembered only in memory, so after a restart they can be rewritten once more.
