@@ -49,13 +49,13 @@ public record Securable(
     }
 
     /** Returns a schema of this database. */
-    Securable getSchema(String schemaName) {
+    public Securable getSchema(String schemaName) {
         return new Securable(
                 Kind.SCHEMA, schemaName, key + "/schema/" + schemaName, schemaName.equals("public") ? key : null);
     }
 
     /** Returns a table or view of this database. */
-    Securable getRelation(RelationDefinition relation) {
+    public Securable getRelation(RelationDefinition relation) {
         return new Securable(Kind.TABLE, relation.name(), key + "/relation/" + relation.id(), null);
     }
 

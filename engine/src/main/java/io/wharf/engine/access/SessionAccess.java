@@ -47,7 +47,7 @@ public final class SessionAccess {
         this.principal = getPrincipal();
     }
 
-    Securable getDatabase() {
+    public Securable getDatabase() {
         return database;
     }
 

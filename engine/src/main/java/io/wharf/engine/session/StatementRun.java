@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import com.google.common.base.Suppliers;
 import io.wharf.common.Cancellation;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SessionContext;
@@ -11,12 +12,15 @@ import io.wharf.engine.statement.StatementHandle;
 import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.engine.write.StatementScope;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.system.SystemRows;
 import io.wharf.table.DatabaseSnapshot;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a prepared statement, with the settings and the time at which it started. */
@@ -62,8 +66,16 @@ final class StatementRun implements StatementScope, SessionContext {
     @Override
     public ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
         lastCatalog = snapshot.getCatalog();
-        return new ExecutionContext(
-                snapshot, parameters, name -> Objects.requireNonNull(inputs.get(name)), this, cancellation);
+        Supplier<SystemRows> systemRows = Suppliers.memoize(() -> createSystemRows(snapshot));
+        Function<String, List<RowBatch>> readInput = name -> Objects.requireNonNullElseGet(
+                inputs.get(name), () -> List.of(systemRows.get().readRelation(name)));
+        return new ExecutionContext(snapshot, parameters, readInput, this, cancellation);
+    }
+
+    private SystemRows createSystemRows(DatabaseSnapshot snapshot) {
+        List<String> searchPath =
+                session.createEnvironment(snapshot.getCatalog(), settingValues).searchPath();
+        return new SystemRows(snapshot.getCatalog(), searchPath, new SessionInformation(session, snapshot));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.wharf.sql.function.SetFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -112,6 +113,12 @@ final class SetReturningCalls {
                                     array.next(),
                                     new Expression.Column(positions.outputs().getFirst())))));
         }
-        return new Plan.Project(FromBinder.createCrossJoin(projection.build(), positions), assignments);
+        Plan rows = FromBinder.createCrossJoin(projection.build(), positions);
+        return new Plan.Project(
+                input.outputs().isEmpty()
+                        ? new Plan.Sort(
+                                rows, List.of(new SortKey(positions.outputs().getFirst(), false, false)))
+                        : rows,
+                assignments);
     }
 }
