@@ -45,8 +45,13 @@ public final class TestCluster implements AutoCloseable {
     public static TestCluster startConfigured(Path directory, String extraConfiguration, String... groupNames)
             throws IOException {
         List<String> activeGroups = groupNames.length == 0 ? DEFAULT_GROUPS : List.of(groupNames);
-        StringBuilder configuration =
-                new StringBuilder(extraConfiguration + "\n[local]\npin_cores = false\ngroup_defaults.heap_mb = 1536\n");
+        // The nodes live too briefly to repay the optimizing compiler, which would take a third of the CPU.
+        StringBuilder configuration = new StringBuilder(extraConfiguration + """
+
+                [local]
+                pin_cores = false
+                group_defaults = { heap_mb = 1536, java_options = ["-XX:TieredStopAtLevel=1"] }
+                """);
         Stream.concat(DEFAULT_GROUPS.stream(), activeGroups.stream())
                 .distinct()
                 .forEach(group -> configuration.append(

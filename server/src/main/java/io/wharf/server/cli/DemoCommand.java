@@ -4,6 +4,7 @@ import io.wharf.bench.BenchCommand;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.local.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import picocli.CommandLine.Option;
 final class DemoCommand implements Callable<Integer> {
     /** The full reference load is sized for this many cores, the load generator's included. */
     private static final int FULL_LOAD_CORE_COUNT = 16;
+
+    /** With fewer cores, the optimizing compilers of nine JVMs take a third of the CPU for the whole of so short a run. */
+    private static final int MIN_OPTIMIZING_CORE_COUNT = 8;
 
     private static final int FULL_ROW_COUNT = 10_000_000;
     private static final int FULL_MERGE_ROW_COUNT = 500_000;
@@ -35,13 +39,17 @@ final class DemoCommand implements Callable<Integer> {
         ClusterDirectory directory = new ClusterDirectory(path);
         LocalCluster cluster = new LocalCluster(directory);
         System.out.println("Starting a cluster in " + directory.path());
-        cluster.startCluster(basePort, null);
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        cluster.startCluster(
+                basePort,
+                coreCount < MIN_OPTIMIZING_CORE_COUNT && !directory.hasCluster()
+                        ? writeSmallMachineConfiguration()
+                        : null);
         String stopCommand = "bin/wharf cluster stop --dir '" + directory.path() + "'";
         if (!stop) {
             System.out.println("It keeps running until: " + stopCommand);
         }
 
-        int coreCount = Runtime.getRuntime().availableProcessors();
         double fraction = Math.min(1, (double) coreCount / FULL_LOAD_CORE_COUNT);
         System.out.printf(
                 "Running %.0f%% of the reference load, for %d cores: ingest and dashboards on one table, while another group merges into it.%n",
@@ -71,5 +79,11 @@ final class DemoCommand implements Callable<Integer> {
             System.out.println("Stop it with:\n  " + stopCommand);
         }
         return exitCode;
+    }
+
+    private static Path writeSmallMachineConfiguration() throws IOException {
+        Path file = Files.createTempFile("wharf-demo", ".toml");
+        file.toFile().deleteOnExit();
+        return Files.writeString(file, "local.group_defaults.java_options = ['-XX:TieredStopAtLevel=1']");
     }
 }
