@@ -26,6 +26,10 @@ final class Committer {
     /** After this many stale rounds, each further one runs under a reservation. */
     private static final int UNRESERVED_ROUND_COUNT = 3;
 
+    /** A writer whose last catch-up was slower would outlast a reservation, so it first gets more rounds without. */
+    private static final Duration MAX_CATCH_UP_DURATION = Duration.ofMillis(25);
+
+    private static final int MAX_UNRESERVED_ROUND_COUNT = 10;
     private static final int MAX_ROUND_COUNT = 30;
     private static final int MAX_SEND_COUNT = 3;
     private static final long ANNOUNCED_BYTES_PER_TIMEOUT = 128 << 20;
@@ -69,8 +73,11 @@ final class Committer {
                 if (round == MAX_ROUND_COUNT) {
                     throw createConflict(response);
                 }
+                long startNanos = System.nanoTime();
                 workspace = rebaser.rebase(workspace, awaitState(response.getVersion()));
-                if (round >= UNRESERVED_ROUND_COUNT && workspace.hasChanges()) {
+                boolean caughtUp = System.nanoTime() - startNanos < MAX_CATCH_UP_DURATION.toNanos();
+                if (round >= (caughtUp ? UNRESERVED_ROUND_COUNT : MAX_UNRESERVED_ROUND_COUNT)
+                        && workspace.hasChanges()) {
                     workspace = rebaseUnderReservation(workspace, rebaser);
                 }
             }

@@ -1,5 +1,6 @@
 package io.wharf.data;
 
+import io.wharf.common.WharfException;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,4 +28,14 @@ public interface SessionContext {
 
     /** Changes a setting as {@code set_config} does. */
     void changeSetting(String name, String value, boolean transactionLocal);
+
+    /** Cancels the running statement of a session of this node, and returns false if there is no such session. */
+    default boolean cancelBackend(int processId) {
+        throw WharfException.createUnsupported("pg_cancel_backend outside a session");
+    }
+
+    /** Returns {@code committed}, {@code not committed} or {@code unknown} for the transaction id of error 40003. */
+    default String findTransactionStatus(String transactionId) {
+        throw WharfException.createUnsupported("wharf_transaction_status outside a session");
+    }
 }

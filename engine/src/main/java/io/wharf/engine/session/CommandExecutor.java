@@ -9,6 +9,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.api.SqlSession.StatementResult;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
@@ -168,14 +169,11 @@ final class CommandExecutor {
         BoundPlan plan = run.getStatement().getLastPlan();
         session.transactions.requireWritable(getCommandName(plan.getCommand()));
         Transaction transaction = session.transactions.getTransaction();
+        WriteReservation reservation = session.services.admission().createReservation();
         WriteStatement statement;
-        try (CopyInput copyInput = plan.getCommand() instanceof Command.CopyFrom ? receiveCopy(run) : null) {
-            statement = new WriteStatement(
-                    plan,
-                    run,
-                    copyInput,
-                    session.services.admission().createReservation(),
-                    session.services.executor());
+        try (CopyInput copyInput =
+                plan.getCommand() instanceof Command.CopyFrom ? receiveCopy(run, reservation) : null) {
+            statement = new WriteStatement(plan, run, copyInput, reservation, session.services.executor());
             transaction.stageStatement(statement, endsTransaction);
         }
         if (endsTransaction) {
@@ -187,12 +185,13 @@ final class CommandExecutor {
     }
 
     /** Receives the first rows before the statement takes its snapshot, which is then as recent as possible. */
-    private CopyInput receiveCopy(StatementRun run) {
+    private CopyInput receiveCopy(StatementRun run, WriteReservation reservation) {
         SchemaCatalog catalog = session.transactions.getTransaction().peekCatalog(false);
         Command.CopyFrom copy = (Command.CopyFrom) run.bindPlan(catalog).getCommand();
         return new CopyInput(
                 copy.columns(),
-                session.client.receiveCopy(copy.insert().table().name(), copy.columns(), copy.options()));
+                session.client.receiveCopy(copy.insert().table().name(), copy.columns(), copy.options()),
+                reservation);
     }
 
     private StatementResult executeExplain(StatementRun run, Command.Explain explain) {

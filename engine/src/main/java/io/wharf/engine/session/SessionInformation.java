@@ -44,7 +44,7 @@ final class SessionInformation implements ClusterInformation {
                         .toList();
             case "pg_settings" ->
                 Settings.getAllSettings().stream().map(this::describeSetting).toList();
-            default -> List.of();
+            default -> OperationalViews.listRows(tableName, session, snapshot);
         };
     }
 

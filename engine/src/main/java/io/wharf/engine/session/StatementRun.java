@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import com.google.common.base.Suppliers;
+import io.wharf.commit.TransactionOutcome;
 import io.wharf.common.Cancellation;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SessionContext;
@@ -16,6 +17,7 @@ import io.wharf.sql.system.SystemRows;
 import io.wharf.table.DatabaseSnapshot;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -130,6 +132,17 @@ final class StatementRun implements StatementScope, SessionContext {
     @Override
     public @Nullable String findSetting(String name) {
         return session.findSetting(name);
+    }
+
+    @Override
+    public synchronized boolean cancelBackend(int processId) {
+        return session.services.sessions().cancelStatement(processId, session.access.getPrincipal());
+    }
+
+    @Override
+    public String findTransactionStatus(String transactionId) {
+        TransactionOutcome outcome = session.database.getDatabase().findOutcome(transactionId);
+        return outcome.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 
     @Override

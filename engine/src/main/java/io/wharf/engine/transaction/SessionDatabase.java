@@ -4,11 +4,10 @@ import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.Rebaser;
 import io.wharf.data.SchemaCatalog;
-import io.wharf.engine.write.WriteCombiner;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.engine.write.WriteStatement;
-import io.wharf.sql.command.Write;
 import io.wharf.table.Workspace;
+import java.util.List;
 
 /** One session's access to its database. Its snapshots never go backwards, and they include its own commits. */
 public final class SessionDatabase {
@@ -44,12 +43,11 @@ public final class SessionDatabase {
         observeVersion(database.commitTransaction(workspace, rebaser));
     }
 
-    /** Returns false if {@link WriteCombiner} did not apply {@code statement}. */
-    boolean commitCombined(WriteStatement statement) {
-        long tableId = ((Write) statement.getPlan().getCommand()).table().id();
-        long version = combiners.getCombiner(database, tableId).commitStatement(statement, minVersion);
+    /** Returns false if {@link WriteCombiners} did not apply {@code statements}. */
+    boolean commitCombined(List<WriteStatement> statements) {
+        long version = combiners.commitStatements(database, statements, minVersion);
         observeVersion(version);
-        return version != WriteCombiner.NOT_COMBINED;
+        return version != WriteCombiners.NOT_COMBINED;
     }
 
     private void observeVersion(long version) {

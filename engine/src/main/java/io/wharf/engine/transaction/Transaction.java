@@ -9,6 +9,7 @@ import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.write.ReplayRebaser;
+import io.wharf.engine.write.WriteCombiners;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Command.IsolationLevel;
@@ -129,11 +130,7 @@ public final class Transaction {
     /** Runs {@code statement} and keeps its changes. If {@code endsTransaction}, it may already commit them. */
     public void stageStatement(WriteStatement statement, boolean endsTransaction) {
         try {
-            boolean combinable = endsTransaction
-                    && workspace == null
-                    && replayLog != null
-                    && isolationLevel != IsolationLevel.SERIALIZABLE
-                    && statement.isCombinable();
+            boolean combinable = endsTransaction && workspace == null && isCombinable(List.of(statement));
             if (combinable && commitCombined(statement)) {
                 return;
             }
@@ -163,6 +160,9 @@ public final class Transaction {
         if (workspace == null || !workspace.hasChanges()) {
             return;
         }
+        if (replayLog != null && isCombinable(replayLog) && commitOrCombine(workspace, replayLog)) {
+            return;
+        }
         Rebaser rebaser = replayLog == null ? Workspace::rebase : new ReplayRebaser(replayLog, this::addReads);
         database.commitWorkspace(addReads(workspace), rebaser);
     }
@@ -183,11 +183,30 @@ public final class Transaction {
         workspace = null;
     }
 
+    private boolean isCombinable(List<WriteStatement> statements) {
+        return replayLog != null
+                && isolationLevel != IsolationLevel.SERIALIZABLE
+                && WriteCombiners.canCombine(statements);
+    }
+
+    /** Returns false if the changes conflict and a replay in sequence with the node's other writes does not apply. */
+    private boolean commitOrCombine(Workspace changes, List<WriteStatement> statements) {
+        try {
+            database.commitWorkspace(changes, Workspace::rebase);
+            return true;
+        } catch (WharfException e) {
+            if (!WriteStatement.isConflict(e)) {
+                throw e;
+            }
+            return database.commitCombined(statements);
+        }
+    }
+
     private boolean commitCombined(WriteStatement statement) {
         if (settings.getValues().hasStrongReads()) {
             database.acquireSnapshot(true).close();
         }
-        return database.commitCombined(statement);
+        return database.commitCombined(List.of(statement));
     }
 
     /**

@@ -3,10 +3,12 @@ package io.wharf.engine.write;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteAdmission;
+import io.wharf.engine.admission.WriteReservation;
 import io.wharf.sql.command.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** The rows of COPY FROM STDIN. A small input is kept, so that its statement can run again. */
 public final class CopyInput implements AutoCloseable {
@@ -16,13 +18,17 @@ public final class CopyInput implements AutoCloseable {
     private boolean exhausted;
     private boolean fullyBuffered;
 
-    /** Reads {@code stream} to its end, or until the statement is known to be bulk. Closes it on failure. */
-    public CopyInput(List<ResultColumn> columns, RowStream stream) {
+    /**
+     * Reads {@code stream} to its end, or until the statement is known to be bulk, and charges the rows to {@code
+     * reservation}. A failure closes the stream and releases the reservation.
+     */
+    public CopyInput(List<ResultColumn> columns, RowStream stream, WriteReservation reservation) {
         this.columns = columns;
         this.stream = stream;
         try {
-            this.firstBatches = readBatches();
+            this.firstBatches = readBatches(reservation::addRetainedRows);
         } catch (RuntimeException e) {
+            reservation.releaseAll();
             stream.close();
             throw e;
         }
@@ -42,7 +48,7 @@ public final class CopyInput implements AutoCloseable {
     void forEachChunk(Consumer<List<RowBatch>> consumer) {
         consumer.accept(firstBatches);
         while (!exhausted) {
-            consumer.accept(readBatches());
+            consumer.accept(readBatches(_ -> {}));
         }
     }
 
@@ -51,7 +57,7 @@ public final class CopyInput implements AutoCloseable {
         stream.close();
     }
 
-    private List<RowBatch> readBatches() {
+    private List<RowBatch> readBatches(LongConsumer sizeListener) {
         List<RowBatch> batches = new ArrayList<>();
         for (long sizeBytes = 0; sizeBytes <= WriteAdmission.BULK_THRESHOLD_BYTES; ) {
             RowBatch batch = stream.readBatch();
@@ -59,6 +65,7 @@ public final class CopyInput implements AutoCloseable {
                 exhausted = true;
                 break;
             }
+            sizeListener.accept(batch.getSizeBytes());
             batches.add(batch);
             sizeBytes += batch.getSizeBytes();
         }

@@ -1,5 +1,7 @@
 package io.wharf.engine.write;
 
+import static io.wharf.engine.write.WriteCombiners.NOT_COMBINED;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
@@ -17,16 +19,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Serializes one node's autocommit point writes to one table, so that they never conflict with each other. The
- * statements that arrive while a commit is in flight run in sequence on one workspace and share the next commit, so a
- * hot key is not limited to one update per commit latency. The thread of the first waiting statement does the work.
+ * Combines one node's small implicit transactions on one table. Those that arrive while the allowed number of commits is
+ * in flight run in sequence on one workspace and share the next commit. With one commit in flight they never conflict
+ * with each other, and a hot key is not limited to one update per commit latency. The thread of the first waiting
+ * transaction, the leader, does the work.
  */
-public final class WriteCombiner {
+final class WriteCombiner {
     /** Keeps a combined commit small enough to travel inline. */
     static final int MAX_BATCH_ROW_COUNT = 5000;
-
-    /** What {@link #commitStatement} returns for a statement that was not applied. */
-    public static final long NOT_COMBINED = -1;
 
     /** A statement leaves the queue after this time, so that it is not queued silently behind a stalled owner. */
     private static final Duration MAX_QUEUE_DURATION = Duration.ofSeconds(1);
@@ -40,13 +40,15 @@ public final class WriteCombiner {
     private record Failed(RuntimeException exception) implements Signal {}
 
     private static final class Request {
-        final WriteStatement statement;
+        final List<WriteStatement> statements;
+        final int rowCount;
         final long minVersion;
         final BlockingQueue<Signal> signal = new ArrayBlockingQueue<>(1);
-        boolean staged;
+        boolean staged = true;
 
-        Request(WriteStatement statement, long minVersion) {
-            this.statement = statement;
+        Request(List<WriteStatement> statements, int rowCount, long minVersion) {
+            this.statements = statements;
+            this.rowCount = rowCount;
             this.minVersion = minVersion;
         }
     }
@@ -54,20 +56,16 @@ public final class WriteCombiner {
     private final Database database;
     private final ReentrantLock lock = new ReentrantLock();
     private final ArrayDeque<Request> queue = new ArrayDeque<>();
-    private boolean hasLeader;
+    private int freeLeaderCount;
 
-    public WriteCombiner(Database database) {
+    WriteCombiner(Database database, int maxCommitsInFlight) {
         this.database = database;
+        this.freeLeaderCount = maxCommitsInFlight;
     }
 
-    /**
-     * Runs and commits {@code statement} on a snapshot at or after {@code minVersion}.
-     *
-     * @return the commit's version, or {@link #NOT_COMBINED} if the statement waited too long, failed or changed no
-     *     row. Such an outcome may rest on a stale snapshot or on uncommitted rows, so the caller runs it on its own
-     */
-    public long commitStatement(WriteStatement statement, long minVersion) {
-        Request request = new Request(statement, minVersion);
+    /** See {@link WriteCombiners#commitStatements}. {@code rowCount} bounds the rows that the statements change. */
+    long commitStatements(List<WriteStatement> statements, int rowCount, long minVersion) {
+        Request request = new Request(statements, rowCount, minVersion);
         Signal signal = enqueueRequest(request) ? awaitSignal(request) : new Lead();
         if (signal instanceof Lead) {
             signal = leadBatch(request);
@@ -78,14 +76,14 @@ public final class WriteCombiner {
         return ((Finished) signal).version();
     }
 
-    /** Returns false, and makes the caller the leader, if there is no leader. */
+    /** Returns false, and makes the caller a leader, if another commit may start. */
     private boolean enqueueRequest(Request request) {
         lock.lock();
         try {
-            if (hasLeader) {
+            if (freeLeaderCount == 0) {
                 return queue.add(request);
             }
-            hasLeader = true;
+            freeLeaderCount--;
             return false;
         } finally {
             lock.unlock();
@@ -131,12 +129,12 @@ public final class WriteCombiner {
 
     private List<Request> takeBatch(Request leader) {
         List<Request> batch = new ArrayList<>(List.of(leader));
-        int rowCount = getRowCount(leader);
+        int rowCount = leader.rowCount;
         lock.lock();
         try {
-            while (!queue.isEmpty() && rowCount + getRowCount(queue.getFirst()) <= MAX_BATCH_ROW_COUNT) {
+            while (!queue.isEmpty() && rowCount + queue.getFirst().rowCount <= MAX_BATCH_ROW_COUNT) {
                 batch.add(queue.removeFirst());
-                rowCount += getRowCount(batch.getLast());
+                rowCount += batch.getLast().rowCount;
             }
         } finally {
             lock.unlock();
@@ -144,15 +142,12 @@ public final class WriteCombiner {
         return batch;
     }
 
-    private static int getRowCount(Request request) {
-        return request.statement.getPlan().getQueries().findPointWriteRowCount().orElse(MAX_BATCH_ROW_COUNT);
-    }
-
     private void passLeadership() {
         lock.lock();
         try {
-            hasLeader = !queue.isEmpty();
-            if (hasLeader) {
+            if (queue.isEmpty()) {
+                freeLeaderCount++;
+            } else {
                 queue.removeFirst().signal.add(new Lead());
             }
         } finally {
@@ -164,7 +159,6 @@ public final class WriteCombiner {
         long minVersion = 0;
         for (Request request : batch) {
             minVersion = Math.max(minVersion, request.minVersion);
-            request.staged = true;
         }
         try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
             Workspace workspace = runStatements(batch, pin.getState());
@@ -193,8 +187,12 @@ public final class WriteCombiner {
                 continue;
             }
             try {
-                Workspace changed = request.statement.runStatement(workspace);
-                request.staged = request.statement.getOutcome().rowCount() > 0;
+                Workspace changed = workspace;
+                for (WriteStatement statement : request.statements) {
+                    changed = statement.runStatement(changed);
+                    request.staged &=
+                            statement.isReported() || statement.getOutcome().rowCount() > 0;
+                }
                 workspace = request.staged ? changed : workspace;
             } catch (WharfException _) {
                 request.staged = false;

@@ -79,10 +79,8 @@ public final class WriteStatement {
         return copyInput == null ? plan.getQueries().findPointWriteRowCount().isPresent() : copyInput.isFullyBuffered();
     }
 
-    /** Returns whether this is a point write that reads the rows it writes, and so conflicts on hot keys. */
-    public boolean isCombinable() {
-        return plan.getQueries().findPointWriteRowCount().orElse(Integer.MAX_VALUE) <= WriteCombiner.MAX_BATCH_ROW_COUNT
-                && !plan.getBoundStatement().readTableIds().isEmpty();
+    boolean isReported() {
+        return reported;
     }
 
     Cancellation getCancellation() {

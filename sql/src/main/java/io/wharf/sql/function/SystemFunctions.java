@@ -73,6 +73,12 @@ final class SystemFunctions {
             }
             return value;
         });
+        registry.define("pg_cancel_backend(int4) -> bool")
+                .withVolatility(Volatility.VOLATILE)
+                .withJava(call -> call.getSession().cancelBackend(call.getInt(0)));
+        registry.define("wharf_transaction_status(text) -> text")
+                .withVolatility(Volatility.VOLATILE)
+                .withJava(call -> call.getSession().findTransactionStatus(call.getText(0)));
         registry.define("set_config(text, text, bool) -> text")
                 .withVolatility(Volatility.VOLATILE)
                 .withJava(call -> {

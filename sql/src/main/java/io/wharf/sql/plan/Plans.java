@@ -28,6 +28,10 @@ public final class Plans {
     /** Returns the expressions that the node itself holds. */
     public static List<Expression> getExpressions(Plan plan) {
         List<Expression> expressions = new ArrayList<>();
+        if (plan instanceof Plan.Values values) {
+            values.rows().forEach(expressions::addAll);
+            return expressions;
+        }
         mapExpressions(plan, expression -> {
             expressions.add(expression);
             return expression;
@@ -142,6 +146,9 @@ public final class Plans {
     public static void forEachNode(Plan plan, Consumer<Plan> visitor) {
         visitor.accept(plan);
         for (Expression expression : getExpressions(plan)) {
+            if (expression instanceof Expression.Constant) {
+                continue;
+            }
             Expressions.forEachNode(expression, node -> {
                 Plan query = Expressions.getSubquery(node);
                 if (query != null) {
@@ -163,7 +170,11 @@ public final class Plans {
     /** Returns the symbols that the node itself reads, from its inputs or from an outer query. */
     public static Set<Symbol> getReferencedSymbols(Plan plan) {
         Set<Symbol> symbols = new LinkedHashSet<>();
-        getExpressions(plan).forEach(expression -> symbols.addAll(Expressions.getReferencedSymbols(expression)));
+        for (Expression expression : getExpressions(plan)) {
+            if (!(expression instanceof Expression.Constant)) {
+                symbols.addAll(Expressions.getReferencedSymbols(expression));
+            }
+        }
         switch (plan) {
             case Plan.Aggregate aggregate -> {
                 symbols.addAll(aggregate.keys());

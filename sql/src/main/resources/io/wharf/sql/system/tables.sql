@@ -53,6 +53,15 @@ CREATE TABLE pg_roles (
     rolreplication bool DEFAULT false, rolconnlimit int DEFAULT -1, rolpassword text DEFAULT '********',
     rolvaliduntil timestamptz, rolbypassrls bool DEFAULT false, rolconfig text[], oid oid);
 CREATE TABLE pg_settings (name text, setting text, unit text, short_desc text, boot_val text);
+CREATE TABLE pg_stat_activity (
+    datname name, pid int, usename name, application_name text, backend_start timestamptz, xact_start timestamptz,
+    query_start timestamptz, state text, query text, backend_type text DEFAULT 'client backend', changed_rows bigint);
+CREATE TABLE wharf_nodes (node_id text, group_name text, host text, sql_port int, state text, incarnation bigint);
+CREATE TABLE wharf_databases (database_name name, preferred_group text, owner_group text, owner_node text, epoch bigint);
+CREATE TABLE wharf_table_storage (
+    schema_name name, table_name name, live_rows bigint DEFAULT 0, deleted_rows bigint DEFAULT 0,
+    file_count bigint DEFAULT 0, file_bytes bigint DEFAULT 0, unflushed_rows bigint DEFAULT 0,
+    unflushed_bytes bigint DEFAULT 0);
 
 -- Always empty, because Wharf has no such objects.
 CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int, description text);

@@ -1,0 +1,125 @@
+package io.wharf.engine.session;
+
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.data.TableDefinition;
+import io.wharf.engine.access.Principal;
+import io.wharf.engine.settings.Settings;
+import io.wharf.table.DataFile;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.MemoryRows;
+import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** The rows of the system tables that describe running work, nodes, ownership and storage. */
+final class OperationalViews {
+    private static final String HIDDEN_QUERY = "<insufficient privilege>";
+    private static final int MAX_QUERY_LENGTH = 1024;
+
+    private OperationalViews() {}
+
+    /** Returns the rows that {@code session} may see; none for any other table. */
+    static List<Map<String, Object>> listRows(String tableName, SessionState session, DatabaseSnapshot snapshot) {
+        Topology topology = session.services.commitService().getTopology();
+        return switch (tableName) {
+            case "pg_stat_activity" -> {
+                Principal viewer = new Principal(session.services.policies().getPolicy(), session.userName);
+                yield session.services.sessions().getSessions().stream()
+                        .map(other -> describeSession(other, viewer))
+                        .toList();
+            }
+            case "wharf_nodes" ->
+                topology.nodes().values().stream()
+                        .map(OperationalViews::describeNode)
+                        .toList();
+            case "wharf_databases" ->
+                topology.getLiveDatabases().stream()
+                        .map(OperationalViews::describeDatabase)
+                        .toList();
+            case "wharf_table_storage" ->
+                snapshot.getCatalog().getRelations().stream()
+                        .filter(TableDefinition.class::isInstance)
+                        .map(table -> describeStorage(snapshot.getTable(table.id())))
+                        .toList();
+            default -> List.of();
+        };
+    }
+
+    private static Map<String, Object> describeSession(SessionState session, Principal viewer) {
+        Map<String, Object> row = new HashMap<>();
+        row.put("pid", session.processId);
+        row.put("datname", session.getDatabaseName());
+        row.put("usename", session.userName);
+        row.put("application_name", session.settings.getValues().getValue(Settings.APPLICATION_NAME));
+        if (!viewer.actsAs(session.userName)) {
+            row.put("query", HIDDEN_QUERY);
+            return row;
+        }
+        row.put("backend_start", session.startMicros);
+        StatementRun run = session.activeStatement.findRun();
+        if (run == null) {
+            row.put(
+                    "state",
+                    switch (session.transactions.getStatus()) {
+                        case IDLE -> "idle";
+                        case IN_TRANSACTION -> "idle in transaction";
+                        case FAILED -> "idle in transaction (aborted)";
+                    });
+            return row;
+        }
+        String query = run.getStatement().getText();
+        row.put("state", "active");
+        row.put("xact_start", run.getTransactionStartMicros());
+        row.put("query_start", run.getStatementStartMicros());
+        row.put("query", query.substring(0, Math.min(query.length(), MAX_QUERY_LENGTH)));
+        row.put("changed_rows", run.getChangedRowCount());
+        return row;
+    }
+
+    private static Map<String, Object> describeNode(NodeRecord node) {
+        return Map.ofEntries(
+                Map.entry("node_id", node.getNodeId()),
+                Map.entry("group_name", node.getGroupName()),
+                Map.entry("host", node.address().host()),
+                Map.entry("sql_port", node.address().sqlPort()),
+                Map.entry("state", node.state().name().toLowerCase(Locale.ROOT)),
+                Map.entry("incarnation", node.incarnation()));
+    }
+
+    private static Map<String, Object> describeDatabase(DatabaseRecord database) {
+        return Map.ofEntries(
+                Map.entry("database_name", database.name()),
+                Map.entry("preferred_group", database.preferredGroup()),
+                Map.entry("owner_group", database.lease().groupName()),
+                Map.entry("owner_node", database.lease().nodeId()),
+                Map.entry("epoch", database.lease().epoch()));
+    }
+
+    private static Map<String, Object> describeStorage(TableSnapshot table) {
+        Map<String, Long> totals = new HashMap<>();
+        for (Segment segment : table.getSegments()) {
+            long deletedCount = segment.deletions().getDeletedCount();
+            totals.merge("live_rows", segment.data().getRowCount() - deletedCount, Long::sum);
+            totals.merge("deleted_rows", deletedCount, Long::sum);
+            switch (segment.data()) {
+                case DataFile file -> {
+                    totals.merge("file_count", 1L, Long::sum);
+                    totals.merge("file_bytes", file.getSizeBytes(), Long::sum);
+                }
+                case MemoryRows rows -> {
+                    totals.merge("unflushed_rows", (long) rows.getRowCount(), Long::sum);
+                    totals.merge("unflushed_bytes", rows.getSizeBytes(), Long::sum);
+                }
+            }
+        }
+        Map<String, Object> row = new HashMap<>(totals);
+        row.put("schema_name", table.getDefinition().schemaName());
+        row.put("table_name", table.getDefinition().name());
+        return row;
+    }
+}

@@ -1,0 +1,107 @@
+package io.wharf.engine;
+
+import com.google.common.io.Closer;
+import com.google.common.reflect.Reflection;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.Role;
+import io.wharf.catalog.ScramVerifier;
+import io.wharf.commit.CommitService;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.common.rpc.RpcTransport;
+import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.engine.admission.WriteLimits;
+import io.wharf.executor.general.GeneralExecutor;
+import io.wharf.executor.general.GeneralExecutorSettings;
+import io.wharf.executor.local.LocalExecutor;
+import io.wharf.store.InMemoryObjectStore;
+import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.TableStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Two compute nodes in this process on one in-memory store. Node 0, of group ingest, owns the databases. */
+final class TestCluster implements AutoCloseable {
+    static final String ADMIN_NAME = "admin";
+
+    private static final List<String> GROUP_NAMES = List.of("ingest", "etl");
+    private static final long MEMORY_BYTES = 512L << 20;
+
+    private volatile boolean storageAvailable = true;
+    private final ObjectStore store = Reflection.newProxy(ObjectStore.class, new InvocationHandler() {
+        private final ObjectStore delegate = new InMemoryObjectStore();
+
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] arguments) throws ReflectiveOperationException {
+            if (!storageAvailable) {
+                throw new StoreUnavailableException("injected outage", null);
+            }
+            return method.invoke(delegate, arguments);
+        }
+    });
+    private final Catalog catalog = new Catalog(store);
+    private final Closer closer = Closer.create();
+    private final List<CommitService> commitServices = new ArrayList<>();
+    private final List<Engine> engines = new ArrayList<>();
+
+    TestCluster(Path directory, WriteLimits writeLimits) {
+        catalog.putRole(new Role(ADMIN_NAME, true, ScramVerifier.createFromPassword("password")));
+        GROUP_NAMES.forEach(groupName -> startNode(directory.resolve(groupName), groupName, writeLimits));
+    }
+
+    Engine getEngine(int nodeIndex) {
+        return engines.get(nodeIndex);
+    }
+
+    void setStorageAvailable(boolean available) {
+        storageAvailable = available;
+    }
+
+    void createDatabase(String name) {
+        commitServices.getFirst().createDatabase(name);
+    }
+
+    @Override
+    public void close() {
+        try {
+            closer.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void startNode(Path directory, String groupName, WriteLimits writeLimits) {
+        String nodeId = groupName + "-0";
+        Path fileDirectory = directory.resolve("files");
+        DuckDbInstance duckDb = DuckDbInstance.open(
+                new DuckDbSettings(1, MEMORY_BYTES, directory.resolve("writer-spill"), List.of(fileDirectory), false));
+        closer.register(duckDb::close);
+        TableStorage storage =
+                new TableStorage(store, duckDb, TableStorage.Options.createDefault(fileDirectory, MEMORY_BYTES));
+        closer.register(storage::close);
+        RpcTransport transport = new RpcTransport(nodeId, 1, "secret");
+        closer.register(transport::close);
+        CommitService commitService = CommitService.start(
+                new NodeAddress(nodeId, groupName, "127.0.0.1", 0, 0),
+                CommitEnvironment.createDefault(store, storage, transport));
+        closer.register(commitService::close);
+        GeneralExecutor general = new GeneralExecutor(
+                storage.getFileCache(),
+                GeneralExecutorSettings.createDefault(fileDirectory, directory.resolve("spill"), 2, MEMORY_BYTES));
+        closer.register(general::close);
+        LocalExecutor executor =
+                new LocalExecutor(general, storage.getFileCache(), LocalExecutor.Settings.createDefault());
+        closer.register(executor::close);
+        Engine engine = new Engine(catalog, commitService, executor, new EngineOptions(nodeId, groupName, writeLimits));
+        closer.register(engine::close);
+        commitServices.add(commitService);
+        engines.add(engine);
+    }
+}

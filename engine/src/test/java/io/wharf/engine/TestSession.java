@@ -1,0 +1,159 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.engine.api.SessionClient;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.api.SqlSession.PreparedStatement;
+import io.wharf.engine.api.SqlSession.StatementResult;
+import io.wharf.sql.command.CopyOptions;
+import io.wharf.sql.command.ResultColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Drives a session as the wire protocol does, and renders rows as {@code a|b}. */
+final class TestSession implements SessionClient, AutoCloseable {
+    record Result(String tag, List<String> rows) {}
+
+    private static final AtomicInteger NEXT_PROCESS_ID = new AtomicInteger();
+
+    final Map<String, String> reportedSettings = new HashMap<>();
+    final List<String> notices = new ArrayList<>();
+    final SqlSession session;
+    final int processId = NEXT_PROCESS_ID.incrementAndGet();
+    private RowStream copyInput;
+
+    TestSession(Engine engine, String userName, String databaseName, Map<String, String> settings) {
+        session = engine.openSession(userName, databaseName, processId, settings, this);
+    }
+
+    /** Runs a simple query, and returns the result of its last statement. */
+    @CanIgnoreReturnValue
+    Result execute(String sql) {
+        return abortOnError(() -> {
+            List<SqlSession.ParsedStatement> statements = session.parseStatements(sql);
+            Result result = null;
+            for (int index = 0; index < statements.size(); index++) {
+                PreparedStatement prepared = session.prepareStatement(statements.get(index), List.of());
+                result = runStatement(prepared, List.of(), index == statements.size() - 1);
+            }
+            session.finishImplicitTransaction();
+            return result;
+        });
+    }
+
+    @CanIgnoreReturnValue
+    Result execute(PreparedStatement statement, Object... parameters) {
+        return abortOnError(() -> {
+            Result result = runStatement(statement, Arrays.asList(parameters), true);
+            session.finishImplicitTransaction();
+            return result;
+        });
+    }
+
+    /** Runs one statement of a pipeline, which {@link #sync} ends. */
+    @CanIgnoreReturnValue
+    Result executeWithoutSync(String sql) {
+        return abortOnError(() -> runStatement(
+                session.prepareStatement(session.parseStatements(sql).getFirst(), List.of()), List.of(), false));
+    }
+
+    void sync() {
+        session.finishImplicitTransaction();
+    }
+
+    PreparedStatement prepare(String sql) {
+        PreparedStatement statement =
+                session.prepareStatement(session.parseStatements(sql).getFirst(), List.of());
+        session.finishImplicitTransaction();
+        return statement;
+    }
+
+    @CanIgnoreReturnValue
+    Result copyRows(String tableName, RowStream rows) {
+        copyInput = rows;
+        return execute("COPY " + tableName + " FROM STDIN");
+    }
+
+    List<String> query(String sql) {
+        return execute(sql).rows();
+    }
+
+    String queryValue(String sql) {
+        List<String> rows = query(sql);
+        assertThat(rows).hasSize(1);
+        return rows.getFirst();
+    }
+
+    @CanIgnoreReturnValue
+    WharfException expectError(String sql, String sqlStateCode) {
+        return expectError(() -> execute(sql), sqlStateCode);
+    }
+
+    @CanIgnoreReturnValue
+    static WharfException expectError(Runnable action, String sqlStateCode) {
+        WharfException error = catchThrowableOfType(WharfException.class, action::run);
+        assertThat(error).as("expected error %s", sqlStateCode).isNotNull();
+        assertThat(error.getSqlState().getCode()).as(error.getMessage()).isEqualTo(sqlStateCode);
+        return error;
+    }
+
+    @Override
+    public void reportSetting(String name, String value) {
+        reportedSettings.put(name, value);
+    }
+
+    @Override
+    public void sendNotice(String severity, String sqlStateCode, String message) {
+        notices.add(severity + " " + sqlStateCode);
+    }
+
+    @Override
+    public RowStream receiveCopy(String tableName, List<ResultColumn> columns, CopyOptions options) {
+        return copyInput;
+    }
+
+    @Override
+    public long sendCopy(List<ResultColumn> columns, CopyOptions options, RowStream rows) {
+        return rows.readAllBatches().stream().mapToLong(RowBatch::rowCount).sum();
+    }
+
+    @Override
+    public void deallocateStatement(String name) {}
+
+    @Override
+    public void close() {
+        session.close();
+    }
+
+    private Result runStatement(PreparedStatement statement, List<Object> parameters, boolean isLast) {
+        StatementResult result = session.executeStatement(statement, parameters, isLast);
+        List<String> rows = new ArrayList<>();
+        for (RowBatch batch : result.getRows().readAllBatches()) {
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                rows.add(batch.getRow(rowIndex).stream().map(String::valueOf).collect(Collectors.joining("|")));
+            }
+        }
+        return new Result(result.getCommandTag(rows.size()), rows);
+    }
+
+    private Result abortOnError(Supplier<Result> action) {
+        try {
+            return action.get();
+        } catch (WharfException e) {
+            session.failTransaction();
+            throw e;
+        }
+    }
+}
