@@ -67,6 +67,11 @@ final class ClientConnection implements SessionClient {
         }
     }
 
+    /** Ends the connection after the request that it is serving. */
+    void drainConnection() {
+        transport.stopReading();
+    }
+
     void closeConnection() {
         transport.closeSocket();
         cancelStatement(secretKey);

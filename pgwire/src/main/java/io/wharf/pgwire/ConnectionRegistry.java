@@ -66,6 +66,10 @@ final class ConnectionRegistry {
         connections.values().forEach(connection -> connection.closeIfExpired(nowNanos));
     }
 
+    void drainAllConnections() {
+        connections.values().forEach(ClientConnection::drainConnection);
+    }
+
     void closeAllConnections() {
         connections.values().forEach(ClientConnection::closeConnection);
     }

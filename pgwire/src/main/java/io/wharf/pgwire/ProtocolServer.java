@@ -55,16 +55,19 @@ public final class ProtocolServer implements AutoCloseable {
         return registry.getSessionCount();
     }
 
-    /** Stops accepting, cancels running statements, disconnects all clients and briefly waits for their sessions. */
+    /** Stops accepting, and disconnects each client with 57P01 after its current request. Slow requests are cancelled. */
     @Override
     public void close() throws IOException {
         serverSocket.close();
         deadlineTimer.shutdownNow();
         connectionThreads.shutdown();
-        registry.closeAllConnections();
+        registry.drainAllConnections();
         try {
             if (!connectionThreads.awaitTermination(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-                LOG.warn("{} sessions are still open after {}", getSessionCount(), SHUTDOWN_TIMEOUT);
+                LOG.info(
+                        "cancelling the {} sessions that are still busy after {}", getSessionCount(), SHUTDOWN_TIMEOUT);
+                registry.closeAllConnections();
+                connectionThreads.awaitTermination(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();

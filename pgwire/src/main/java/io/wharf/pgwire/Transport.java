@@ -65,7 +65,10 @@ final class Transport {
         try {
             int count = input.read(bytes, offset, maxLength);
             if (count < 0) {
-                throw closeAfterFailure(null);
+                throw socket.isInputShutdown()
+                        ? new WharfException(
+                                SqlState.ADMIN_SHUTDOWN, "terminating connection because the node is shutting down")
+                        : closeAfterFailure(null);
             }
             return count;
         } catch (IOException exception) {
@@ -75,7 +78,7 @@ final class Transport {
 
     boolean hasInput() {
         try {
-            return input.available() > 0;
+            return !socket.isInputShutdown() && input.available() > 0;
         } catch (IOException exception) {
             throw closeAfterFailure(exception);
         }
@@ -101,6 +104,15 @@ final class Transport {
 
     boolean isClosed() {
         return socket.isClosed();
+    }
+
+    /** Makes the current or next read fail with 57P01, while writes still work. May be called from any thread. */
+    void stopReading() {
+        try {
+            socket.shutdownInput();
+        } catch (IOException exception) {
+            closeSocket();
+        }
     }
 
     /** May be called from any thread. */

@@ -142,6 +142,17 @@ class ProtocolServerTest {
     }
 
     @Test
+    void shutdownTellsIdleAndCopyingClients() throws IOException {
+        RawClient idleClient = openSession();
+        RawClient copyingClient = openSession();
+        copyingClient.addMessage('Q', "copy").exchangeMessages();
+        server.close();
+        assertThat(idleClient.exchangeMessages()).containsExactly("E 57P01", "closed");
+        assertThat(copyingClient.exchangeMessages()).containsExactly("E 57P01", "closed");
+        assertThat(service.events).containsExactly("copy (last)");
+    }
+
+    @Test
     void cancelNeedsTheSecretKey() throws IOException {
         byte[] key = openSession().cancelKey;
         byte[] wrongKey = key.clone();

@@ -110,7 +110,11 @@ class DeploymentTest {
             assertThat(TestCluster.queryLong(connection, "SELECT sum(n) FROM numbers"))
                     .isEqualTo(5_000_050_000L);
             assertThat(readPage("/metrics"))
-                    .contains("wharf_sessions 1.0", "wharf_owned_databases 1.0", "jvm_memory_used_bytes");
+                    .contains(
+                            "wharf_sessions 1.0",
+                            "wharf_statements_seconds_bucket",
+                            "wharf_owned_databases 1.0",
+                            "jvm_memory_used_bytes");
         }
         assertThat(Programs.runWharf(listArguments("storage", "storage0", "--index=0", "--format"))
                         .errors())

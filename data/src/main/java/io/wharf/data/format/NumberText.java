@@ -134,6 +134,11 @@ final class NumberText {
         if (!Double.isFinite(value)) {
             return Double.toString(value);
         }
+        if (Math.abs(value) >= 1e-3 && Math.abs(value) < 1e6) {
+            // Java also uses plain notation in this range.
+            String text = kind == TypeKind.REAL ? Float.toString((float) value) : Double.toString(value);
+            return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
+        }
         String sign = Math.copySign(1, value) < 0 ? "-" : "";
         BigDecimal decimal =
                 findShortestDecimal(Math.abs(value), kind == TypeKind.REAL).stripTrailingZeros();

@@ -22,6 +22,8 @@ public record CsvDialect(
         COMMA
     }
 
+    private static final char MINUS_SIGN = '−';
+    private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
     private static final Pattern YEAR_LAST_DATE =
             Pattern.compile("(\\d{1,2})[./-](\\d{1,2})[./-](\\d{2,4})(?!\\d)(.*)");
     private static final Pattern POINT_NUMBER = Pattern.compile("[+-]?(\\d{1,3}([, \u00A0']\\d{3})+|\\d*)(\\.\\d*)?");
@@ -38,7 +40,13 @@ public record CsvDialect(
         if (value.isEmpty()) {
             return null;
         }
-        return type.equals(SqlType.NUMERIC) ? convertNumber(value, delimiter) : convertDate(value);
+        if (type.equals(SqlType.TIMESTAMP)) {
+            return convertDate(value);
+        }
+        String number = convertNumber(value.replace(MINUS_SIGN, '-'), delimiter);
+        return type.equals(SqlType.BIGINT) && number.contains(".")
+                ? ZERO_FRACTION.matcher(number).replaceFirst("")
+                : number;
     }
 
     private String convertDate(String value) {

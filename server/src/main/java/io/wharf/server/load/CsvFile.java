@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A CSV file. Its header is the line near its start that names the most columns of the table, and also decides the
- * delimiter. Lines above the header, and rows without any value, are skipped.
+ * delimiter. Lines above the header, and rows without any value, are skipped. If the header has spaces after its
+ * delimiters, the spaces around all fields are padding.
  */
 final class CsvFile implements InputFile {
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
@@ -36,7 +37,7 @@ final class CsvFile implements InputFile {
     private static final int BATCH_ROW_COUNT = 4096;
     private static final char BYTE_ORDER_MARK = '\uFEFF';
 
-    private record Header(int lineIndex, char delimiter, List<String> names, long matchCount) {}
+    private record Header(int lineIndex, char delimiter, boolean padded, List<String> names, long matchCount) {}
 
     private final CsvDialect dialect;
     private final long sizeBytes;
@@ -67,6 +68,7 @@ final class CsvFile implements InputFile {
         parser = CSVFormat.RFC4180
                 .builder()
                 .setDelimiter(header.delimiter)
+                .setIgnoreSurroundingSpaces(header.padded)
                 .setNullString("")
                 .setQuoteMode(QuoteMode.ALL_NON_NULL)
                 .get()
@@ -156,7 +158,7 @@ final class CsvFile implements InputFile {
                 .lines()
                 .limit(MAX_HEADER_LINE)
                 .toList();
-        Header best = new Header(0, ',', List.of(), 0);
+        Header best = new Header(0, ',', false, List.of(), 0);
         for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
             for (char delimiter : DELIMITERS) {
                 List<String> names = splitHeader(lines.get(lineIndex), delimiter);
@@ -166,7 +168,8 @@ final class CsvFile implements InputFile {
                         .distinct()
                         .count();
                 if (matchCount > best.matchCount) {
-                    best = new Header(lineIndex, delimiter, names, matchCount);
+                    best = new Header(
+                            lineIndex, delimiter, lines.get(lineIndex).contains(delimiter + " "), names, matchCount);
                 }
             }
         }

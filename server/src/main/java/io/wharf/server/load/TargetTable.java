@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * The table that files are loaded into.
  *
  * @param name SQL text: one or two identifiers, optionally quoted
- * @param columns each with the type that stands for its family: timestamp, numeric, bytea, or text for all others
+ * @param columns each with the type that stands for its family: timestamp, bigint, numeric, bytea, or text for all others
  */
 record TargetTable(String name, List<ResultColumn> columns) {
     private static final Pattern QUALIFIED_NAME =
@@ -36,8 +36,8 @@ record TargetTable(String name, List<ResultColumn> columns) {
             for (int number = 1; number <= metadata.getColumnCount(); number++) {
                 SqlType type = switch (metadata.getColumnType(number)) {
                     case Types.DATE, Types.TIMESTAMP -> SqlType.TIMESTAMP;
-                    case Types.SMALLINT, Types.INTEGER, Types.BIGINT, Types.NUMERIC, Types.REAL, Types.DOUBLE ->
-                        SqlType.NUMERIC;
+                    case Types.SMALLINT, Types.INTEGER, Types.BIGINT -> SqlType.BIGINT;
+                    case Types.NUMERIC, Types.REAL, Types.DOUBLE -> SqlType.NUMERIC;
                     case Types.BINARY -> SqlType.BYTEA;
                     default -> SqlType.TEXT;
                 };

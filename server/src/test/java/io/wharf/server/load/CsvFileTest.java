@@ -23,7 +23,8 @@ class CsvFileTest {
             List.of(
                     new ResultColumn("city_name", SqlType.TEXT),
                     new ResultColumn("cost", SqlType.NUMERIC),
-                    new ResultColumn("day", SqlType.TIMESTAMP)));
+                    new ResultColumn("day", SqlType.TIMESTAMP),
+                    new ResultColumn("count", SqlType.BIGINT)));
     private static final CsvDialect UNSTATED = new CsvDialect(StandardCharsets.UTF_8, null, null);
 
     @TempDir
@@ -32,6 +33,7 @@ class CsvFileTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "city_name, cost\n Köln, 1.5\n \"a\nb\", \n\"\", 2",
                 "city_name,cost\nKöln,1.5\n\"a\nb\",\n\"\",2",
                 "\uFEFFCITY_NAME;Cost\r\nKöln;1.5\r\n\"a\nb\";\r\n\"\";2\r\n\r\n\r\n",
                 "Cost report, \"final\n\n\"City Name\"\t cost \t\nKöln\t 1.5 \t\n\t\t\n\"a\nb\"\t\"\"\t\n\"\"\t2\t\n",
@@ -40,6 +42,11 @@ class CsvFileTest {
     void ordinaryVariantsGiveTheSameRows(String content) throws IOException {
         assertThat(readRows(content, UNSTATED))
                 .containsExactly(List.of("Köln", "1.5"), Arrays.asList("a\nb", null), List.of("", "2"));
+    }
+
+    @Test
+    void integerColumnAcceptsAZeroFraction() throws IOException {
+        assertThat(readRows("count\n−10.00\n1.50", UNSTATED)).containsExactly(List.of("-10"), List.of("1.50"));
     }
 
     @Test
