@@ -36,12 +36,19 @@ final class BoundQuery {
     private final Map<String, List<RowBatch>> inputsByName = new HashMap<>();
     private final List<String> scanDescriptions = new ArrayList<>();
     private double rowCount;
+    private boolean callsSleep;
 
     BoundQuery(Plan preparedPlan, ExecutionContext context) {
         session = context.session();
         plan = new ConstantFolder(context.parameters(), session).foldPlan(preparedPlan);
         ScanConditions conditions = new ScanConditions(plan);
         Plans.forEachNode(plan, node -> {
+            for (Expression expression : Plans.getExpressions(node)) {
+                callsSleep |= Expressions.anyMatch(
+                        expression,
+                        part -> part instanceof Expression.Call call
+                                && call.function().name().equals("pg_sleep"));
+            }
             switch (node) {
                 case Plan.TableScan scan -> selectSegments(scan, conditions.getCondition(scan), context.snapshot());
                 case Plan.InputRelation input ->
@@ -58,6 +65,11 @@ final class BoundQuery {
     /** Returns the rows that the leaves of the plan produce, as far as they are known. */
     long getScannedRowCount() {
         return (long) rowCount;
+    }
+
+    /** Returns whether the query calls {@code pg_sleep}, which a restart would repeat. */
+    boolean callsSleep() {
+        return callsSleep;
     }
 
     List<String> describeScans() {

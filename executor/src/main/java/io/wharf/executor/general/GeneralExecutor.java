@@ -107,7 +107,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     }
 
     private boolean isLight(BoundQuery query) {
-        return query.getScannedRowCount() <= settings.maxLightRowCount();
+        return query.getScannedRowCount() <= settings.maxLightRowCount() && !query.callsSleep();
     }
 
     private RowStream startQuery(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {

@@ -269,6 +269,10 @@ public final class PlanPrinter {
     }
 
     private String printCommonTable(Plan.CommonTable table) {
+        if (table.recursive() && comparesKeys((Plan.SetOperation) table.query())) {
+            throw WharfException.createUnsupported(
+                    "a recursive UNION without ALL on jsonb or on numerics of varying scale");
+        }
         return "w" + table.id()
                 + (table.recursive()
                         ? " AS (" + printSetOperation((Plan.SetOperation) table.query())

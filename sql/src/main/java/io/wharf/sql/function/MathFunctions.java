@@ -166,6 +166,7 @@ final class MathFunctions {
                     return result;
                 })
                 .withSql(name + "({0})", name.equals("asin") || name.equals("acos") ? "abs({0}) > 1" : "isinf({0})"));
+        defineFloat(registry, "cot", value -> 1 / Math.tan(value));
         registry.define("atan2(float8, float8) -> float8")
                 .withSql("atan2({0}, {1})")
                 .withJava(call -> Math.atan2(call.getDouble(0), call.getDouble(1)));
