@@ -10,8 +10,8 @@ import java.util.TreeMap;
  *
  * @param epoch the highest epoch of its shards
  * @param excludedNodes the peers that it has excluded; its shards survive its restart without them
- * @param counters totals since its start: one for each kind of request, and {@code client_requests} for their sum
- *     without the traffic between storage nodes
+ * @param counters totals since its start: one for each kind of request, and {@code client_requests} for the sum
+ *     of the kinds that clients send
  */
 public record StorageNodeStatus(
         State state, long epoch, List<Integer> excludedNodes, long usableBytes, Map<String, Long> counters) {

@@ -66,13 +66,12 @@ final class NodeDirectory {
         return config.directory().resolve("records");
     }
 
-    /** Removes all records in one atomic step, so that the node rejoins as an empty one. The blobs stay. */
+    /** Sets all records aside in one atomic step, so that the node rejoins as an empty one. The blobs stay. */
     void discardRecords() throws IOException {
         Path discarded = config.directory().resolve("records.corrupt");
         deleteTree(discarded);
         Files.move(getRecordsPath(), discarded, StandardCopyOption.ATOMIC_MOVE);
         syncPath(config.directory());
-        deleteTree(discarded);
     }
 
     long getUsableBytes() {

@@ -110,7 +110,8 @@ final class RocksRowStore implements RowStore, AutoCloseable {
                 .setEnableBlobFiles(true)
                 .setMinBlobSize(4096)
                 .setEnableBlobGarbageCollection(true)
-                .setBlobGarbageCollectionAgeCutoff(0.05);
+                // Trimming a log empties whole files. Each compaction copies what is live in this share of the oldest.
+                .setBlobGarbageCollectionAgeCutoff(0.01);
     }
 
     @Override

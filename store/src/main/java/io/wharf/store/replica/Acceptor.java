@@ -137,7 +137,8 @@ final class Acceptor {
         for (KeyRecord record : records) {
             KeyRecord current = table.getRecord(record.getKey());
             if (Records.isHigher(record.getBallot(), current.getBallot())) {
-                if (!hasSpaceFor(current, record)) {
+                // A rejoin may use the reserve: until the replica votes, it cannot accept the deletes that free space.
+                if (status.getVoting() && !hasSpaceFor(current, record)) {
                     return createReply(Code.NO_SPACE);
                 }
                 raiseEpoch(record.getBallot().getEpoch());

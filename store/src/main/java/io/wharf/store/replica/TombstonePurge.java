@@ -37,7 +37,9 @@ final class TombstonePurge {
         if (tombstones.isEmpty()) {
             // Tombstones of the current epoch become eligible in the next one.
             if (!listTombstones(self, epoch).isEmpty()) {
-                shard.requireReply(nodeIndex, shard.createRequest().setAdvanceEpoch(epoch));
+                replicas.keySet()
+                        .forEach(node ->
+                                shard.requireReply(node, shard.createRequest().setAdvanceEpoch(epoch)));
             }
             return;
         }

@@ -113,6 +113,18 @@ class StorageFaultTest {
     }
 
     @Test
+    void copiesOnlyWhatRestartedNodeMissed() {
+        IntStream.range(0, 300).forEach(index -> putObject("old/" + index, 10));
+        cluster.stopNode(2);
+        putObject("missed", 10);
+        cluster.startNodeAndAwaitUp(2);
+        // A request scans 32 buckets, so comparing all keys with one peer would take at least 9.
+        assertThat(cluster.getStatus(2).getCounter("scan_buckets")).isBetween(1L, 4L);
+        cluster.stopNode(0);
+        verifyObjects();
+    }
+
+    @Test
     void survivesLossOfEachDiskInTurn() throws IOException {
         for (int node = 0; node < 3; node++) {
             cluster.stopNode(node);

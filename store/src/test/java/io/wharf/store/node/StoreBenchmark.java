@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.store.FileChannels;
+import io.wharf.store.ObjectStore;
 import io.wharf.store.ObjectStoreContract;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;
@@ -28,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -91,7 +93,13 @@ class StoreBenchmark {
             measureDiskFloor(1 << 20, 25);
             measureLog("alone", store, 1 << 20, 25);
             Runnable upload = () -> bulkStore.putFile("upload", sourceFile);
-            Runnable download = () -> bulkStore.getFile("download", directory.resolve("target"));
+            Runnable download = () -> {
+                // A file that is deleted at once never reaches the disk, as if the reader had a disk of its own.
+                Path targetFile = directory.resolve("target");
+                assertThat(bulkStore.getFile("download", targetFile)
+                                && targetFile.toFile().delete())
+                        .isTrue();
+            };
             measureBeside("upload", upload, store, 32 << 10, 200);
             measureBeside("upload", upload, store, 256 << 10, 100);
             measureBeside("download", download, store, 32 << 10, 200);
@@ -103,6 +111,43 @@ class StoreBenchmark {
             CompletableFuture<Long> catchUp = CompletableFuture.supplyAsync(() -> awaitUp(store, 0) - startNanos);
             measureLog("catch-up of that node", store, 32 << 10, 200);
             System.out.printf("RESULT process start to up: %d ms%n", catchUp.join() / 1_000_000);
+
+            stopNodes();
+            for (int node = 0; node < 3; node++) {
+                startNode(node);
+            }
+            IntStream.range(0, 3).forEach(node -> awaitUp(store, node));
+            assertThat(store.listAllObjects("log/"))
+                    .as("entries after kill -9 of all nodes")
+                    .hasSize((int) nextSlot);
+            assertThat(store.getObject("log/%020d".formatted(nextSlot - 1))).isPresent();
+        }
+    }
+
+    /** Appends to a log and trims it to its last 500 entries, with purges every 300 ms. */
+    @Test
+    void measureChurn() throws IOException {
+        ByteString content = ObjectStoreContract.createRandomContent(64 << 10);
+        try (LocalStorageCluster cluster = new LocalStorageCluster(directory, 3)) {
+            ObjectStore store = cluster.createClient(Duration.ofSeconds(30));
+            for (int slot = 1; slot <= 16_000; slot++) {
+                assertThat(store.putObjectIfAbsent("log/%020d".formatted(slot), content))
+                        .isPresent();
+                store.deleteObject("log/%020d".formatted(Math.max(0, slot - 500)));
+                if (slot % 2000 == 0) {
+                    long startNanos = System.nanoTime();
+                    assertThat(store.listAllObjects("log/")).hasSize(500);
+                    long listMillis = (System.nanoTime() - startNanos) / 1_000_000;
+                    try (Stream<Path> files =
+                            Files.list(cluster.getConfig(0).directory().resolve("records"))) {
+                        System.out.printf(
+                                "RESULT after %d entries: %d MiB on a node, listing %d ms%n",
+                                slot,
+                                files.mapToLong(file -> file.toFile().length()).sum() >> 20,
+                                listMillis);
+                    }
+                }
+            }
         }
     }
 
@@ -112,7 +157,9 @@ class StoreBenchmark {
                 "--enable-native-access=ALL-UNNAMED",
                 "-Xms1g",
                 "-Xmx1g",
+                "-XX:+UseZGC",
                 "-XX:+AlwaysPreTouch",
+                "-XX:ActiveProcessorCount=4",
                 "-Djava.io.tmpdir=" + directory,
                 "-cp",
                 System.getProperty("java.class.path"),
