@@ -141,6 +141,10 @@ public final class Client implements AutoCloseable {
         return copy.endCopy();
     }
 
+    public boolean isClosed() {
+        return closed;
+    }
+
     /** Returns how many attempts the server has refused so far. */
     public long getRefusalCount() {
         return refusalCount;

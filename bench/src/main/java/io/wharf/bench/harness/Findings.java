@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the checks of a run have found: wrong answers, and requests that failed. Thread-safe. */
 public final class Findings {
-    private static final int MAX_EXAMPLE_COUNT = 12;
+    private static final int MAX_EXAMPLE_COUNT = 30;
     private static final int MAX_EXAMPLE_LENGTH = 600;
 
     private final LongAdder checkedCount = new LongAdder();
@@ -30,7 +30,7 @@ public final class Findings {
 
     public void reportFailure(String source, String message) {
         failureCount.increment();
-        addExample("failure: " + source.strip(), message);
+        addExample("failure: " + source, message);
     }
 
     public long getWrongCount() {
@@ -50,8 +50,7 @@ public final class Findings {
 
     /** Keeps the first problem of each source. */
     private synchronized void addExample(String source, String message) {
-        if (examples.size() < MAX_EXAMPLE_COUNT
-                || (source.startsWith("wrong") && examples.size() < 2 * MAX_EXAMPLE_COUNT)) {
+        if (examples.size() < MAX_EXAMPLE_COUNT) {
             examples.putIfAbsent(source, message.substring(0, Math.min(message.length(), MAX_EXAMPLE_LENGTH)));
         }
     }

@@ -77,7 +77,7 @@ public final class LatencyRecorder {
 
     void recordFailure(String shape, long scheduledTime, String message) {
         if (!stopped) {
-            findings.reportFailure(groupName + " " + shape, message);
+            findings.reportFailure(groupName, (shape + " " + message).strip());
             recordResponse(shape, scheduledTime, true);
         }
     }

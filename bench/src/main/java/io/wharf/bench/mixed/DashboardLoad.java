@@ -68,6 +68,11 @@ public final class DashboardLoad {
         });
     }
 
+    /** Returns false once a load has closed the connections because its backlog did not drain. */
+    public boolean isConnected() {
+        return !clients.getFirst().isClosed();
+    }
+
     public Load startLoad(Schedule schedule) {
         return new Load(clients, schedule, _ -> createRequest(), recorder);
     }

@@ -8,6 +8,7 @@ import io.wharf.bench.harness.Load;
 import io.wharf.bench.harness.Report;
 import io.wharf.bench.harness.Run;
 import io.wharf.bench.harness.Schedule;
+import io.wharf.bench.harness.Tasks;
 import io.wharf.bench.harness.Timeline;
 import io.wharf.bench.harness.WorkloadCommand;
 import io.wharf.bench.model.TableModel;
@@ -17,6 +18,7 @@ import io.wharf.bench.shipments.ShipmentTables;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -136,16 +138,26 @@ public final class MixedCommand extends WorkloadCommand {
         run.timeline().runPhase(BEFORE, Duration.ofSeconds(beforeSeconds));
         run.printProgress("Merging %,d rows".formatted(mergeRowCount));
         run.timeline().startPhase(DURING);
+        CompletableFuture<Void> timeout = CompletableFuture.runAsync(
+                () -> Tasks.runConcurrently(List.of(client), Client::cancelAndClose),
+                CompletableFuture.delayedExecutor(mergeTimeoutSeconds, TimeUnit.SECONDS));
+        long startTime = Clock.getNanos();
         try (client) {
-            client.getConnection()
-                    .setNetworkTimeout(Runnable::run, Math.toIntExact(TimeUnit.SECONDS.toMillis(mergeTimeoutSeconds)));
             run.report()
                     .addValue(
                             "merge_seconds",
                             model.getMergeCommit()
                                     .trackWrite(client, writer -> tables.runMerge(writer, Dataset.Merge.MAIN)));
         } catch (SQLException exception) {
-            run.findings().reportFailure("MERGE", exception.getSQLState() + " " + exception.getMessage());
+            boolean timedOut = Clock.getSecondsSince(startTime) >= mergeTimeoutSeconds;
+            run.findings()
+                    .reportFailure(
+                            "MERGE",
+                            timedOut
+                                    ? "not finished within --merge-timeout-seconds"
+                                    : exception.getSQLState() + " " + exception.getMessage());
+        } finally {
+            timeout.cancel(false);
         }
         run.printProgress("Measuring for " + afterSeconds + " s after the MERGE");
         run.timeline().runPhase(AFTER, Duration.ofSeconds(afterSeconds));
@@ -154,7 +166,7 @@ public final class MixedCommand extends WorkloadCommand {
 
     /** Runs the burst and closed-loop forms of the dashboards, while the other groups' load continues. */
     private void runHarderForms(Run run, DashboardLoad dashboards) {
-        if (burstCount > 0) {
+        if (burstCount > 0 && dashboards.isConnected()) {
             run.printProgress("Sending " + burstCount + " bursts");
             runForm(
                     run,
@@ -163,7 +175,7 @@ public final class MixedCommand extends WorkloadCommand {
                     () -> dashboards.startLoad(
                             Schedule.createBursts(loadOptions.getConnectionCount(), BURST_INTERVAL)));
         }
-        if (closedLoopSeconds > 0) {
+        if (closedLoopSeconds > 0 && dashboards.isConnected()) {
             run.printProgress("Keeping all dashboards busy for " + closedLoopSeconds + " s");
             runForm(
                     run,

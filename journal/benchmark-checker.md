@@ -1,0 +1,32 @@
+# Checking every answer of the mixed benchmark
+
+## Problem
+
+The main job's latency counts only if every answer is right. But a dashboard query races with 100 to 1,000 commits a second, may be up to 5 s stale, and may run before or after a MERGE commits, so the client does not know which snapshot it should compare with. The check must also cost little enough to keep up with 20,000 queries a second.
+
+## Options
+
+1. **Bounds:** require each count and sum to lie between its values for the acknowledged and the sent commits. With 5 s of allowed staleness, 200,000 rows are uncertain, so a query on the newest 3,000 rows could return anything. Rejected, except for the counters of hot keys.
+2. **Return the snapshot version with each answer.** PostgreSQL has no equivalent, and real dashboards do not ask for it.
+3. **Evaluate the query once for each candidate snapshot.** Exact, but it costs the matching rows times the number of candidates, which is exponential in the commits in flight.
+4. **A linear fingerprint.** Chosen.
+
+## Design
+
+The fingerprint of an answer is the sum, modulo 2^64, over its rows of a hash of the grouping columns times a weighted sum of the aggregates. Counts and sums are linear, so the same number results from summing over the underlying rows, and each commit adds a fixed amount to it. The MERGE is one more commit, which adds the difference between its new and old rows. One pass over the matching rows yields all those amounts, and finding the snapshot becomes a subset-sum problem.
+
+Real time prunes that problem: given the last-sent commit of a snapshot, only commits that overlapped it are optional. There are at most as many as ingest has connections, and a meet-in-the-middle search over 20 takes about 2,000 steps. The subset that is found also gives the answer's staleness.
+
+Top-N is not linear. Its last row gives a threshold, and the rows at or above the threshold are again a sum. For the top groups, a second pass checks that no omitted group exceeds the threshold.
+
+The client stores no rows, because each is a function of its position; it keeps only each customer's positions. With checking included, it used 0.9 cores for 25,000 rows/s and 1,000 queries/s.
+
+## What went wrong
+
+- **The "ad-hoc" scans were not scans.** The first version repeated two queries, and Wharf answered them from cached partial aggregates in 0.6 ms, so the science group put no load on anything. Each scan now multiplies one column by a new constant, which the client can still check by linearity.
+- **Low-rate loads took up to 35 s to stop,** because an idle connection slept until a send time far in the future.
+- **A backlog that did not drain closed the connections,** and the closed loop then "measured" 500,000 failures a second. The later phases are now skipped.
+
+## What it does not check
+
+Which of several tied rows a LIMIT returns; NULL against zero in an empty sum; and that a session's snapshots never go backwards. Text is compared by its 32-bit hash code.
