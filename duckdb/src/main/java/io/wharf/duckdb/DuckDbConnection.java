@@ -40,6 +40,7 @@ public final class DuckDbConnection implements AutoCloseable {
     private volatile boolean interrupted;
     private volatile boolean closed;
     private @Nullable QueryResult openResult;
+    private boolean orderPreserved = true;
 
     DuckDbConnection(long handle, NativeThreads threads, Map<Long, Object> functionContexts) {
         this.handle = handle;
@@ -93,6 +94,17 @@ public final class DuckDbConnection implements AutoCloseable {
         List<SqlType> types = rows.columns().stream().map(ColumnVector::getType).toList();
         try (DuckDbRelation relation = new DuckDbRelation(types, rows.rowCount(), () -> RowStream.of(List.of(rows)))) {
             execute("INSERT INTO " + DuckDbTypes.quoteIdentifier(table) + " SELECT * FROM " + relation.getSql());
+        }
+    }
+
+    /**
+     * Sets whether queries without ORDER BY return rows in the order of their input, as they do at first. To keep that
+     * order, DuckDB streams the result of an outer join from a single thread.
+     */
+    public void setOrderPreserved(boolean preserved) {
+        if (preserved != orderPreserved) {
+            execute("SET SESSION preserve_insertion_order = " + preserved);
+            orderPreserved = preserved;
         }
     }
 

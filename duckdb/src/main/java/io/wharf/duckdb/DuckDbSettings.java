@@ -47,7 +47,7 @@ public record DuckDbSettings(
                 SET GLOBAL allow_community_extensions = false;
                 SET GLOBAL allow_persistent_secrets = false;
                 SET GLOBAL allowed_directories = [%s];
-                SET GLOBAL allowed_configs = ['TimeZone', 'streaming_buffer_size'];
+                SET GLOBAL allowed_configs = ['TimeZone', 'streaming_buffer_size', 'preserve_insertion_order'];
                 SET GLOBAL enable_external_access = false;
                 SET GLOBAL lock_configuration = true;
                 """.formatted(

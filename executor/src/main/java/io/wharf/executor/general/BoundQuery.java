@@ -30,6 +30,8 @@ import java.util.function.Predicate;
 
 /** A plan with its parameters substituted, its input relations read and the segments of its scans selected. */
 final class BoundQuery {
+    private static final int LARGE_JOIN_ROW_COUNT = 200_000;
+
     private final Plan plan;
     private final SessionContext session;
     private final IdentityHashMap<Plan.TableScan, List<Segment>> segmentsByScan = new IdentityHashMap<>();
@@ -70,6 +72,19 @@ final class BoundQuery {
     /** Returns whether the query calls {@code pg_sleep}, which a restart would repeat. */
     boolean callsSleep() {
         return callsSleep;
+    }
+
+    /** Returns false for a large join in which no node orders rows, so that all threads may stream its result. */
+    boolean needsInputOrder() {
+        List<Plan> nodes = new ArrayList<>();
+        Plans.forEachNode(plan, nodes::add);
+        return rowCount < LARGE_JOIN_ROW_COUNT
+                || nodes.stream().noneMatch(Plan.Join.class::isInstance)
+                || nodes.stream()
+                        .anyMatch(node -> node instanceof Plan.Sort
+                                || node instanceof Plan.Limit
+                                || node instanceof Plan.Window
+                                || node instanceof Plan.DistinctOn);
     }
 
     List<String> describeScans() {

@@ -114,10 +114,11 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         LocalFiles files = new LocalFiles(fileCache, query.listFiles(), cancellation);
         try {
             Function<QueryResources, String> printer = resources -> prefix + query.printSql(resources, files);
-            ResultStream result = isLight(query) ? tryLightLane(printer, types, cancellation) : null;
+            ResultStream result =
+                    isLight(query) ? tryLightLane(printer, types, query.needsInputOrder(), cancellation) : null;
             if (result == null) {
                 result = new ResultStream(heavyLane, cancellation);
-                result.startQuery(printer, types, null);
+                result.startQuery(printer, types, query.needsInputOrder(), null);
             }
             result.addReleaseAction(files::close);
             return result;
@@ -129,10 +130,13 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
 
     /** Returns null if the query needs more time or memory than the light lane gives before its first rows. */
     private @Nullable ResultStream tryLightLane(
-            Function<QueryResources, String> printer, List<SqlType> types, Cancellation cancellation) {
+            Function<QueryResources, String> printer,
+            List<SqlType> types,
+            boolean orderPreserved,
+            Cancellation cancellation) {
         ResultStream result = new ResultStream(lightLane, cancellation);
         try {
-            result.startQuery(printer, types, settings.lightTimeout());
+            result.startQuery(printer, types, orderPreserved, settings.lightTimeout());
         } catch (WharfException failure) {
             if (result.isTimedOut() || failure.getSqlState() == SqlState.OUT_OF_MEMORY) {
                 return null;

@@ -48,7 +48,11 @@ final class ResultStream implements RowStream {
      *
      * @param timeout how long this may take, not counting the wait for a permit; null for no limit
      */
-    void startQuery(Function<QueryResources, String> printer, List<SqlType> types, @Nullable Duration timeout) {
+    void startQuery(
+            Function<QueryResources, String> printer,
+            List<SqlType> types,
+            boolean orderPreserved,
+            @Nullable Duration timeout) {
         runWithPermit(false, () -> {
             QueryResources resources = new QueryResources(lane);
             releaseActions.push(resources::close);
@@ -60,6 +64,7 @@ final class ResultStream implements RowStream {
                 lane.releaseConnection(this, acquired);
             });
             acquired.setFunctionContext(resources);
+            acquired.setOrderPreserved(orderPreserved);
             deadlineNanos = timeout == null ? NO_DEADLINE : System.nanoTime() + timeout.toNanos();
             releaseActions.push(cancellation.addListener(this::interruptIfDue)::close);
             source = acquired.query(sql, types);
