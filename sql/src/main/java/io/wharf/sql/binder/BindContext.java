@@ -36,7 +36,6 @@ final class BindContext {
     private int depth;
     private int nextSymbolId;
     private int nextCommonTableId;
-    private boolean repeatable = true;
 
     BindContext(BindEnvironment environment, String source, List<SqlType> parameterTypes) {
         this.environment = environment;
@@ -94,15 +93,6 @@ final class BindContext {
 
     Set<String> getInputRelationNames() {
         return inputRelationNames;
-    }
-
-    /** Records that two runs on the same rows may differ, because of a volatile function or a LIMIT. */
-    void markUnrepeatable() {
-        repeatable = false;
-    }
-
-    boolean isRepeatable() {
-        return repeatable;
     }
 
     /** Remembers where this instance of {@code expression} was written, for errors that are found later. */

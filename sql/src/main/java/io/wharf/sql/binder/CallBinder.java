@@ -10,7 +10,6 @@ import io.wharf.sql.ast.WindowSyntax;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
-import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
@@ -154,9 +153,6 @@ final class CallBinder {
     }
 
     private Expression createCall(ScalarFunction function, List<Expression> arguments) {
-        if (function.volatility() == Volatility.VOLATILE) {
-            context.markUnrepeatable();
-        }
         return FunctionCatalog.createCall(function, coercions.coerceArguments(arguments, function.argumentTypes()));
     }
 

@@ -158,7 +158,6 @@ final class SelectList {
         }
         plan = sortKeys.isEmpty() ? plan : new Plan.Sort(plan, sortKeys);
         if (limited) {
-            context.markUnrepeatable();
             plan = new Plan.Limit(
                     plan, bindRowCount(syntax.limit(), "LIMIT", outer), bindRowCount(syntax.skip(), "OFFSET", outer));
         }

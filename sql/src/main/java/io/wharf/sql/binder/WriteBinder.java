@@ -69,19 +69,15 @@ final class WriteBinder {
                 .mapToObj(index -> new ResultColumn(names.get(index), types.get(index)))
                 .toList();
         KeyRestriction restriction = operation.restriction();
-        boolean restrictable = !table.primaryKey().isEmpty()
-                && context.isRepeatable()
-                && Collections.frequency(context.getScannedTableIds(), table.id()) == 1;
-        Plan keyRestricted = restriction != null && restrictable
+        boolean restrictable =
+                !table.primaryKey().isEmpty() && Collections.frequency(context.getScannedTableIds(), table.id()) == 1;
+        Plan statement = addCommonTables.apply(changes);
+        Plan keyRestricted = restriction != null
+                        && restrictable
+                        && Recomputability.isRecomputable(statement, changes, restriction.keys())
                 ? addCommonTables.apply(restriction.restrictPlan(context, table, changes))
                 : null;
-        return new Write(
-                operation.kind(),
-                table,
-                addCommonTables.apply(changes),
-                operation.repeatPolicy(),
-                returning,
-                keyRestricted);
+        return new Write(operation.kind(), table, statement, operation.repeatPolicy(), returning, keyRestricted);
     }
 
     /** Binds {@code update}, which stands for a DELETE if it has no assignments. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param returning empty if there is no RETURNING clause
  * @param keyRestricted if present, the same query over only those source rows whose primary key in the target is in
  *     the input relation {@link #RESTRICTED_KEYS_NAME}, which has the key columns. The binder provides it only if the
- *     changes for each key depend on no target row but the one with that key, keep that key, and use no volatile function
+ *     changes for each key depend on no target row but the one with that key, keep that key, and share no random or arbitrary choice with another key
  */
 public record Write(
         Kind kind,
