@@ -57,7 +57,7 @@ timestamptz, text, numeric, double), three runs:
 | CSV | 3.1, 3.2, 3.5 |
 | Binary | 6.1, 3.8, 3.0 |
 
-Uuid, jsonb, interval and unconstrained numeric columns, and text outside ASCII, still take the general parser.
+Text and uuid columns have such paths too. Real, time, char, json, interval and unconstrained numeric columns take the general parser.
 
 ## Starting nine JVMs on a small machine
 

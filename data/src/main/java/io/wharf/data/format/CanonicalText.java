@@ -7,7 +7,9 @@ import io.wharf.data.TypeKind;
 import java.time.Month;
 import java.time.Year;
 import java.time.ZoneId;
+import java.util.HexFormat;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the spellings that programs usually write, from bytes and without allocation. Any other spelling, valid or
@@ -21,6 +23,7 @@ final class CanonicalText {
             LongStream.iterate(1, power -> power * 10).limit(19).toArray();
     private static final int MAX_DIGIT_COUNT = 18;
     private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
+    private static final int UUID_LENGTH = 36;
     private static final int DATE_LENGTH = "2000-01-01".length();
     private static final int TIMESTAMP_LENGTH = "2000-01-01 00:00:00".length();
     private static final int DAYS_FROM_YEAR_ZERO_MARCH_TO_1970 = 719_468;
@@ -60,6 +63,27 @@ final class CanonicalText {
             return Double.NaN;
         }
         return Math.copySign((double) unscaled / (double) POWERS_OF_TEN[scale], bytes[start] == '-' ? -1.0 : 1.0);
+    }
+
+    /** Returns the 16 bytes of a UUID in groups of 8, 4, 4, 4 and 12 digits, or null for any other spelling. */
+    static byte @Nullable [] parseUuid(byte[] bytes, int start, int end) {
+        if (end - start != UUID_LENGTH) {
+            return null;
+        }
+        byte[] value = new byte[16];
+        int index = start;
+        for (int valueIndex = 0; valueIndex < value.length; valueIndex++) {
+            boolean startsGroup = valueIndex >= 4 && valueIndex <= 10 && valueIndex % 2 == 0;
+            if ((startsGroup && bytes[index++] != '-')
+                    || !HexFormat.isHexDigit(bytes[index])
+                    || !HexFormat.isHexDigit(bytes[index + 1])) {
+                return null;
+            }
+            value[valueIndex] =
+                    (byte) (HexFormat.fromHexDigit(bytes[index]) << 4 | HexFormat.fromHexDigit(bytes[index + 1]));
+            index += 2;
+        }
+        return value;
     }
 
     private static long parseUnscaled(byte[] bytes, int start, int end, int precision, int scale) {

@@ -42,8 +42,14 @@ public final class TextFormat {
         TypeKind kind = type.kind();
         if (kind == TypeKind.TEXT || kind == TypeKind.VARCHAR) {
             if ((type.precision() == SqlType.UNSPECIFIED || length <= type.precision())
-                    && Utf8.isAscii(bytes, offset, length)) {
+                    && Utf8.isValidText(bytes, offset, length)) {
                 builder.appendBytes(bytes, offset, length);
+                return;
+            }
+        } else if (kind == TypeKind.UUID) {
+            byte[] value = CanonicalText.parseUuid(bytes, offset, offset + length);
+            if (value != null) {
+                builder.appendBytes(value, 0, value.length);
                 return;
             }
         } else if (kind == TypeKind.DOUBLE) {
