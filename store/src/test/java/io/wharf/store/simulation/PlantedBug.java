@@ -30,6 +30,19 @@ enum PlantedBug {
         }
     },
 
+    /** Proposers count the votes of an excluded replica. */
+    NO_EXCLUSION_CHECK {
+        @Override
+        Reply alterReply(Request request, Reply reply) {
+            if (request.hasGetStatus() || request.hasFence()) {
+                return reply;
+            }
+            Reply.Builder builder = reply.toBuilder();
+            builder.getStatusBuilder().getStateBuilder().clearExcludedNode();
+            return builder.build();
+        }
+    },
+
     /** An old disk is not recognised as older than a purge. */
     NO_PURGE_CHECK {
         @Override

@@ -179,7 +179,9 @@ final class StoreSimulation {
     }
 
     private void injectFault() {
-        int index = random.nextInt(nodes.size());
+        // An exclusion is a rare state, so the nodes that have made one are hit more often.
+        int firstChoice = random.nextInt(nodes.size());
+        int index = nodes.get(firstChoice).isComplete() ? firstChoice : random.nextInt(nodes.size());
         SimulatedNode node = nodes.get(index);
         long durationNanos = random.nextLong(random.nextInt(3) == 0 ? 6_000_000_000L : 200_000_000L);
         if (damagedNode != null && damagedNode.isUp()) {
@@ -200,13 +202,20 @@ final class StoreSimulation {
             case 7 -> node.pauseNode(durationNanos);
             case 8 -> clientProcesses.get(random.nextInt(CLIENT_COUNT)).pauseProcess(durationNanos);
             case 9 -> network.cutLink(random.nextInt(nodes.size() + CLIENT_COUNT), index, durationNanos);
-            // Clients still reach a node that its peers exclude.
-            case 10 ->
-                IntStream.range(0, nodes.size()).forEach(other -> network.cutLink(other, index, 3 * durationNanos));
+            case 10 -> provokeExclusion(index, 3 * durationNanos);
             default -> {
                 node.getDisk().setFull(true);
                 loop.scheduleAction(durationNanos, () -> node.getDisk().setFull(false));
             }
+        }
+    }
+
+    /** Cuts a node off from its peers but not from the clients, some of which need it for a quorum. */
+    private void provokeExclusion(int index, long durationNanos) {
+        IntStream.range(0, nodes.size()).forEach(peer -> network.cutLink(peer, index, durationNanos));
+        int unreachablePeer = (index + 1 + random.nextInt(2)) % nodes.size();
+        for (int client = 0; client < CLIENT_COUNT / 2; client++) {
+            network.cutLink(nodes.size() + client, unreachablePeer, durationNanos);
         }
     }
 
