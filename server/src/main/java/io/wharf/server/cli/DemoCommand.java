@@ -64,6 +64,7 @@ final class DemoCommand implements Callable<Integer> {
                         "--connections=" + (int) (FULL_CONNECTION_COUNT * fraction),
                         "--scans=1",
                         "--other-databases=3",
+                        "--warmup-seconds=20",
                         "--before-seconds=10",
                         "--after-seconds=10",
                         "--bursts=0",
