@@ -117,8 +117,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             ResultStream result =
                     isLight(query) ? tryLightLane(printer, types, query.needsInputOrder(), cancellation) : null;
             if (result == null) {
-                result = new ResultStream(heavyLane, cancellation);
-                result.startQuery(printer, types, query.needsInputOrder(), null);
+                result = startInHeavyLane(printer, types, query.needsInputOrder(), cancellation);
             }
             result.addReleaseAction(files::close);
             return result;
@@ -126,6 +125,26 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             files.close();
             throw failure;
         }
+    }
+
+    /** The queries of a lane share its memory, so one that runs out of it beside others may succeed later. */
+    private ResultStream startInHeavyLane(
+            Function<QueryResources, String> printer,
+            List<SqlType> types,
+            boolean orderPreserved,
+            Cancellation cancellation) {
+        ResultStream result = new ResultStream(heavyLane, cancellation);
+        try {
+            result.startQuery(printer, types, orderPreserved, null);
+        } catch (WharfException failure) {
+            if (failure.getSqlState() == SqlState.OUT_OF_MEMORY && heavyLane.hasOpenResults()) {
+                throw WharfException.createOverloaded(
+                        "this compute group is overloaded: other queries hold its memory",
+                        settings.heavy().retryAfter());
+            }
+            throw failure;
+        }
+        return result;
     }
 
     /** Returns null if the query needs more time or memory than the light lane gives before its first rows. */

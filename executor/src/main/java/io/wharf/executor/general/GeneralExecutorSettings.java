@@ -21,6 +21,8 @@ public record GeneralExecutorSettings(
         long maxLightRowCount,
         Duration lightTimeout,
         Duration stalledResultTimeout) {
+    private static final long MIN_HEAVY_QUERY_BYTES = 1L << 30;
+
     /**
      * The limits of one DuckDB instance.
      *
@@ -49,7 +51,7 @@ public record GeneralExecutorSettings(
     /** Returns the settings for {@code coreCount} cores and {@code memoryBytes} of DuckDB memory, outside the heap. */
     public static GeneralExecutorSettings createDefault(
             Path fileDirectory, Path spillDirectory, int coreCount, long memoryBytes) {
-        int heavyCount = Math.clamp(coreCount / 2, 2, 8);
+        int heavyCount = Math.clamp(Math.min(coreCount / 2, memoryBytes / MIN_HEAVY_QUERY_BYTES), 2, 8);
         return new GeneralExecutorSettings(
                 fileDirectory,
                 spillDirectory,

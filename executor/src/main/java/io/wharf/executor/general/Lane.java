@@ -61,7 +61,7 @@ final class Lane implements AutoCloseable {
             String functionName = "java" + callbackCount.getAndIncrement();
             instance.registerFunction(
                     functionName,
-                    Stream.concat(Stream.of(SqlType.INTEGER), argumentTypes.stream())
+                    Stream.concat(Stream.of(SqlType.BIGINT), argumentTypes.stream())
                             .toList(),
                     resultType,
                     isVolatile,
@@ -90,6 +90,10 @@ final class Lane implements AutoCloseable {
         connection.setFunctionContext(null);
         idleConnections.addFirst(connection);
         openResults.remove(result);
+    }
+
+    boolean hasOpenResults() {
+        return !openResults.isEmpty();
     }
 
     void interruptDueQueries() {

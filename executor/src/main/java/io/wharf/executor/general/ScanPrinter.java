@@ -7,6 +7,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.duckdb.ParquetFiles;
 import io.wharf.executor.printer.ConstantPrinter;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
@@ -79,7 +80,7 @@ final class ScanPrinter {
             items.add(
                     group.missingColumnIds.contains(column.id())
                             ? printMissingValue(column)
-                            : ConstantPrinter.printCast("c" + column.id(), column.type()));
+                            : ParquetFiles.formatDecodedColumn("c" + column.id(), column.type()));
         }
         if (needsAddress) {
             items.add("CAST("
@@ -109,9 +110,16 @@ final class ScanPrinter {
         long[] fileIndexes = ((LongVector) arguments.getColumn(QueryResources.FIRST_ARGUMENT_INDEX)).getValues();
         long[] positions = ((LongVector) arguments.getColumn(QueryResources.FIRST_ARGUMENT_INDEX + 1)).getValues();
         long[] flags = new long[arguments.rowCount()];
-        for (int index = 0; index < flags.length; index++) {
-            flags[index] =
-                    ~masks[(int) fileIndexes[index]].getWord((int) (positions[index] >>> 6)) >>> positions[index] & 1;
+        int index = 0;
+        while (index < flags.length) {
+            long fileIndex = fileIndexes[index];
+            long wordIndex = positions[index] >>> 6;
+            long liveFlags = ~masks[(int) fileIndex].getWord((int) wordIndex);
+            for (;
+                    index < flags.length && positions[index] >>> 6 == wordIndex && fileIndexes[index] == fileIndex;
+                    index++) {
+                flags[index] = liveFlags >>> positions[index] & 1;
+            }
         }
         return new LongVector(SqlType.BOOLEAN, flags.length, null, flags);
     }

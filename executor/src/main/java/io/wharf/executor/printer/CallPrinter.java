@@ -66,8 +66,9 @@ final class CallPrinter {
                 placeholder -> placeholder.equals("java")
                         ? printFallback(call, arguments)
                         : SqlTemplates.selectArguments(placeholder, arguments));
-        String typedSql =
-                call.type().kind() == TypeKind.BOOLEAN ? "(" + sql + ")" : ConstantPrinter.printCast(sql, call.type());
+        boolean hasResultType = call.type().kind() == TypeKind.BOOLEAN
+                || (template.equals("{0}") && call.arguments().getFirst().type().equals(call.type()));
+        String typedSql = hasResultType ? "(" + sql + ")" : ConstantPrinter.printCast(sql, call.type());
         return variables.isEmpty()
                 ? typedSql
                 : "invoke(lambda " + String.join(", ", variables.keySet()) + ": " + typedSql + ", "

@@ -42,6 +42,19 @@ class TableScanTest {
     }
 
     @Test
+    void readsEveryTypeFromFiles() {
+        String values = """
+                true, 1::int2, 1.5::real, 1.50::numeric, 2.5::numeric(4,1), 2.5::numeric(30,2), 'a'::char(2), time '10:00:00.5', \
+                timestamp '1960-01-01 10:00', timestamptz 'infinity', interval '-1 mon 2 days 0.000001 s', '\\x00ff'::bytea, \
+                'ffffffff-0000-4000-8000-00000000000a'::uuid, '{"a": 1}'::jsonb, '{1.0,NULL}'::numeric[], '{1 day}'::interval[]""";
+        database.executeStatement("""
+                CREATE TABLE wide (a bool, b int2, c real, d numeric, e numeric(4,1), f numeric(30,2), g char(2), h time,
+                    i timestamp, j timestamptz, k interval, l bytea, m uuid, n jsonb, o numeric[], p interval[])""");
+        database.executeStatement("INSERT INTO wide SELECT " + values + " FROM generate_series(1, 2000)");
+        assertThat(database.runQuery("SELECT DISTINCT * FROM wide")).isEqualTo(database.runQuery("SELECT " + values));
+    }
+
+    @Test
     void readsMissingValueOfAddedColumn() {
         database.addColumn("t", "amount", SqlType.NUMERIC, "1.50");
         database.executeStatement("UPDATE t SET amount = 2 WHERE id <= 5000");
