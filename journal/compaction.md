@@ -30,6 +30,8 @@ The policy, simulated over 2,000 flushes (`CompactionPolicyTest`):
 | 1 to 500,000 | 1.00 | 576 | 502 million |
 | 1 to 2,000 | 4.40 | 8 | 2 million |
 
+On a local cluster on a heavily shared machine, at about 110,000 rows/s with random keys and a MERGE, a flush of one chunk usually took 0.3 to 1.2 s, including the wait for the other nodes' prefetch, and no flush found more than two sealed chunks. Merges to 230,000 rows took about 1 s, and to 900,000 rows about 2 s. We have not measured 500,000 rows/s.
+
 ## Options that we rejected, by reasoning and not by measurement
 
 - **Leveled compaction by key.** It would help random keys, but it rewrites each row ten times or more, and destroys the clustering by time.
