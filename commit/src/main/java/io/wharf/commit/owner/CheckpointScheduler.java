@@ -1,10 +1,12 @@
 package io.wharf.commit.owner;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.node.CommitEnvironment;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,8 +18,17 @@ import org.slf4j.LoggerFactory;
 /** Writes an owned database's checkpoints off the commit path, often enough that a takeover replays little. */
 final class CheckpointScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointScheduler.class);
+    private static final int MIN_REPLAY_ENTRIES = 100;
     private static final int MAX_REPLAY_ENTRIES = 1000;
     private static final long MAX_REPLAY_BYTES = 32 << 20;
+
+    /** A checkpoint writes the tail again. It is worth that early if it saves one log read for each this many bytes. */
+    private static final long TAIL_BYTES_PER_ENTRY = 8 << 10;
+
+    private static final Duration MIN_EARLY_INTERVAL = Duration.ofSeconds(1);
+
+    /** Early checkpoints take at most a twentieth of the time, however much metadata the database has. */
+    private static final int EARLY_COOLDOWN_FACTOR = 20;
 
     private final ManifestLog log;
     private final CommitEnvironment environment;
@@ -29,6 +40,7 @@ final class CheckpointScheduler {
 
     private final AtomicLong byteCount = new AtomicLong();
     private volatile long writtenAtNanos;
+    private volatile long writeDurationNanos;
     private Checkpoints.@Nullable Published previous;
 
     CheckpointScheduler(ManifestLog log, CommitEnvironment environment, Executor executor) {
@@ -46,17 +58,27 @@ final class CheckpointScheduler {
 
     /** Starts a checkpoint in the background if one is due and none is being written. */
     void startIfDue(Supplier<LogHead> headSupplier) {
-        long entries = entryCount.get();
-        long bytes = byteCount.get();
-        boolean intervalElapsed = environment.ticker().read() - writtenAtNanos
-                >= environment.options().checkpointInterval().toNanos();
-        boolean due = entries >= MAX_REPLAY_ENTRIES || bytes >= MAX_REPLAY_BYTES || (entries > 0 && intervalElapsed);
-        if (due && writing.compareAndSet(false, true)) {
+        if (isDue(headSupplier.get().state().getTailBytes()) && writing.compareAndSet(false, true)) {
             executor.execute(() -> writeCheckpoint(headSupplier));
         }
     }
 
+    private boolean isDue(long tailBytes) {
+        long entries = entryCount.get();
+        long elapsedNanos = environment.ticker().read() - writtenAtNanos;
+        boolean worthWritingEarly = entries >= MIN_REPLAY_ENTRIES
+                && tailBytes <= entries * TAIL_BYTES_PER_ENTRY
+                && elapsedNanos >= Math.max(MIN_EARLY_INTERVAL.toNanos(), EARLY_COOLDOWN_FACTOR * writeDurationNanos);
+        return worthWritingEarly
+                || entries >= MAX_REPLAY_ENTRIES
+                || byteCount.get() >= MAX_REPLAY_BYTES
+                || (entries > 0
+                        && elapsedNanos
+                                >= environment.options().checkpointInterval().toNanos());
+    }
+
     private void writeCheckpoint(Supplier<LogHead> headSupplier) {
+        long startNanos = environment.ticker().read();
         long entries = entryCount.get();
         long bytes = byteCount.get();
         LogHead head = headSupplier.get();
@@ -72,8 +94,12 @@ final class CheckpointScheduler {
                     log.getDatabasePrefix(),
                     head.getVersion(),
                     e.toString());
+            // A failed checkpoint stays due, and each attempt encodes and uploads the tail.
+            Uninterruptibles.sleepUninterruptibly(
+                    environment.options().heartbeatInterval().multipliedBy(10));
         } finally {
             writtenAtNanos = environment.ticker().read();
+            writeDurationNanos = writtenAtNanos - startNanos;
             writing.set(false);
         }
     }

@@ -1,0 +1,140 @@
+# Ownership and the commit path
+
+## Problem
+
+Each database needs exactly one node that orders its commits, a successor within seconds when that node dies, and no way
+for an owner that was paused for 20 s to overwrite its successor. The only shared service is an object store with
+conditional puts. The same path must carry 500-row ingest commits in a few milliseconds beside a bulk MERGE.
+
+## What production systems do
+
+From their documentation, source and issue trackers; nothing was reproduced.
+
+| System | Who may write | How a stale writer is stopped | What we took |
+|---|---|---|---|
+| SingleStore workspaces, MotherDuck | One read-write attachment per database | Not published; we found no automatic move | The shape |
+| Redshift data sharing | A producer owns; consumers write on their own compute | Table locks | The writer's group does the work |
+| SlateDB | The latest opener | Higher epoch, then an empty object in the next log slot | The fence, and keeping it for good |
+| BookKeeper | One writer per ledger | A durable fence flag; "fenced" means outcome unknown | Three outcomes of a commit |
+| Neon | One attachment per tenant | A generation number in every key, so histories may fork | Never-reused names, for data files only |
+| CockroachDB epoch leases | A lease per range, tied to one liveness record per node | The lease is checked when a command is applied | Renew per node, bind per database |
+| Kubernetes leader election | A lock record | Nothing, by its own statement | Time silence on the observer's clock |
+| Iceberg, Delta, DuckLake | Anyone, by compare-and-swap | Losers retry | Small writes inline in the log; not their table-level conflicts |
+| Doris | Anyone, under a table lock | The lock id is checked at commit | A warning: delete bitmaps computed under that lock stall loads |
+
+The common lesson is that a lease gives liveness and only storage gives safety: an owner can pause right after checking its
+lease, so the commit write itself must be refusable.
+
+## Decisions
+
+### Keep fences instead of checking a floor after each put
+
+Put-if-absent forgets deleted keys, so once the log is trimmed, a paused owner could fill an old slot and acknowledge it.
+SlateDB reads a boundary object after each manifest put. That is a second round trip on every commit. If fences are never
+deleted, the slot after an owner's last entry is always occupied, and a successful put needs no check. Candidates and
+readers still check the floor, because a stale candidate's slot may have held an ordinary entry.
+
+The same argument makes each successful put a head confirmation on the owner's node.
+
+### One topology object instead of a lease object per database
+
+With an object per lease, a failover of 40 databases is 40 conditional writes, and a watcher must poll leases or be told
+which ones its node holds. With nodes, databases and leases in one object, an eviction is one atomic write, and each node
+polls 64 bytes once a second. An idle cluster of 6 nodes and 40 databases makes 54 storage requests a second, none of
+them per database. The cost is that every change rewrites the object, about 200 bytes per node and database, and that
+changes are serial. That suits a thousand databases, not a million.
+
+### Decide unknown outcomes from the log, not from a table of transaction ids
+
+The starting design had the owner deduplicate retries, with ids kept in checkpoints. At 20,000 commits a second, one minute
+of ids is 1.2 million entries in every checkpoint, to serve a rare event. It also leaves a hole: if a retry is refused and
+the delayed original arrives afterwards, the client has been told "not applied" about something that is then applied.
+
+Instead an id names its epoch and start version, and a writer never resends an attempt. It obtains a barrier, which is the
+next fence or the owner's answer to an abort, and searches the log up to it. A commit pays 9 bytes for its nonce. The price
+is that a lookup works only while the log is retained.
+
+### Failure detection needs more than a heartbeat
+
+- A refused connection skips the timeout, which makes kill -9 fast.
+- A watcher restarts its timer after a gap in its own reads. Otherwise a storage outage would expire every lease at once.
+- A node that renews but that peers cannot reach is evicted only if a second node agrees. Without the witness, one isolated
+  watcher would evict every node that it watches.
+- A node stops renewing while a manifest put is stuck. The first version applied that only to a running commit loop, so the
+  evicted node rejoined, took the lease back, failed to write its fence, and kept renewing. Its test passed because it
+  finished before the return. Takeovers now count too, unless the cause is a damaged log, which would fail on every node.
+
+### No pipelining
+
+One put is in flight, and the next batch is validated after it. Overlapping the two would save the validation time, and
+would need rollback of states that are not durable. In a profile of the runs below, the commit loop used under a tenth of
+a core on average, so this was not built.
+
+## Measurements
+
+All on one 32-core machine that other builds were using, so tails are noisy.
+
+Commit layer alone (staging, commit, no SQL): three storage processes with fsync, four compute nodes in a fourth process,
+a two-column table with a primary key, runs of 4 to 5 s, load average about 15. Two runs, as p50 / p99 ms from the
+scheduled start:
+
+| Load | Run 1 | Run 2 |
+|---|---|---|
+| Floor: a bare 8 KB put-if-absent, 100/s | 3.7 / 5.4 | 2.5 / 6.9 |
+| 500 rows on the owner's node, 100/s | 3.5 / 8.8 | 3.2 / 4.5 |
+| 500 rows from another node, 100/s | 4.5 / 7.3 | 3.8 / 5.2 |
+| 500 rows on the owner's node, 1,000/s | 3.1 / 17.2 | 3.2 / 6.0 |
+| 500 rows, 100/s, while another node writes 2 million rows across their key range | 3.5 / 15.5 | 3.0 / 6.4 |
+| Single rows from 256 closed-loop clients on four nodes | 32,500/s, p99 17 ms | 20,300/s, p99 132 ms |
+
+A commit costs the storage write plus under 1 ms, and the hop to a remote owner adds 0.6 to 1 ms. The cause of the 132 ms
+tail was not isolated.
+
+Real processes through pgjdbc, 40 databases with one writer each at up to 50 commits/s, load average 65 to 140:
+
+| | |
+|---|---|
+| A commit becomes visible in another group | p50 1.3 ms, p99 8.2 ms |
+| All 40 accept writes after kill -9 of their owner | 2.3, 1.6 and 0.8 s |
+| After SIGSTOP | 4.0, 3.4 and 3.8 s |
+| Acknowledged rows lost, or refused rows applied | 0 of 189,154 |
+
+The logs showed that the slow takeovers were replay: with a checkpoint every 1,000 entries, 40 lightly written databases
+leave up to 40,000 entries to read. A checkpoint now comes from 100 entries on if the tail is small enough to make it cheap.
+
+## Do the tests catch bugs?
+
+Each of these changes was made to the source by itself, and failed the named tests. `RandomFaultTest` passed 200 seeds on
+the unchanged source. Its seed fixes the faults but not the thread interleaving, so it is not a deterministic simulation.
+
+| Planted bug | Caught by |
+|---|---|
+| The owner overwrites an occupied slot (no fence) | `FencingTest`, `RandomFaultTest` |
+| Acknowledgement before the put | `FencingTest`, `RandomFaultTest` |
+| Trimming deletes fences | `FencingTest` |
+| Readers ignore the floor | `FencingTest` |
+| The owner forgets aborts | `UnknownOutcomeTest` |
+| A confirmation counts from its response | `FreshnessTest` |
+| The collector ignores pins | `GarbageCollectionTest` |
+| The owner ignores revoked upload leases | `GarbageCollectionTest` |
+
+## Other systems' bugs as tests
+
+| Reported in | Scenario | Test |
+|---|---|---|
+| SlateDB 352, 1622 | The owner wakes after a takeover and a trim | `FencingTest.ownerThatWakes...` |
+| SlateDB 1682, 1718 | The second owner pauses around its fence or in replay while a third takes over | `FencingTest.candidateThat...` |
+| SlateDB RFC 0029 | Collection between upload and commit | `GarbageCollectionTest.keepsTheFilesOfASlowUpload`, `refusesAnUpload...` |
+| AWS SDK for Java 6580, Hudi 14373 | A conditional put meets its own earlier write | `UnknownOutcomeTest.recognizesItsOwnWrites...` |
+| ClickHouse 112081, Iceberg 2328 | A commit's response is lost | `UnknownOutcomeTest.appliesACommitOnce...`, `findsACommit...` |
+| Iceberg 3717 | A commit arrives after the check for it | `UnknownOutcomeTest.refusesADelayedRequest...`, `looksUpATransaction...` |
+| arrow-rs-object-store 852 | A put fails with nothing written | `UnknownOutcomeTest.repeatsAPut...` |
+| MinIO 21603, SeaweedFS 8800, BookKeeper 2614 | Conditional writes without a quorum, through different nodes, or across a restart | These are properties of the store; see [storage](../docs/storage.md) |
+| Neon 5878, 4326 | A delete is held across a failover; a collector stops before deleting | `GarbageCollectionTest.reclaimsFilesThatACrashedCollectorLeft...` |
+| GreptimeDB 3633, Doris 39018 | Failover during compaction; a slow result returns after a newer one | `GarbageCollectionTest.discardsACompaction...` |
+| CockroachDB 81100 | The owner hangs with open sockets | `FailoverTest.replacesAPausedOwner...` |
+| CockroachDB epoch leases | The owner renews but cannot commit, or cannot be reached | `FailoverTest.replacesAnOwnerThat...` |
+| CockroachDB 41162 | The catalog fails, and all leases lapse together | `FailoverTest.keepsAllLeasesThroughAStorageOutage` |
+| CockroachDB advisory 131639 | Many transfers to a node with a slow disk | `FailoverTest.transfersOwnershipManyTimes...` |
+| Doris 40431 | Compaction under constant upserts | `GarbageCollectionTest.levelsOff...` |
+| client-go 1155, 1289 | A node that lost its lease competes again; release hands over | `FailoverTest.replacesAPausedOwner...`, `handsOverAtShutdown...` |
