@@ -99,8 +99,17 @@ Real processes through pgjdbc, 40 databases with one writer each at up to 50 com
 | After SIGSTOP | 4.0, 3.4 and 3.8 s |
 | Acknowledged rows lost, or refused rows applied | 0 of 189,154 |
 
-The logs showed that the slow takeovers were replay: with a checkpoint every 1,000 entries, 40 lightly written databases
-leave up to 40,000 entries to read. A checkpoint now comes from 100 entries on if the tail is small enough to make it cheap.
+The slow takeovers spent their time between the eviction and the fences, and the guess was replay: with a checkpoint every
+1,000 entries, 40 lightly written databases leave up to 40,000 entries to read. So a checkpoint now comes from 100 entries
+on if the tail is small enough to make it cheap. On the real cluster that changed nothing (kill -9: 0.6 and 0.7 s before,
+0.8 s after). The successor there was the maintenance node, which already follows every database, so the 2.3 s above more
+likely came from the overloaded machine. The change matters for a successor that follows none of them. With 40 databases
+of 600 entries each, alternating runs at a load average of about 45 gave:
+
+| From eviction to 40 writable databases | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Checkpoint every 1,000 entries | 1.9 s | 2.6 s | 1.6 s |
+| Early checkpoints | 0.4 s | 1.9 s | 0.4 s |
 
 ## Do the tests catch bugs?
 

@@ -102,7 +102,6 @@ public final class LogFollower {
             }
             DatabaseState state = current.state();
             for (TransactionChanges changes : entry.parseChanges()) {
-
                 state = state.applyChanges(changes);
             }
             installHead(current.advanceTo(entry, state));
