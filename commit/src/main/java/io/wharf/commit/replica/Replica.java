@@ -11,11 +11,12 @@ import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.SharedRefresh;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,8 +54,8 @@ public final class Replica {
     private volatile long subscribedVersion;
     private volatile long subscriptionActiveAtNanos;
 
-    /** The number of open snapshots by version. Guarded by this. */
-    private final Map<Long, Integer> snapshotCounts = new HashMap<>();
+    /** The number of open snapshots by version. Every statement changes one, so that takes no lock. */
+    private final Map<Long, AtomicInteger> snapshotCounts = new ConcurrentHashMap<>();
 
     /** The replica loads on first use, after {@code pinPublisher} has made its standing pin durable. */
     Replica(String databaseId, CommitEnvironment environment, Executor executor, Runnable pinPublisher) {
@@ -109,14 +110,21 @@ public final class Replica {
     }
 
     /** Returns the head, whose version stays pinned until {@link #releaseSnapshot}. */
-    public synchronized LogHead pinHead() {
-        LogHead head = getHead();
-        snapshotCounts.merge(head.getVersion(), 1, Integer::sum);
-        return head;
+    public LogHead pinHead() {
+        while (true) {
+            LogHead head = getHead();
+            AtomicInteger count = snapshotCounts.computeIfAbsent(head.getVersion(), _ -> new AtomicInteger());
+            count.incrementAndGet();
+            // getPins reads the head and then the counts, so it sees this count unless the head has moved by now.
+            if (getHead().getVersion() == head.getVersion()) {
+                return head;
+            }
+            count.decrementAndGet();
+        }
     }
 
-    public synchronized void releaseSnapshot(long version) {
-        snapshotCounts.computeIfPresent(version, (_, count) -> count == 1 ? null : count - 1);
+    public void releaseSnapshot(long version) {
+        Objects.requireNonNull(snapshotCounts.get(version)).decrementAndGet();
     }
 
     /** Records that this node writes {@code tableId}, so that it prefetches the table's new key indexes. */
@@ -139,13 +147,21 @@ public final class Replica {
     }
 
     /** Returns whether no snapshot is open and nothing has used the replica for {@code duration}. */
-    synchronized boolean isIdle(Duration duration) {
-        return snapshotCounts.isEmpty() && ticker.read() - usedAtNanos >= duration.toNanos();
+    boolean isIdle(Duration duration) {
+        return !wasUsedWithin(duration) && snapshotCounts.values().stream().allMatch(count -> count.get() == 0);
+    }
+
+    boolean wasUsedWithin(Duration duration) {
+        return ticker.read() - usedAtNanos < duration.toNanos();
     }
 
     /** Every later snapshot has at least the head's version, so the result also covers those. */
-    synchronized NodePins.DatabasePins getPins() {
+    NodePins.DatabasePins getPins() {
         long headVersion = getHead().getVersion();
+        snapshotCounts
+                .entrySet()
+                .removeIf(entry ->
+                        entry.getKey() < headVersion && entry.getValue().get() == 0);
         return new NodePins.DatabasePins(
                 headVersion,
                 snapshotCounts.keySet().stream()

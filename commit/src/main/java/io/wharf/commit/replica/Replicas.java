@@ -19,6 +19,9 @@ public final class Replicas {
     /** A node stops following a database that it has not used for this long. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
+    /** A replica used this recently is far from idle, so opening it needs no lock against its removal. */
+    private static final Duration USE_RECORDING_INTERVAL = Duration.ofSeconds(1);
+
     private static final Duration PIN_RENEWAL_INTERVAL = Duration.ofSeconds(30);
     private static final Duration PIN_TIMEOUT = Duration.ofSeconds(5);
 
@@ -44,6 +47,10 @@ public final class Replicas {
 
     /** Returns the database's replica without blocking. A new one loads at its first head confirmation. */
     public Replica openReplica(String databaseId) {
+        Replica recent = replicas.get(databaseId);
+        if (recent != null && recent.wasUsedWithin(USE_RECORDING_INTERVAL)) {
+            return recent;
+        }
         return replicas.compute(databaseId, (id, existing) -> {
             Replica replica = existing == null ? new Replica(id, environment, executor, this::publishPins) : existing;
             replica.recordUse();

@@ -8,6 +8,7 @@ import io.wharf.engine.write.WriteCombiners;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.table.Workspace;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One session's access to its database. Its snapshots never go backwards, and they include its own commits. */
 public final class SessionDatabase {
@@ -44,8 +45,8 @@ public final class SessionDatabase {
     }
 
     /** Returns false if {@link WriteCombiners} did not apply {@code statements}. */
-    boolean commitCombined(List<WriteStatement> statements) {
-        long version = combiners.commitStatements(database, statements, minVersion);
+    boolean commitCombined(List<WriteStatement> statements, @Nullable Workspace changes) {
+        long version = combiners.commitStatements(database, statements, changes, minVersion);
         observeVersion(version);
         return version != WriteCombiners.NOT_COMBINED;
     }

@@ -39,6 +39,7 @@ public final class Transaction {
     private final List<PinnedSnapshot> olderPins = new ArrayList<>(0);
 
     private int openStreamCount;
+    private boolean triedCombining;
     private @Nullable Workspace workspace;
     private @Nullable WriteReservation reservation;
     private Set<Long> readTableIds = Set.of();
@@ -160,8 +161,12 @@ public final class Transaction {
         if (workspace == null || !workspace.hasChanges()) {
             return;
         }
-        if (replayLog != null && isCombinable(replayLog) && commitOrCombine(workspace, replayLog)) {
-            return;
+        if (replayLog != null && !triedCombining && isCombinable(replayLog)) {
+            if (database.commitCombined(replayLog, workspace)) {
+                return;
+            }
+            // The statements may have run again, so their outcomes no longer describe the workspace.
+            advanceSnapshotAndReplay(replayLog);
         }
         Rebaser rebaser = replayLog == null ? Workspace::rebase : new ReplayRebaser(replayLog, this::addReads);
         database.commitWorkspace(addReads(workspace), rebaser);
@@ -189,24 +194,18 @@ public final class Transaction {
                 && WriteCombiners.canCombine(statements);
     }
 
-    /** Returns false if the changes conflict and a replay in sequence with the node's other writes does not apply. */
-    private boolean commitOrCombine(Workspace changes, List<WriteStatement> statements) {
-        try {
-            database.commitWorkspace(changes, Workspace::rebase);
-            return true;
-        } catch (WharfException e) {
-            if (!WriteStatement.isConflict(e)) {
-                throw e;
-            }
-            return database.commitCombined(statements);
-        }
+    private void advanceSnapshotAndReplay(List<WriteStatement> statements) {
+        workspace = null;
+        advanceSnapshot(true);
+        workspace = ReplayRebaser.runStatements(statements, Workspace.begin(getBase()));
     }
 
     private boolean commitCombined(WriteStatement statement) {
+        triedCombining = true;
         if (settings.getValues().hasStrongReads()) {
             database.acquireSnapshot(true).close();
         }
-        return database.commitCombined(List.of(statement));
+        return database.commitCombined(List.of(statement), null);
     }
 
     /**

@@ -29,6 +29,15 @@ public final class ReplayRebaser implements Rebaser {
         this.readRecorder = readRecorder;
     }
 
+    /** Runs {@code statements} in sequence, and returns {@code workspace} with their changes. */
+    public static Workspace runStatements(List<WriteStatement> statements, Workspace workspace) {
+        Workspace changed = workspace;
+        for (WriteStatement statement : statements) {
+            changed = statement.runStatement(changed);
+        }
+        return changed;
+    }
+
     @Override
     public Workspace rebase(Workspace workspace, DatabaseState newer) {
         statements.getLast().getCancellation().throwIfCancelled();
@@ -63,10 +72,7 @@ public final class ReplayRebaser implements Rebaser {
 
     private Workspace replayStatements(DatabaseState newer) {
         long startNanos = System.nanoTime();
-        Workspace workspace = Workspace.begin(newer);
-        for (WriteStatement statement : statements) {
-            workspace = statement.runStatement(workspace);
-        }
+        Workspace workspace = runStatements(statements, Workspace.begin(newer));
         if (System.nanoTime() - startNanos > MAX_FAST_REPLAY_DURATION.toNanos()
                 && !statements.stream().allMatch(WriteStatement::isSmall)) {
             slowReplayCount++;

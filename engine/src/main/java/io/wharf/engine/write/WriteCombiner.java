@@ -17,6 +17,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines one node's small implicit transactions on one table. Those that arrive while the allowed number of commits is
@@ -41,12 +42,14 @@ final class WriteCombiner {
 
     private static final class Request {
         final List<WriteStatement> statements;
+        final @Nullable Workspace changes;
         final int rowCount;
         final long minVersion;
         final BlockingQueue<Signal> signal = new ArrayBlockingQueue<>(1);
         boolean staged = true;
 
-        Request(List<WriteStatement> statements, int rowCount, long minVersion) {
+        Request(List<WriteStatement> statements, @Nullable Workspace changes, int rowCount, long minVersion) {
+            this.changes = changes;
             this.statements = statements;
             this.rowCount = rowCount;
             this.minVersion = minVersion;
@@ -64,8 +67,8 @@ final class WriteCombiner {
     }
 
     /** See {@link WriteCombiners#commitStatements}. {@code rowCount} bounds the rows that the statements change. */
-    long commitStatements(List<WriteStatement> statements, int rowCount, long minVersion) {
-        Request request = new Request(statements, rowCount, minVersion);
+    long commitStatements(List<WriteStatement> statements, @Nullable Workspace changes, int rowCount, long minVersion) {
+        Request request = new Request(statements, changes, rowCount, minVersion);
         Signal signal = enqueueRequest(request) ? awaitSignal(request) : new Lead();
         if (signal instanceof Lead) {
             signal = leadBatch(request);
@@ -161,7 +164,10 @@ final class WriteCombiner {
             minVersion = Math.max(minVersion, request.minVersion);
         }
         try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
-            Workspace workspace = runStatements(batch, pin.getState());
+            Workspace changes = batch.size() == 1 ? batch.getFirst().changes : null;
+            Workspace workspace = changes == null
+                    ? runStatements(batch, pin.getState())
+                    : rebaseBatch(batch, changes, pin.getState());
             if (!workspace.hasChanges()) {
                 return pin.getState().getVersion();
             }
@@ -187,12 +193,9 @@ final class WriteCombiner {
                 continue;
             }
             try {
-                Workspace changed = workspace;
-                for (WriteStatement statement : request.statements) {
-                    changed = statement.runStatement(changed);
-                    request.staged &=
-                            statement.isReported() || statement.getOutcome().rowCount() > 0;
-                }
+                Workspace changed = ReplayRebaser.runStatements(request.statements, workspace);
+                WriteStatement last = request.statements.getLast();
+                request.staged = last.isReported() || last.getOutcome().rowCount() > 0;
                 workspace = request.staged ? changed : workspace;
             } catch (WharfException _) {
                 request.staged = false;

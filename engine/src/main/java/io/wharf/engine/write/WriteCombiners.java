@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.commit.Database;
 import io.wharf.sql.command.Write;
+import io.wharf.table.Workspace;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,13 @@ public final class WriteCombiners {
      * Runs {@code statements}, for which {@link #canCombine} holds, on a snapshot at or after {@code minVersion}, and
      * commits all of them or none.
      *
+     * @param changes the result of an earlier run, if there was one. It saves a run unless it conflicts or is combined
      * @return the commit's version, or {@link #NOT_COMBINED} if they waited too long, or one failed or unexpectedly
      *     changed no row. Such an outcome may rest on a stale snapshot or on uncommitted rows, so the caller runs the
      *     statements on their own
      */
-    public long commitStatements(Database database, List<WriteStatement> statements, long minVersion) {
+    public long commitStatements(
+            Database database, List<WriteStatement> statements, @Nullable Workspace changes, long minVersion) {
         WriteStatement readingWrite = findReadingWrite(statements);
         Write write = (Write) Objects.requireNonNullElse(readingWrite, statements.getFirst())
                 .getPlan()
@@ -49,7 +52,7 @@ public final class WriteCombiners {
         WriteCombiner combiner = combiners.get(
                 new Key(database, write.table().id(), readingWrite == null),
                 key -> new WriteCombiner(key.database(), key.onlyInserts() ? MAX_INSERT_COMMITS_IN_FLIGHT : 1));
-        return combiner.commitStatements(statements, (int) countRows(statements), minVersion);
+        return combiner.commitStatements(statements, changes, (int) countRows(statements), minVersion);
     }
 
     /** Counts a statement that is not a point write as too many rows. */
