@@ -2,10 +2,12 @@ package io.wharf.duckdb;
 
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,6 +33,18 @@ public final class ParquetFiles {
     /** Returns SQL that converts {@code columnSql}, a column of {@code read_parquet}, to the DuckDB type of {@code type}. */
     public static String formatDecodedColumn(String columnSql, SqlType type) {
         return convertIntervals(columnSql, type, DECODE_INTERVAL);
+    }
+
+    /** Throws 22003 if {@link #writeFile} would, so that rows that are written later can be refused now. */
+    public static void checkWritable(RowBatch rows) {
+        for (ColumnVector column : rows.columns()) {
+            if (Objects.requireNonNullElse(column.getType().elementType(), column.getType())
+                    .equals(SqlType.NUMERIC)) {
+                for (int index = 0; index < rows.rowCount(); index++) {
+                    VectorWriter.checkUnconstrainedNumerics(column.getValue(index));
+                }
+            }
+        }
     }
 
     /** Writes {@code rows} in order, and closes the stream. An exception from the stream reaches the caller. */

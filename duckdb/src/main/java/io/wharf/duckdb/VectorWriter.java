@@ -224,16 +224,30 @@ final class VectorWriter {
         writeDecimals(VECTOR_GET_DATA.call(valueVector), DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE, source, start, count);
         long scales = VECTOR_GET_DATA.call(scaleVector);
         for (int index = 0; index < count; index++) {
-            int scale = source.getValue(start + index) instanceof BigDecimal value ? Math.max(0, value.scale()) : 0;
-            if (scale > MAX_DISPLAY_SCALE) {
-                throw new WharfException(
-                        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-                        "numeric scale " + scale + " exceeds " + MAX_DISPLAY_SCALE);
-            }
+            int scale = source.getValue(start + index) instanceof BigDecimal value ? checkDisplayScale(value) : 0;
             MEMORY.set(JAVA_BYTE, scales + index, (byte) scale);
         }
         writeNulls(valueVector, source.getNulls(), start, count);
         writeNulls(scaleVector, source.getNulls(), start, count);
+    }
+
+    /** Throws 22003 if {@code value}, an unconstrained numeric or an array of them, cannot be written. */
+    static void checkUnconstrainedNumerics(@Nullable Object value) {
+        if (value instanceof BigDecimal numeric) {
+            checkDisplayScale(numeric);
+            rescaleExactly(numeric, DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE);
+        } else if (value instanceof List<?> elements) {
+            elements.forEach(VectorWriter::checkUnconstrainedNumerics);
+        }
+    }
+
+    private static int checkDisplayScale(BigDecimal value) {
+        if (value.scale() > MAX_DISPLAY_SCALE) {
+            throw new WharfException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "numeric scale " + value.scale() + " exceeds " + MAX_DISPLAY_SCALE);
+        }
+        return Math.max(0, value.scale());
     }
 
     private static void writeIntervals(long data, ObjectVector source, int start, int count) {

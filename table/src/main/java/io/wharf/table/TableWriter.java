@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.proto.DataFileDescriptor;
 import java.util.BitSet;
@@ -69,6 +70,7 @@ public final class TableWriter implements AutoCloseable {
     @CanIgnoreReturnValue
     public BitSet appendRows(RowBatch rows) {
         ConstraintChecks.checkNotNull(original.getDefinition(), rows);
+        ParquetFiles.checkWritable(rows);
         if (policy == RepeatedKeyPolicy.SKIP && original.hasPrimaryKey()) {
             return appendRowsWithNewKeys(rows);
         }

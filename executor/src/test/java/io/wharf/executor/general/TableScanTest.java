@@ -1,6 +1,7 @@
 package io.wharf.executor.general;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.data.SqlType;
 import java.nio.file.Path;
@@ -52,6 +53,13 @@ class TableScanTest {
                     i timestamp, j timestamptz, k interval, l bytea, m uuid, n jsonb, o numeric[], p interval[])""");
         database.executeStatement("INSERT INTO wide SELECT " + values + " FROM generate_series(1, 2000)");
         assertThat(database.runQuery("SELECT DISTINCT * FROM wide")).isEqualTo(database.runQuery("SELECT " + values));
+    }
+
+    @Test
+    void refusesInlineNumericThatNoFileCanHold() {
+        database.executeStatement("CREATE TABLE ratios (ratio numeric)");
+        assertThatThrownBy(() -> database.executeStatement("INSERT INTO ratios SELECT 1 / 30000.0"))
+                .hasMessage("numeric value 0.000033333333333333333333 is out of range");
     }
 
     @Test

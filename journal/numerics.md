@@ -1,0 +1,42 @@
+# Numerics
+
+## Problem
+
+PostgreSQL's `numeric` has any number of digits, and each value has its own display scale: `1.0` and `1.00` are equal but
+print differently, and a quotient's scale depends on the values divided. DuckDB's `DECIMAL` has at most 38 digits and one
+scale for a whole column. In our probes DuckDB 2.0 turned `1.23456::numeric` into 1.235, and computed `/` and `avg` in
+doubles, which loses cents at 10^15. Wharf must give PostgreSQL's answer or an error.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Doubles for unconstrained numerics, as pg_duckdb and Postgres Pro's DuckDB integration document | Silently inexact. Rejected |
+| One wide type, `DECIMAL(38,9)` | `1.5` prints as `1.500000000`, and a quotient has 9 digits where PostgreSQL has 16 or more. Rejected |
+| Text or bytes, with all arithmetic in Java | Exact, but no filter, sum or statistic stays native. Not built |
+| Static scales where they are known, and a value with its scale elsewhere | Chosen |
+
+## Design
+
+- Declared columns, literals, `+ - *`, `sum`, `round` to a constant and `extract` of a constant field have a scale that is
+  known when the statement is bound. They are DuckDB decimals. A precision above 38 is capped, and an overflow is 22003.
+- DuckDB multiplies two 64-bit decimals in 64 bits and fails if the product does not fit, so the printer widens one
+  operand when the declared precisions allow an overflow. TPC-H query 1, which is mostly such products, takes 1.3 times
+  DuckDB's time.
+- Any other numeric is `STRUCT(value DECIMAL(38,20), scale UTINYINT)`. Filters, joins, grouping, sorting and sums use
+  `value` natively; the filter reaches the Parquet scan. Arithmetic calls Java's `BigDecimal` on batches of rows.
+- `avg` and the variance of exact types are native sums and counts, finished in Java once for each group.
+- Adjacent Java calls become one callback, so `round(a / b * 1.05, 2)` rounds only once.
+
+## Wrong guesses
+
+- **20 fractional digits looked sufficient**, since a quotient has about 16 significant ones. The first comparison with
+  PostgreSQL failed on ordinary expressions: `i / 30000.0` has 24 digits and `i / 7.0 * 0.123` has 23, and `10::numeric ^ 30`
+  overflowed. A numeric that the outermost select list computes now leaves DuckDB as text, with every digit. Only values
+  that are sorted, compared or aggregated afterwards are still rounded to 20 digits.
+- **The range check was only in the conversion to DuckDB.** A small insert does not pass through DuckDB, so a 24-digit
+  value was acknowledged although no flush could ever write it. The table writer now checks every row.
+- **A common type of different scales is not the larger scale.** `CASE WHEN p THEN price ELSE 0 END` prints `0`, not
+  `0.00`, so its type is unconstrained. The conversion costs some of the 1.45 times DuckDB's time of TPC-H query 14.
+- **Equal structs are not equal numerics.** `DISTINCT`, `UNION` and `array_agg(DISTINCT ...)` kept both `1.0` and `1.00`
+  until they compared `value` alone. Numbers inside `jsonb` had the same fault.
