@@ -55,7 +55,7 @@ The first long run, 10,000 seeds with 8.8 million operations, 86,045 empty or ro
 | No fence | 42 |
 | Votes of an excluded node are counted | 106 |
 
-The last one went unfound in a search of about a minute, so the first long run had hardly tested exclusion. Two changes to the faults fixed that: half the clients are cut off from one of the remaining pair, so that they turn to the excluded node, and complete nodes are hit more often.
+The last one went unfound in a search of about a minute, so the first long run had hardly tested exclusion. Two changes to the faults fixed that: half the clients are cut off from one of the remaining pair, so that they turn to the excluded node, and complete nodes are hit more often. With them, 10,000 seeds (8.3 million operations, 84,370 bad disks, 17,022 restarts under exclusion) again found no violation.
 
 ## Bulk writes beside commits
 
@@ -74,5 +74,6 @@ The uploads ran at 200 to 320 MiB/s except in run 3, which is three times that o
 
 ## Not done
 
+- Pacing of blob writes. While commits flow, a node could keep one chunk in flight instead of two, start none during a commit's sync, or pause between chunks. The prototype's figures suggest a gain, but this store has not been measured with any of them.
 - Adding nodes to a running cluster. Requests and rows carry a shard number, but the layout is a function of the node count.
 - A 1 MiB entry takes about 5 times the disk's floor. RocksDB copies it into the batch, the log and the memtable; a content log of our own is the next step if large entries become common.
