@@ -21,8 +21,8 @@ doubles, which loses cents at 10^15. Wharf must give PostgreSQL's answer or an e
 - Declared columns, literals, `+ - *`, `sum`, `round` to a constant and `extract` of a constant field have a scale that is
   known when the statement is bound. They are DuckDB decimals. A precision above 38 is capped, and an overflow is 22003.
 - DuckDB multiplies two 64-bit decimals in 64 bits and fails if the product does not fit, so the printer widens one
-  operand when the declared precisions allow an overflow. TPC-H query 1, which is mostly such products, takes 1.3 times
-  DuckDB's time.
+  operand when the declared precisions allow an overflow. TPC-H query 1, which is mostly such products, took 1.3 and 1.8
+  times DuckDB's time in two runs. Narrowing the operands by file statistics has not been tried.
 - Any other numeric is `STRUCT(value DECIMAL(38,20), scale UTINYINT)`. Filters, joins, grouping, sorting and sums use
   `value` natively; the filter reaches the Parquet scan. Arithmetic calls Java's `BigDecimal` on batches of rows.
 - `avg` and the variance of exact types are native sums and counts, finished in Java once for each group.
@@ -37,6 +37,6 @@ doubles, which loses cents at 10^15. Wharf must give PostgreSQL's answer or an e
 - **The range check was only in the conversion to DuckDB.** A small insert does not pass through DuckDB, so a 24-digit
   value was acknowledged although no flush could ever write it. The table writer now checks every row.
 - **A common type of different scales is not the larger scale.** `CASE WHEN p THEN price ELSE 0 END` prints `0`, not
-  `0.00`, so its type is unconstrained. The conversion costs some of the 1.45 times DuckDB's time of TPC-H query 14.
+  `0.00`, so its type is unconstrained.
 - **Equal structs are not equal numerics.** `DISTINCT`, `UNION` and `array_agg(DISTINCT ...)` kept both `1.0` and `1.00`
   until they compared `value` alone. Numbers inside `jsonb` had the same fault.
