@@ -144,7 +144,14 @@ public final class Casts {
     private static Object convertNumeric(BigDecimal value, TypeKind to) {
         return switch (to) {
             case NUMERIC -> value;
-            case REAL, DOUBLE -> TextFormat.parseValue(value.toString(), SqlType.of(to), ZoneOffset.UTC);
+            case REAL, DOUBLE -> {
+                double rounded = to == TypeKind.REAL ? value.floatValue() : value.doubleValue();
+                boolean inRange = Double.isFinite(rounded) && (rounded != 0 || value.signum() == 0);
+                // The text input reports the overflow or underflow.
+                yield inRange
+                        ? (Object) rounded
+                        : TextFormat.parseValue(value.toString(), SqlType.of(to), ZoneOffset.UTC);
+            }
             default -> Numerics.roundToInteger(value, to);
         };
     }

@@ -41,6 +41,9 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             NewRelation relation, boolean orReplace, List<Identifier> columnNames, QuerySyntax query, String querySql)
             implements SchemaSyntax {}
 
+    /** A CREATE INDEX that enforces nothing. */
+    record CreateIndex(QualifiedName tableName, List<ExpressionSyntax> keys) implements SchemaSyntax {}
+
     record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
             implements SchemaSyntax {}
 

@@ -55,7 +55,7 @@ final class CatalogCalls {
             return query;
         }
         List<QuerySyntax.SelectItem> items = select.items().stream()
-                .map(item -> new QuerySyntax.SelectItem(convertToName(item.expression()), ColumnNames.deriveName(item)))
+                .map(item -> new QuerySyntax.SelectItem(convertToName(item.expression()), item.alias()))
                 .toList();
         return new QuerySyntax(
                 query.with(),

@@ -8,15 +8,22 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.TextFormat;
+import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.function.TypeResolution;
 import io.wharf.sql.plan.Expression;
 import java.math.BigDecimal;
+import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Gives literals and parameters their types, and inserts casts. A cast of a constant is evaluated at once. */
 final class Coercions {
+    private static final Set<TypeKind> NUMBER_KINDS = EnumSet.of(
+            TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.REAL, TypeKind.DOUBLE, TypeKind.NUMERIC);
+
     private final BindContext context;
 
     Coercions(BindContext context) {
@@ -99,13 +106,33 @@ final class Coercions {
         return coerced;
     }
 
-    Expression coerceToColumn(Expression expression, ColumnDefinition column, int offset) {
-        Expression coerced;
+    /**
+     * Converts a literal straight to a constant of a column's {@code type}, which is most of the work of a large INSERT.
+     * Returns null for other syntax and for a value that does not fit, whose error the general path reports.
+     */
+    @Nullable
+    Expression findLiteralValue(ExpressionSyntax syntax, SqlType type) {
+        ZoneId timeZone = context.getEnvironment().timeZone();
         try {
-            coerced = findCoercion(expression, column.type(), CastContext.ASSIGNMENT);
-        } catch (WharfException error) {
-            throw context.locateError(error, offset);
+            Object value = switch (syntax) {
+                case ExpressionSyntax.UntypedLiteral literal
+                when literal.value() != null -> TextFormat.parseValue(literal.value(), type, timeZone);
+                case ExpressionSyntax.IntegerLiteral literal
+                when NUMBER_KINDS.contains(type.kind()) ->
+                    Casts.castValue(literal.value(), SqlType.BIGINT, type, CastContext.ASSIGNMENT, timeZone);
+                case ExpressionSyntax.DecimalLiteral literal
+                when NUMBER_KINDS.contains(type.kind()) ->
+                    Casts.castValue(literal.value(), SqlType.NUMERIC, type, CastContext.ASSIGNMENT, timeZone);
+                default -> null;
+            };
+            return value == null ? null : new Expression.Constant(type, value);
+        } catch (WharfException _) {
+            return null;
         }
+    }
+
+    Expression coerceToColumn(Expression expression, ColumnDefinition column, int offset) {
+        Expression coerced = findCoercion(expression, column.type(), CastContext.ASSIGNMENT);
         if (coerced == null) {
             throw context.createError(
                             SqlState.DATATYPE_MISMATCH,

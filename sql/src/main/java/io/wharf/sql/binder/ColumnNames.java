@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Names the result column of an expression without an alias, as PostgreSQL does. */
 final class ColumnNames {
+    private static final Set<String> NAME_PRESERVING_CALLS =
+            Set.of("array_subscript", "array_slice", "regclassout", "regtypeout", "regnamespaceout", "regroleout");
+
     private ColumnNames() {}
 
     static String deriveName(ExpressionSyntax expression) {
@@ -39,7 +42,7 @@ final class ColumnNames {
             case ExpressionSyntax.ColumnReference column -> column.name().getLastPart();
             case ExpressionSyntax.FieldSelection selection -> selection.fieldName();
             case ExpressionSyntax.FunctionCall call ->
-                Set.of("array_subscript", "array_slice").contains(call.name().getLastPart())
+                NAME_PRESERVING_CALLS.contains(call.name().getLastPart())
                                 && !call.arguments().isEmpty()
                         ? deriveName(call.arguments().getFirst())
                         : call.name().getLastPart();

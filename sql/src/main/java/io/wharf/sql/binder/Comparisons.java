@@ -121,7 +121,8 @@ final class Comparisons {
                     .map(item -> compareValues("=", context.repeatExpression(operand), item))
                     .toList());
         }
-        SqlType type = selectOperandType("=", common.get(), common.get());
+        SqlType type = Coercions.removeModifiers(common.get());
+        checkComparable(type, false);
         return new Expression.InList(
                 coerceOperand(operand, type),
                 items.stream().map(item -> coerceOperand(item, type)).toList());

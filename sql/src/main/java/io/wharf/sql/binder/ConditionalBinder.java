@@ -98,7 +98,13 @@ final class ConditionalBinder {
         }
         Expression.Comparison equality =
                 (Expression.Comparison) comparisons.compareValues("=", arguments.getFirst(), arguments.getLast());
-        Expression value = context.repeatExpression(equality.left());
+        // The result has the type of the left parameter of the equality operator that PostgreSQL picks.
+        Expression value = context.repeatExpression(
+                switch (arguments.getFirst().type().kind()) {
+                    case REAL, DATE, TIMESTAMP -> arguments.getFirst();
+                    case VARCHAR -> coercions.coerce(equality.left(), SqlType.TEXT, CastContext.IMPLICIT);
+                    default -> equality.left();
+                });
         if (Expressions.getVolatility(value) == Volatility.VOLATILE) {
             Expression others = new CallBinder(binder)
                     .createFunctionCall(

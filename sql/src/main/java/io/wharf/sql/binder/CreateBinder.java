@@ -12,6 +12,7 @@ import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.SystemCatalog;
@@ -177,6 +178,18 @@ final class CreateBinder {
                 inserts
                         ? InsertBinder.createInsert(context, table, List.of(), BoundQuery.of(plan, query.names()))
                         : null);
+    }
+
+    /** An index changes no answer, and tools such as pandas create one unasked, so it is checked and then skipped. */
+    Command bindCreateIndex(SchemaSyntax.CreateIndex create) {
+        DropBinder.checkKind(relations.resolveRelation(create.tableName()), SchemaSyntax.ObjectKind.TABLE);
+        Namespace columns = new FromBinder(context, Scope.EMPTY)
+                .bindTables(List.of(new TableSyntax.NamedTable(create.tableName(), null)))
+                .namespace();
+        new ExpressionBinder(context, Scope.EMPTY.createChild(columns), Clause.of("index expressions"))
+                .bindAll(create.keys());
+        return new Command.ChangeSchema(
+                "CREATE INDEX", List.of(), List.of("no index was created: tables have no secondary indexes"));
     }
 
     Command bindCreateView(SchemaSyntax.CreateView create) {

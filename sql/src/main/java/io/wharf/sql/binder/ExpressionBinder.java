@@ -84,10 +84,8 @@ final class ExpressionBinder {
 
     /** Binds a value that is stored in {@code column}. */
     Expression bindAssigned(ExpressionSyntax syntax, ColumnDefinition column) {
-        Expression value = syntax instanceof ExpressionSyntax.UntypedLiteral literal
-                ? new Expression.Constant(SqlType.UNKNOWN, literal.value())
-                : bind(syntax);
-        return coercions.coerceToColumn(value, column, syntax.offset());
+        Expression constant = coercions.findLiteralValue(syntax, column.type());
+        return constant != null ? constant : coercions.coerceToColumn(bind(syntax), column, syntax.offset());
     }
 
     List<SortExpression> bindSortItems(List<QuerySyntax.SortItem> items) {

@@ -177,8 +177,16 @@ final class FromBinder {
         if (table.withOrdinality()) {
             names.add("ordinality");
         }
+        List<Field> fields =
+                renameFields(Field.createAll(names, Field.referenceSymbols(plan.outputs())), table.alias());
         return new Source(
-                plan, nameColumns(Field.createAll(names, Field.referenceSymbols(plan.outputs())), table.alias(), name));
+                plan,
+                Namespace.of(new Namespace.Relation(
+                        table.alias() == null ? name : table.alias().name(),
+                        null,
+                        fields,
+                        List.of(),
+                        fields.size() == 1)));
     }
 
     private Plan unnestArrays(List<Expression> arrays, boolean withOrdinality) {

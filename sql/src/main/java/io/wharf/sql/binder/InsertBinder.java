@@ -16,10 +16,14 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Binds INSERT. ON CONFLICT is a left join of the proposed rows to the table on its primary key. */
 final class InsertBinder {
@@ -130,10 +134,19 @@ final class InsertBinder {
                 .toList());
         Plan join = new Plan.Join(Plan.JoinKind.LEFT, source, scan, keyEquality, false);
         Expression isNew = new Expression.IsNull(WriteTarget.getAddress(scan));
+        // PostgreSQL checks NOT NULL before it looks for a conflict, so a NULL in such a column always reaches the
+        // writer.
+        Map<Integer, Expression> violations = new LinkedHashMap<>();
+        IntStream.range(0, oldRow.size())
+                .filter(index -> table.columns().get(index).notNull()
+                        && !table.primaryKey().contains(index))
+                .forEach(index -> violations.put(index, new Expression.IsNull(proposedRow.get(index))));
+        List<Expression> mustInsert =
+                Stream.concat(Stream.of(isNew), violations.values().stream()).toList();
         KeyRestriction restriction = new KeyRestriction(source, KeyRestriction.selectKey(table, proposedRow));
         if (onConflict.assignments().isEmpty()) {
             RowChange change = new RowChange(
-                    new Plan.Filter(join, isNew),
+                    new Plan.Filter(join, Comparisons.combineAlternatives(mustInsert)),
                     Coercions.createNull(SqlType.BIGINT),
                     Expressions.TRUE,
                     oldRow,
@@ -151,14 +164,21 @@ final class InsertBinder {
         Expression condition =
                 new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(onConflict.where(), "WHERE");
         List<Expression> newRow = IntStream.range(0, oldRow.size())
-                .mapToObj(index -> target.isExactKeyColumn(index)
-                                && updatedRow.get(index).equals(oldRow.get(index))
-                        ? proposedRow.get(index)
-                        : WriteTarget.selectValue(
-                                List.of(new Expression.When(isNew, proposedRow.get(index))), updatedRow.get(index)))
+                .mapToObj(index ->
+                        target.isExactKeyColumn(index) && updatedRow.get(index).equals(oldRow.get(index))
+                                ? proposedRow.get(index)
+                                : WriteTarget.selectValue(
+                                        Stream.of(isNew, violations.get(index))
+                                                .filter(Objects::nonNull)
+                                                .map(test -> new Expression.When(test, proposedRow.get(index)))
+                                                .toList(),
+                                        updatedRow.get(index)))
                 .toList();
         Plan rows = SelectBinder.createFilter(
-                join, WriteTarget.selectValue(List.of(new Expression.When(isNew, Expressions.TRUE)), condition));
+                join,
+                WriteTarget.selectValue(
+                        List.of(new Expression.When(Comparisons.combineAlternatives(mustInsert), Expressions.TRUE)),
+                        condition));
         RowChange change = new RowChange(rows, WriteTarget.getAddress(scan), Expressions.TRUE, oldRow, newRow);
         return new Operation(
                 Write.Kind.INSERT,

@@ -21,8 +21,14 @@ record Namespace(List<Relation> relations, List<Field> fields) {
      *
      * @param schemaName present only for a table or view without an alias
      * @param primaryKey the key columns of a table; otherwise empty
+     * @param scalar whether it is a function with one column, for which its name also stands
      */
-    record Relation(String name, @Nullable String schemaName, List<Field> fields, List<Expression> primaryKey) {}
+    record Relation(
+            String name, @Nullable String schemaName, List<Field> fields, List<Expression> primaryKey, boolean scalar) {
+        Relation(String name, @Nullable String schemaName, List<Field> fields, List<Expression> primaryKey) {
+            this(name, schemaName, fields, primaryKey, false);
+        }
+    }
 
     static Namespace of(Relation relation) {
         return new Namespace(List.of(relation), relation.fields());

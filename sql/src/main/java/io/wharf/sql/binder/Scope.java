@@ -43,9 +43,14 @@ record Scope(@Nullable Scope parent, Namespace namespace, Map<String, CommonTabl
             }
             namesRelation |= scope.namespace.hasRelation(columnName);
         }
-        throw namesRelation
-                ? WharfException.createUnsupported("a whole-row reference")
-                : new WharfException(SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" does not exist");
+        if (!namesRelation) {
+            throw new WharfException(SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" does not exist");
+        }
+        Namespace.Relation relation = resolveRelation(name.parts());
+        if (!relation.scalar()) {
+            throw WharfException.createUnsupported("a whole-row reference");
+        }
+        return relation.fields().getFirst().value();
     }
 
     /** Returns the columns that {@code qualifier.*} stands for. */

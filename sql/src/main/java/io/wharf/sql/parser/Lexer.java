@@ -12,6 +12,7 @@ import java.util.List;
 /** Splits SQL into tokens by PostgreSQL's lexical rules, with {@code standard_conforming_strings} on. */
 final class Lexer {
     private static final int MAX_IDENTIFIER_BYTES = 63;
+    private static final int MAX_TOKEN_COUNT = 5_000_000;
     private static final int MAX_NUMBER_LENGTH = 1000;
     private static final int MAX_LONG_DIGITS = 18;
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
@@ -31,6 +32,12 @@ final class Lexer {
         List<Token> tokens = new ArrayList<>(Math.min(source.length() / 3 + 4, 1 << 15));
         Token token;
         do {
+            if (tokens.size() == MAX_TOKEN_COUNT) {
+                throw new WharfException(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                                "query text has more than " + MAX_TOKEN_COUNT + " tokens")
+                        .withHint("Use COPY to load many rows.");
+            }
             token = lexer.readToken();
             tokens.add(token);
         } while (token.kind() != TokenKind.END);
@@ -142,12 +149,23 @@ final class Lexer {
         if (first == 'u' && peekCharacter(1) == '&' && (peekCharacter(2) == '\'' || peekCharacter(2) == '"')) {
             throw WharfException.createUnsupported("U& quoting").withHint("Use an E'...' string with \\u escapes.");
         }
-        StringBuilder word = new StringBuilder();
+        boolean hasUpperCase = false;
         for (char next = peekCharacter(0); isWordStart(next) || isDigit(next) || next == '$'; next = peekCharacter(0)) {
-            word.append(next >= 'A' && next <= 'Z' ? Character.toLowerCase(next) : next);
+            hasUpperCase |= next >= 'A' && next <= 'Z';
             index++;
         }
-        return createToken(TokenKind.WORD, truncateIdentifier(word.toString()));
+        String word = source.substring(tokenOffset, index);
+        return createToken(TokenKind.WORD, truncateIdentifier(hasUpperCase ? foldCase(word) : word));
+    }
+
+    /** Lowers only ASCII letters, as PostgreSQL does in a multibyte encoding. */
+    private static String foldCase(String word) {
+        char[] characters = word.toCharArray();
+        for (int position = 0; position < characters.length; position++) {
+            characters[position] =
+                    characters[position] < 0x80 ? Character.toLowerCase(characters[position]) : characters[position];
+        }
+        return new String(characters);
     }
 
     private Token readQuotedIdentifier() {
@@ -253,26 +271,42 @@ final class Lexer {
 
     private Token readParameter() {
         index++;
-        long number = 0;
-        while (isDigit(peekCharacter(0))) {
-            number = number * 10 + (source.charAt(index++) - '0');
-            if (number > Integer.MAX_VALUE) {
-                throw createError("parameter number too large");
-            }
+        long number = readDigits();
+        if (index - tokenOffset > MAX_LONG_DIGITS || number > Integer.MAX_VALUE) {
+            throw createError("parameter number too large");
         }
         rejectTrailingWord("trailing junk after parameter");
         return new Token(TokenKind.PARAMETER, "", number, tokenOffset, index);
     }
 
     private Token readNumber() {
-        long value = 0;
-        while (isDigit(peekCharacter(0))) {
-            value = value * 10 + (source.charAt(index++) - '0');
+        long value = readDigits();
+        boolean hasFraction = peekCharacter(0) == '.' && isDigit(peekCharacter(1));
+        if (hasFraction) {
+            index++;
+            readDigits();
         }
         if (index - tokenOffset <= MAX_LONG_DIGITS && peekCharacter(0) != '.' && !isWordStart(peekCharacter(0))) {
-            return new Token(TokenKind.INTEGER, "", value, tokenOffset, index);
+            return hasFraction
+                    ? createToken(TokenKind.DECIMAL, source.substring(tokenOffset, index))
+                    : new Token(TokenKind.INTEGER, "", value, tokenOffset, index);
         }
         index = tokenOffset;
+        return readNumberInAnyForm();
+    }
+
+    /** Returns the value of the next decimal digits, which overflows if there are too many. */
+    private long readDigits() {
+        long value = 0;
+        int endIndex = index;
+        while (endIndex < source.length() && isDigit(source.charAt(endIndex))) {
+            value = value * 10 + (source.charAt(endIndex++) - '0');
+        }
+        index = endIndex;
+        return value;
+    }
+
+    private Token readNumberInAnyForm() {
         int radix = peekCharacter(0) != '0'
                 ? 10
                 : switch (Character.toLowerCase(peekCharacter(1))) {

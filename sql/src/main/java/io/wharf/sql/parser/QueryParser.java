@@ -10,6 +10,7 @@ import io.wharf.sql.ast.QuerySyntax.WithClause;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.ast.WindowSyntax;
 import io.wharf.sql.plan.Plan;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +30,7 @@ final class QueryParser {
     private final TokenStream tokens;
     private final ExpressionParser expressions;
     private final FromParser tables;
+    private int lastRowLength;
 
     QueryParser(TokenStream tokens) {
         this.tokens = tokens;
@@ -152,18 +154,20 @@ final class QueryParser {
             return List.of();
         }
         tokens.expect("by");
-        return tokens.parseList(() -> {
-            ExpressionSyntax expression = expressions.parseExpression();
-            boolean descending = tokens.accept("desc") || tokens.accept("using", ">");
-            if (!descending && !tokens.accept("asc")) {
-                tokens.accept("using", "<");
-            }
-            tokens.rejectFeature("ORDER BY with this operator", "using");
-            return new SortItem(
-                    expression,
-                    descending,
-                    tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending));
-        });
+        return tokens.parseList(this::parseSortItem);
+    }
+
+    SortItem parseSortItem() {
+        ExpressionSyntax expression = expressions.parseExpression();
+        boolean descending = tokens.accept("desc") || tokens.accept("using", ">");
+        if (!descending && !tokens.accept("asc")) {
+            tokens.accept("using", "<");
+        }
+        tokens.rejectFeature("ORDER BY with this operator", "using");
+        return new SortItem(
+                expression,
+                descending,
+                tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending));
     }
 
     private QuerySyntax parseUnion() {
@@ -215,7 +219,15 @@ final class QueryParser {
     }
 
     List<ExpressionSyntax> parseValuesRow() {
-        return tokens.parseParenthesizedList(expressions::parseExpression);
+        tokens.expect("(");
+        // The rows of one VALUES list have the same length.
+        List<ExpressionSyntax> row = new ArrayList<>(lastRowLength);
+        do {
+            row.add(expressions.parseExpression());
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        lastRowLength = row.size();
+        return row;
     }
 
     private QuerySyntax.Select parseSelect() {

@@ -1,6 +1,7 @@
 package io.wharf.sql.parser;
 
 import io.wharf.common.WharfException;
+import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
@@ -46,6 +47,9 @@ final class SchemaParser {
             tokens.rejectFeature("CREATE SCHEMA with an owner or with elements", "authorization", "create", "grant");
             return new SchemaSyntax.CreateSchema(name, ifNotExists);
         }
+        if (tokens.accept("index")) {
+            return parseIndex();
+        }
         boolean orReplace = tokens.accept("or", "replace");
         tokens.acceptAny("global", "local");
         // An unlogged table is allowed to lose its rows in a crash; keeping them is always correct.
@@ -67,6 +71,22 @@ final class SchemaParser {
         String object =
                 tokens.peek().text() + (tokens.isAt("materialized") ? " view" : tokens.isAt("unique") ? " index" : "");
         return tokens.createUnsupported(verb + " " + object.toUpperCase(Locale.ROOT));
+    }
+
+    private StatementSyntax parseIndex() {
+        tokens.accept("concurrently");
+        if (tokens.accept("if", "not", "exists") || !tokens.isAt("on")) {
+            tokens.parseName();
+        }
+        tokens.expect("on");
+        QualifiedName tableName = queries.getFromParser().parseTableName();
+        if (tokens.accept("using")) {
+            tokens.parseName();
+        }
+        List<ExpressionSyntax> keys =
+                tokens.parseParenthesizedList(() -> queries.parseSortItem().expression());
+        tokens.rejectFeature("this clause of CREATE INDEX", "include", "nulls", "with", "tablespace", "where");
+        return new SchemaSyntax.CreateIndex(tableName, keys);
     }
 
     private StatementSyntax parseView(SchemaSyntax.NewRelation relation, boolean orReplace) {

@@ -13,21 +13,21 @@ final class TokenStream {
     static final int MAX_NESTING_DEPTH = 200;
 
     private final String source;
-    private final List<Token> tokens;
+    private final Token[] tokens;
     private int index;
     private int nestingDepth;
 
     TokenStream(String source) {
         this.source = source;
-        this.tokens = Lexer.tokenize(source);
+        this.tokens = Lexer.tokenize(source).toArray(Token[]::new);
     }
 
     Token peek() {
-        return tokens.get(index);
+        return tokens[index];
     }
 
     Token peek(int distance) {
-        return tokens.get(Math.min(index + distance, tokens.size() - 1));
+        return tokens[Math.min(index + distance, tokens.length - 1)];
     }
 
     Token next() {
@@ -53,7 +53,7 @@ final class TokenStream {
 
     /** Returns the offset just past the last consumed token. */
     int getEndOffset() {
-        return tokens.get(index - 1).endOffset();
+        return tokens[index - 1].endOffset();
     }
 
     /** Returns the source from {@code startOffset} through the last consumed token. */

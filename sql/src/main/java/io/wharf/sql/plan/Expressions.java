@@ -21,6 +21,9 @@ public final class Expressions {
 
     /** Returns the direct child expressions, in evaluation order. Those inside a subquery are not children. */
     public static List<Expression> getOperands(Expression expression) {
+        if (expression instanceof Expression.Constant || expression instanceof Expression.Parameter) {
+            return List.of();
+        }
         List<Expression> operands = new ArrayList<>();
         mapOperands(expression, operand -> {
             operands.add(operand);

@@ -1,0 +1,126 @@
+package io.wharf.sql.binder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The properties of bound statements that executors rely on. The differential test covers their meaning. */
+class BinderTest {
+    private final TestCatalog catalog = new TestCatalog("""
+            CREATE TABLE t (k bigint PRIMARY KEY, v numeric(8,2), label varchar(4) DEFAULT 'none');
+            CREATE TABLE s (k int, v numeric);
+            CREATE VIEW recent AS SELECT k FROM t WHERE k > 10""");
+
+    private static String describeShape(Plan plan) {
+        String name = plan instanceof Plan.Join join
+                ? join.kind().name()
+                : plan.getClass().getSimpleName();
+        List<Plan> inputs = Plans.getInputs(plan);
+        return inputs.isEmpty()
+                ? name
+                : inputs.stream().map(BinderTest::describeShape).collect(Collectors.joining(" ", name + "(", ")"));
+    }
+
+    private Plan bindPlan(String sql) {
+        Command command = catalog.bindStatement(sql).command();
+        return command instanceof Write write ? write.changes() : ((Command.Query) command).plan();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT * FROM t | TableScan
+            SELECT v FROM t WHERE k = $1 | Project(Filter(TableScan))
+            SELECT label, sum(v) FROM t GROUP BY 1 ORDER BY 2 LIMIT 5 | Limit(Sort(Aggregate(TableScan)))
+            WITH once AS (SELECT * FROM t) SELECT * FROM once | Project(TableScan)
+            WITH twice AS (SELECT * FROM t) SELECT * FROM twice a, twice b | With(TableScan INNER(CommonTableScan CommonTableScan))
+            INSERT INTO t (k) VALUES (1), (2) | Project(Values)
+            INSERT INTO t VALUES (1, 2) ON CONFLICT (k) DO UPDATE SET v = excluded.v | Project(LEFT(Values TableScan))
+            MERGE INTO t USING s ON t.k = s.k WHEN MATCHED THEN DELETE | Project(INNER(TableScan TableScan))
+            MERGE INTO t USING s ON t.k = s.k WHEN MATCHED THEN UPDATE SET v = s.v WHEN NOT MATCHED THEN INSERT VALUES (s.k) | Project(LEFT(TableScan TableScan))
+            """)
+    void plansHaveNoNeedlessNodes(String sql, String expectedShape) {
+        Plan plan = bindPlan(sql);
+        assertThat(describeShape(plan)).isEqualTo(expectedShape);
+        assertThat(Plans.getFreeSymbols(plan)).isEmpty();
+        assertThat(bindPlan(sql)).isEqualTo(plan);
+    }
+
+    @Test
+    void insertedLiteralsBecomeConstantsOfTheColumnTypes() {
+        Plan.Values values = (Plan.Values) Plans.getInputs(bindPlan("INSERT INTO t (v, k) VALUES ('1.005', 7)"))
+                .getFirst();
+        assertThat(values.rows())
+                .containsExactly(List.of(
+                        new Expression.Constant(SqlType.BIGINT, 7L),
+                        new Expression.Constant(SqlType.createNumeric(8, 2), new BigDecimal("1.01")),
+                        new Expression.Constant(SqlType.of(TypeKind.VARCHAR, 4), "none")));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | UPDATE t SET v = v + 1
+            true  | DELETE FROM t USING s WHERE s.k = t.k
+            true  | INSERT INTO t SELECT k, v FROM s ON CONFLICT (k) DO UPDATE SET k = excluded.k, v = t.v + 1
+            true  | INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING
+            true  | MERGE INTO t USING s ON s.k = t.k AND t.v > 0 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.k)
+            false | INSERT INTO t VALUES (1)
+            false | UPDATE s SET v = 1
+            false | UPDATE t SET k = k + 1
+            false | DELETE FROM t WHERE v < random()
+            false | UPDATE t SET v = (SELECT max(v) FROM t)
+            false | DELETE FROM t WHERE k IN (SELECT k FROM recent)
+            false | DELETE FROM t WHERE k IN (SELECT k FROM s LIMIT 1)
+            false | MERGE INTO t USING s ON t.v = s.v WHEN MATCHED THEN DELETE
+            false | MERGE INTO t USING s ON t.k = s.k WHEN NOT MATCHED THEN INSERT VALUES (s.k + 1)
+            false | MERGE INTO t USING s ON t.k = s.k WHEN NOT MATCHED BY SOURCE THEN DELETE
+            """)
+    void keyRestrictionExistsOnlyWhereKeysAreIndependent(boolean expected, String sql) {
+        Write write = (Write) catalog.bindStatement(sql).command();
+        assertThat(write.keyRestricted() != null).isEqualTo(expected);
+        if (expected) {
+            List<Plan> nodes = new ArrayList<>();
+            Plans.forEachNode(write.keyRestricted(), nodes::add);
+            assertThat(nodes).filteredOn(Plan.InputRelation.class::isInstance).hasSize(1);
+            assertThat(write.keyRestricted().outputs())
+                    .isEqualTo(write.changes().outputs());
+        }
+    }
+
+    @Test
+    void reportsWhatAStatementReads() {
+        BoundStatement statement = catalog.bindStatement("SELECT 1 FROM recent, pg_tables");
+        assertThat(statement.cacheable()).isTrue();
+        assertThat(statement.scannedRelations())
+                .extracting(RelationDefinition::name)
+                .containsExactly("recent");
+        assertThat(statement.readTableIds())
+                .containsExactly(
+                        catalog.findRelation("public", "t").orElseThrow().id());
+        assertThat(statement.inputRelationNames()).contains("pg_catalog.pg_class", "pg_catalog.pg_namespace");
+        assertThat(catalog.bindStatement("CREATE TABLE u (a int)").cacheable()).isFalse();
+    }
+
+    @Test
+    void parameterTakesItsTypeFromAnyUse() {
+        assertThat(catalog.bindStatement(
+                                "SELECT 1 FROM t WHERE ($1 IS NULL OR k = $1) AND v > $2",
+                                SqlType.UNKNOWN,
+                                SqlType.INTEGER)
+                        .parameterTypes())
+                .containsExactly(SqlType.BIGINT, SqlType.INTEGER);
+    }
+}

@@ -1,0 +1,56 @@
+package io.wharf.sql.binder;
+
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.parser.ParsedStatement;
+import io.wharf.sql.parser.Parser;
+import java.time.ZoneOffset;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** An in-memory schema to which tests apply DDL and against which they bind statements. */
+final class TestCatalog implements SchemaCatalog {
+    private final Map<Long, RelationDefinition> relations = new HashMap<>();
+
+    TestCatalog(String script) {
+        for (ParsedStatement statement : Parser.parseStatements(script)) {
+            for (SchemaChange change :
+                    ((Command.ChangeSchema) bindStatement(statement.getText()).command()).changes()) {
+                RelationDefinition relation = ((SchemaChange.CreateRelation) change).definition();
+                relations.put(relation.id(), relation);
+            }
+        }
+    }
+
+    BoundStatement bindStatement(String sql, SqlType... parameterTypes) {
+        return Binder.bindStatement(
+                Parser.parseStatements(sql).getFirst(),
+                new BindEnvironment(this, "wharf", List.of("public"), ZoneOffset.UTC),
+                List.of(parameterTypes));
+    }
+
+    @Override
+    public Set<String> getSchemaNames() {
+        return Set.of("public");
+    }
+
+    @Override
+    public Collection<RelationDefinition> getRelations() {
+        return relations.values();
+    }
+
+    @Override
+    public Optional<RelationDefinition> findRelation(String schemaName, String relationName) {
+        return relations.values().stream()
+                .filter(relation -> relation.schemaName().equals(schemaName)
+                        && relation.name().equals(relationName))
+                .findFirst();
+    }
+}
