@@ -41,7 +41,7 @@ now convert straight to the column's type. The changes were not timed one by one
 
 One wrong guess: some rounds were 5x slower, which looked like deoptimization. They vanished with a fixed, pre-touched
 heap, so they were most likely page faults of a growing heap. The remaining cost is one token object for each of 13,000
-tokens; a bare scan of such literals took about 0.18 ms, so a lexer over parallel arrays could gain up to 2x more.
+tokens; a bare scan of 1,000 rows took 0.35 ms, so a lexer over parallel arrays could gain up to 2x more.
 
 ## Binder decisions
 
@@ -70,6 +70,6 @@ would have needed the catalog in every codec. The cost is that a `regclass` from
 ## What the differential test found
 
 Of the first 284 statements, two gave another outcome than PostgreSQL, from one cause: it checks NOT NULL on a proposed
-row before it looks for a conflict, and our join discarded that row. The next 56 showed the result type of NULLIF on
+row before it looks for a conflict, and our join discarded that row. The next 55 showed the result type of NULLIF on
 `real` and `varchar`, the parameter types of an IN list, a function alias used as a column, and lost `char(n)` padding.
 All but the padding are fixed. Message texts and positions still differ for about 25 errors; only SQLSTATEs are compared.
