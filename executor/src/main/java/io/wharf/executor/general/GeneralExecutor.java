@@ -1,5 +1,7 @@
 package io.wharf.executor.general;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -12,8 +14,10 @@ import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.printer.ExactOutputs;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -30,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     private static final long TIMER_PERIOD_MILLIS = 100;
     private static final List<SqlType> EXPLAIN_TYPES = List.of(SqlType.TEXT, SqlType.TEXT);
+
+    /** The tables that queries have read lately. A node that only writes a table does not download its new files. */
+    private final Cache<Long, Boolean> recentTableIds =
+            Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
 
     private final DataFileCache fileCache;
     private final GeneralExecutorSettings settings;
@@ -61,6 +69,11 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         return new PreparedQuery() {
             @Override
             public RowStream execute(ExecutionContext context) {
+                Plans.forEachNode(plan, node -> {
+                    if (node instanceof Plan.TableScan scan) {
+                        recentTableIds.put(scan.table().id(), true);
+                    }
+                });
                 RowStream rows =
                         startQuery(new BoundQuery(outputs.getPlan(), context), "", types, context.cancellation());
                 return new RowStream() {
@@ -95,7 +108,9 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
 
     @Override
     public void warmFiles(TableDefinition table, List<DataFile> files) {
-        new LocalFiles(fileCache, files, new Cancellation()).close();
+        if (recentTableIds.getIfPresent(table.id()) != null) {
+            new LocalFiles(fileCache, files, new Cancellation()).close();
+        }
     }
 
     @Override

@@ -1,0 +1,44 @@
+package io.wharf.server.node;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps ZGC's soft heap limit a fixed headroom above the old generation, so that new objects reuse memory that the process
+ * has already touched. Left alone, ZGC spreads them over the whole maximum heap, and on a virtual machine each first touch
+ * is a fault in the host that can stall all threads. See journal/heap-growth.md.
+ */
+final class HeapTarget implements AutoCloseable {
+    private static final long HEADROOM_BYTES = 1L << 30;
+    private static final long PERIOD_MILLIS = 500;
+
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("heap-target").daemon().factory());
+
+    /** Does nothing under another collector. */
+    HeapTarget() {
+        for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+            if (pool.getName().equals("ZGC Old Generation")) {
+                var _ = timer.scheduleWithFixedDelay(() -> updateLimit(pool), 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+
+    /** The margin above the live size lets garbage collect in the old generation between major collections. */
+    private static void updateLimit(MemoryPoolMXBean oldGeneration) {
+        long liveBytes = oldGeneration.getCollectionUsage().getUsed();
+        long limitBytes = Math.min(
+                liveBytes + liveBytes / 2 + HEADROOM_BYTES, Runtime.getRuntime().maxMemory());
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+}
