@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyIn;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,6 +98,8 @@ public final class Client implements AutoCloseable {
         return sendRequest(connection -> {
             if (parameters.isEmpty()) {
                 try (Statement statement = connection.createStatement()) {
+                    // A text that is sent once must not stay on the server as a named statement.
+                    statement.unwrap(PGStatement.class).setPrepareThreshold(0);
                     return statement.executeLargeUpdate(sql);
                 }
             }
