@@ -26,7 +26,7 @@ public final class CopyInput implements AutoCloseable {
         this.columns = columns;
         this.stream = stream;
         try {
-            this.firstBatches = readBatches(reservation::addRetainedRows);
+            this.firstBatches = readFirstBatches(reservation);
         } catch (RuntimeException e) {
             reservation.releaseAll();
             stream.close();
@@ -48,7 +48,11 @@ public final class CopyInput implements AutoCloseable {
     void forEachChunk(Consumer<List<RowBatch>> consumer) {
         consumer.accept(firstBatches);
         while (!exhausted) {
-            consumer.accept(readBatches(_ -> {}));
+            RowBatch batch = stream.readBatch();
+            exhausted = batch == null;
+            if (batch != null) {
+                consumer.accept(List.of(batch));
+            }
         }
     }
 
@@ -57,7 +61,7 @@ public final class CopyInput implements AutoCloseable {
         stream.close();
     }
 
-    private List<RowBatch> readBatches(LongConsumer sizeListener) {
+    private List<RowBatch> readFirstBatches(WriteReservation reservation) {
         List<RowBatch> batches = new ArrayList<>();
         for (long sizeBytes = 0; sizeBytes <= WriteAdmission.BULK_THRESHOLD_BYTES; ) {
             RowBatch batch = stream.readBatch();
@@ -65,7 +69,7 @@ public final class CopyInput implements AutoCloseable {
                 exhausted = true;
                 break;
             }
-            sizeListener.accept(batch.getSizeBytes());
+            reservation.addRetainedRows(batch.getSizeBytes());
             batches.add(batch);
             sizeBytes += batch.getSizeBytes();
         }

@@ -1,5 +1,6 @@
 package io.wharf.pgwire.copy;
 
+import io.wharf.common.WharfException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -25,6 +26,33 @@ final class BinarySplitter extends RowSplitter {
             throw createFormatError("received copy data after EOF marker");
         }
         return end;
+    }
+
+    /** Includes the rest of the range after a malformed row or the end marker, for {@link #splitRow} to report. */
+    @Override
+    RowSpan findCompleteRows(byte[] bytes, int start, int limit) {
+        BinarySplitter scanner = new BinarySplitter(fieldOffsets.length);
+        scanner.headerRead = headerRead;
+        int end = start;
+        int rowCount = 0;
+        try {
+            for (int next; (next = scanner.splitRow(bytes, end, limit, false)) != INCOMPLETE; end = next) {
+                if (next == END_OF_DATA) {
+                    return new RowSpan(limit, rowCount);
+                }
+                rowCount++;
+            }
+            return new RowSpan(end, rowCount);
+        } catch (WharfException _) {
+            return new RowSpan(limit, rowCount);
+        }
+    }
+
+    @Override
+    RowSplitter createSuccessor() {
+        BinarySplitter successor = new BinarySplitter(fieldOffsets.length);
+        successor.headerRead = true;
+        return successor;
     }
 
     private int skipHeader(ByteBuffer input) {

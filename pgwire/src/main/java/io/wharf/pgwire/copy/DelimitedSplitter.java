@@ -1,6 +1,9 @@
 package io.wharf.pgwire.copy;
 
 import io.wharf.sql.command.CopyOptions;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +14,9 @@ final class DelimitedSplitter extends RowSplitter {
     static final String ESCAPE_LETTERS = "bfnrtv";
 
     static final String CONTROL_CHARACTERS = "\b\f\n\r\t\u000b";
+
+    private static final long LOWEST_BITS = 0x0101010101010101L;
+    private static final VarHandle LONG_IN_BYTES = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final CopyOptions options;
     private final boolean csv;
@@ -52,7 +58,7 @@ final class DelimitedSplitter extends RowSplitter {
                 fieldStart = ++index;
             } else if (index < limit && bytes[index] == marker) {
                 hasMarker = true;
-                index = csv ? skipQuotedText(bytes, index + 1, limit, endOfInput) : Math.min(index + 2, limit);
+                index = skipMarkedText(bytes, index, limit, endOfInput);
             } else {
                 break;
             }
@@ -72,8 +78,60 @@ final class DelimitedSplitter extends RowSplitter {
     }
 
     @Override
+    RowSpan findCompleteRows(byte[] bytes, int start, int limit) {
+        int end = start;
+        int rowCount = 0;
+        int index = findMarkerOrLineBreak(bytes, start, limit);
+        while (index < limit) {
+            if (bytes[index] == marker) {
+                index = skipMarkedText(bytes, index, limit, false);
+            } else if (bytes[index++] == '\n' || (index < limit && bytes[index] != '\n')) {
+                end = index;
+                rowCount++;
+            }
+            index = findMarkerOrLineBreak(bytes, index, limit);
+        }
+        return new RowSpan(end, rowCount);
+    }
+
+    @Override
+    RowSplitter createSuccessor() {
+        DelimitedSplitter successor = new DelimitedSplitter(fieldOffsets.length, options);
+        successor.lineEnding = lineEnding;
+        successor.atHeader = false;
+        return successor;
+    }
+
+    @Override
     long getEmbeddedLineCount() {
         return embeddedLineCount;
+    }
+
+    /** Tests 8 bytes at a time. Returns {@code limit} if there is none. */
+    private int findMarkerOrLineBreak(byte[] bytes, int start, int limit) {
+        int index = start;
+        for (; index <= limit - Long.BYTES; index += Long.BYTES) {
+            long word = (long) LONG_IN_BYTES.get(bytes, index);
+            long matches = matchBytes(word, '\n') | matchBytes(word, '\r') | matchBytes(word, marker & 0xFF);
+            if (matches != 0) {
+                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+            }
+        }
+        while (index < limit && bytes[index] != marker && bytes[index] != '\n' && bytes[index] != '\r') {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns a word whose lowest set bit is in the lowest byte of {@code word} that equals {@code value}, or 0. */
+    private static long matchBytes(long word, int value) {
+        long difference = word ^ (LOWEST_BITS * value);
+        return (difference - LOWEST_BITS) & ~difference & (LOWEST_BITS << 7);
+    }
+
+    /** Returns the offset after the quoted text or the escape that starts at {@code markerOffset}. */
+    private int skipMarkedText(byte[] bytes, int markerOffset, int limit, boolean endOfInput) {
+        return csv ? skipQuotedText(bytes, markerOffset + 1, limit, endOfInput) : Math.min(markerOffset + 2, limit);
     }
 
     /** Returns the offset after the closing quote, or {@code limit} if more input is needed. */

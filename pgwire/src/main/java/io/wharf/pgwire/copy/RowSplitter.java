@@ -5,6 +5,9 @@ import io.wharf.common.WharfException;
 
 /** Finds the fields of one row of COPY input at a time. */
 abstract sealed class RowSplitter permits DelimitedSplitter, BinarySplitter {
+    /** Consecutive rows that end before offset {@code end}. */
+    record RowSpan(int end, int rowCount) {}
+
     /** The input ends within the row. */
     static final int INCOMPLETE = -1;
     /** The row is the marker that ends the data. */
@@ -35,6 +38,12 @@ abstract sealed class RowSplitter permits DelimitedSplitter, BinarySplitter {
      * @param endOfInput whether no byte follows {@code limit}
      */
     abstract int splitRow(byte[] bytes, int start, int limit, boolean endOfInput);
+
+    /** Returns the complete rows at the start of the range, without changing them. More input may follow {@code limit}. */
+    abstract RowSpan findCompleteRows(byte[] bytes, int start, int limit);
+
+    /** Returns a splitter for another range of rows, which follows the rows that this one has split. */
+    abstract RowSplitter createSuccessor();
 
     /** Returns the number of line breaks within the fields of the rows so far. */
     long getEmbeddedLineCount() {
