@@ -29,7 +29,7 @@ class PostgresWorkloadsTest {
                 "copy --rows 20000",
                 "commits --connections 2 --warmup-seconds 0 --seconds 1",
                 "tpch --scale-factor 0.01 --repetitions 1",
-                "overload --rows 20000 --multiple 0.02 --connections 5 --warmup-seconds 0 --seconds 1 --intensity 1 --floods JOINS,UNREAD"
+                "overload --archive-mb 16 --rows 20000 --multiple 0.02 --connections 5 --warmup-seconds 0 --seconds 1 --intensity 1 --floods JOINS,COLD_READS,UNREAD"
             })
     void acceptsEveryAnswer(String arguments) throws IOException {
         Path reportFile = directory.resolve("report.json");

@@ -52,10 +52,10 @@ public final class MixedCommand extends WorkloadCommand {
 
     @Option(
             names = "--merge-hot-keys",
-            description = "How many of the keys that ingest upserts most often the MERGE updates too.")
-    private int mergedHotKeyCount;
+            description = "How many of the keys that ingest upserts most often the MERGE updates too; capped at half of --merge-rows.")
+    private int mergedHotKeyCount = 500;
 
-    @Option(names = "--merge-alone", description = "First time a MERGE of the same size without load.")
+    @Option(names = "--merge-alone", description = "First time a warm MERGE of the same size without load.")
     private boolean mergeAlone;
 
     @Option(names = "--merge-timeout-seconds", description = "When to abandon the MERGE.")
@@ -82,7 +82,6 @@ public final class MixedCommand extends WorkloadCommand {
     @Override
     protected void validateOptions() {
         requireOption(datasetOptions.isValid(mergeRowCount) && mergeRowCount > 0, DatasetOptions.LIMITS);
-        requireOption(mergedHotKeyCount <= mergeRowCount / 2, "--merge-hot-keys must be at most half of --merge-rows");
         requireOption(loadOptions.isValid(), "--multiple and --connections must be positive");
         requireOption(
                 IntStream.of(
@@ -103,17 +102,19 @@ public final class MixedCommand extends WorkloadCommand {
         Dataset dataset = datasetOptions.createDataset(run, mergeRowCount, mergeAlone);
         ShipmentTables tables = new ShipmentTables(run, DATABASE, dataset);
         tables.createTables(ShipmentTables.DASHBOARD_INDEXES);
-        run.report().addValue("merge_hot_keys", mergedHotKeyCount);
+        int hotKeyCount = Math.min(mergedHotKeyCount, mergeRowCount / 2);
+        run.report().addValue("merge_hot_keys", hotKeyCount);
         if (mergeAlone) {
             run.printProgress("Running a MERGE without load");
             try (Client client = new Client(run.target(), Group.ETL, DATABASE)) {
+                tables.warmUpMerge(client);
                 run.report().addValue("merge_alone_seconds", tables.runMerge(client, Dataset.Merge.TRIAL));
             }
         }
         TableModel model = new TableModel(dataset);
         ScienceLoad science = new ScienceLoad(run, DATABASE, model, scanCount);
         OtherDatabasesLoad otherDatabases = new OtherDatabasesLoad(run, DATABASE, otherDatabaseCount);
-        try (ReferenceLoad load = new ReferenceLoad(run, DATABASE, loadOptions, model, mergedHotKeyCount)) {
+        try (ReferenceLoad load = new ReferenceLoad(run, DATABASE, loadOptions, model, hotKeyCount)) {
             Load scans = science.startLoad();
             List<Load> lightLoads = otherDatabases.startLoads();
             load.startLoads();

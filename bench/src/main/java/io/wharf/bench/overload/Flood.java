@@ -50,7 +50,7 @@ final class Flood {
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
     /** Requires the tables that {@link #createTables} creates. */
-    Flood(Run run, String database, Group group, FloodKind kind, TableModel model) {
+    Flood(Run run, String database, Group group, FloodKind kind, TableModel model, ArchiveTable archive) {
         this.run = run;
         this.database = database;
         this.group = group;
@@ -58,6 +58,7 @@ final class Flood {
         this.request = switch (kind) {
             case SCANS -> createScan(new ScanChecker(model, ScienceLoad.SHAPES.getFirst()), run.findings());
             case JOINS -> createScan(new ScanChecker(model, SELF_JOIN), run.findings());
+            case COLD_READS -> archive::readRandomPart;
             case COMMITS -> connection -> executeStatement(connection, "INSERT INTO flood_events VALUES (1)");
             case COPIES -> createCopy(ShipmentTables.formatRows(model.getDataset(), 0, ShipmentTables.BLOCK_ROW_COUNT));
             case CONNECTIONS -> Flood::sendOnlyQuery;

@@ -8,6 +8,8 @@ enum FloodKind {
     SCANS(20),
     /** Joins of the whole table with itself. */
     JOINS(10),
+    /** Cheap queries on random files of a table that is larger than the cache. */
+    COLD_READS(20),
     /** Inserts of one row each. */
     COMMITS(100),
     /** COPY statements of two million rows each. */
@@ -28,6 +30,6 @@ enum FloodKind {
     }
 
     String getPhase() {
-        return "flood of " + name().toLowerCase(Locale.ROOT);
+        return "flood of " + name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 }

@@ -51,12 +51,15 @@ public final class OverloadCommand extends WorkloadCommand {
     @Option(names = "--seconds", description = "How long each flood lasts.")
     private int seconds = 15;
 
+    @Option(names = "--archive-mb", description = "The size of the table that COLD_READS reads. Make compute.cache_mb smaller.")
+    private int archiveMegabytes = 2048;
+
     @Override
     protected void validateOptions() {
         requireOption(datasetOptions.isValid(0), DatasetOptions.LIMITS);
         requireOption(
-                loadOptions.isValid() && intensity > 0 && seconds > 0,
-                "--multiple, --connections, --intensity and --seconds must be positive");
+                loadOptions.isValid() && intensity > 0 && seconds > 0 && archiveMegabytes > 0,
+                "--multiple, --connections, --intensity, --seconds and --archive-mb must be positive");
     }
 
     @Override
@@ -66,10 +69,14 @@ public final class OverloadCommand extends WorkloadCommand {
         try (Client client = new Client(run.target(), Group.ETL, DATABASE)) {
             Flood.createTables(client);
         }
+        ArchiveTable archive = new ArchiveTable(run, archiveMegabytes);
+        if (kinds.contains(FloodKind.COLD_READS)) {
+            archive.createTable(DATABASE);
+        }
         run.report().addValue("flooding_group", group.getName());
         TableModel model = new TableModel(dataset);
         List<Flood> floods = kinds.stream()
-                .map(kind -> new Flood(run, DATABASE, group, kind, model))
+                .map(kind -> new Flood(run, DATABASE, group, kind, model, archive))
                 .toList();
         try (ReferenceLoad load = new ReferenceLoad(run, DATABASE, loadOptions, model, 0)) {
             load.startLoads();

@@ -117,6 +117,14 @@ public final class ShipmentTables {
         return Clock.getSecondsSince(startTime);
     }
 
+    /** Runs the trial MERGE and rolls it back, so that the next MERGE meets warm caches and compiled code. */
+    public void warmUpMerge(Client client) throws SQLException {
+        client.executeStatements("BEGIN", formatMerge(Dataset.Merge.TRIAL), "ROLLBACK");
+        if (run.target().isPostgres()) {
+            client.executeStatements("VACUUM shipments");
+        }
+    }
+
     private static byte[] formatBlock(int start, int end, int block, BiFunction<Integer, Integer, byte[]> formatRange) {
         return formatRange.apply(start + block * BLOCK_ROW_COUNT, Math.min(end, start + (block + 1) * BLOCK_ROW_COUNT));
     }
