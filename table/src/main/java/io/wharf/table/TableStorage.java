@@ -3,6 +3,7 @@ package io.wharf.table;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.HeapBudget;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.store.ObjectStore;
@@ -16,7 +17,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** One node's access to the objects of tables: the store, the local caches and the workers. Thread-safe. */
 public final class TableStorage implements AutoCloseable {
-    private static final int DELETE_CACHE_HEAP_DIVISOR = 16;
     private static final int BYTES_PER_DELETE_SLOT = 48;
     private static final Duration DELETE_CACHE_EXPIRY = Duration.ofMinutes(5);
     static final int TRANSFER_THREAD_COUNT = 8;
@@ -40,12 +40,11 @@ public final class TableStorage implements AutoCloseable {
             int inlineDeleteSlotLimit,
             int fileRowCount) {
         public static Options createDefault(Path directory, long cacheCapacityBytes) {
-            Runtime runtime = Runtime.getRuntime();
             return new Options(
                     directory,
                     cacheCapacityBytes,
-                    runtime.availableProcessors(),
-                    runtime.maxMemory() / 4,
+                    Runtime.getRuntime().availableProcessors(),
+                    HeapBudget.FILE_BUFFERS.getSizeBytes() * 2 / 3,
                     8192,
                     8192,
                     1_000_000);
@@ -62,7 +61,7 @@ public final class TableStorage implements AutoCloseable {
     private final Semaphore writeBufferMebibytes;
     private final AtomicLong unendedFileBytes = new AtomicLong();
     private final int deleteCacheSlotCount =
-            (int) (Runtime.getRuntime().maxMemory() / DELETE_CACHE_HEAP_DIVISOR / BYTES_PER_DELETE_SLOT);
+            (int) (HeapBudget.DELETE_FILE_CACHE.getSizeBytes() / BYTES_PER_DELETE_SLOT);
 
     /** Weights are capped, because a commit can only be checked while its delete files are cached, however large. */
     private final Cache<String, DeleteFile> deleteFiles = Caffeine.newBuilder()

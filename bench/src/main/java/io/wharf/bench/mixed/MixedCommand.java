@@ -52,7 +52,8 @@ public final class MixedCommand extends WorkloadCommand {
 
     @Option(
             names = "--merge-hot-keys",
-            description = "How many of the keys that ingest upserts most often the MERGE updates too; capped at half of --merge-rows.")
+            description =
+                    "How many of the keys that ingest upserts most often the MERGE updates too; capped at half of --merge-rows.")
     private int mergedHotKeyCount = 500;
 
     @Option(names = "--merge-alone", description = "First time a warm MERGE of the same size without load.")

@@ -65,7 +65,10 @@ final class ArchiveTable {
         StringBuilder text = new StringBuilder();
         for (int rowIndex = 0; rowIndex < ROWS_PER_PART; rowIndex++) {
             random.nextBytes(payload);
-            text.append(part).append('\t').append(Base64.getEncoder().encodeToString(payload)).append('\n');
+            text.append(part)
+                    .append('\t')
+                    .append(Base64.getEncoder().encodeToString(payload))
+                    .append('\n');
         }
         return text.toString().getBytes(StandardCharsets.UTF_8);
     }

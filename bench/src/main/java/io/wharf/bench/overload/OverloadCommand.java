@@ -51,7 +51,9 @@ public final class OverloadCommand extends WorkloadCommand {
     @Option(names = "--seconds", description = "How long each flood lasts.")
     private int seconds = 15;
 
-    @Option(names = "--archive-mb", description = "The size of the table that COLD_READS reads. Make compute.cache_mb smaller.")
+    @Option(
+            names = "--archive-mb",
+            description = "The size of the table that COLD_READS reads. Make compute.cache_mb smaller.")
     private int archiveMegabytes = 2048;
 
     @Override

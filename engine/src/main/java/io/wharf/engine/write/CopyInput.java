@@ -8,7 +8,6 @@ import io.wharf.sql.command.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** The rows of COPY FROM STDIN. A small input is kept, so that its statement can run again. */
 public final class CopyInput implements AutoCloseable {

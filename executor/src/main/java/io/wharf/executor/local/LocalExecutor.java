@@ -1,6 +1,7 @@
 package io.wharf.executor.local;
 
 import com.google.common.base.Suppliers;
+import io.wharf.common.HeapBudget;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
@@ -33,10 +34,9 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
     /** The heap budgets of the two caches, and the number of threads that fill them. */
     public record Settings(long columnCacheBytes, long summaryCacheBytes, int workerCount) {
         public static Settings createDefault() {
-            long heapBytes = Runtime.getRuntime().maxMemory();
             return new Settings(
-                    heapBytes * 2 / 5,
-                    heapBytes / 16,
+                    HeapBudget.COLUMN_CACHE.getSizeBytes(),
+                    HeapBudget.SUMMARY_CACHE.getSizeBytes(),
                     Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
         }
     }

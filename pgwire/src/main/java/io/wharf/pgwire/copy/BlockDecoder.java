@@ -22,7 +22,11 @@ final class BlockDecoder {
      * @param endOfData whether the block holds the marker after which the input is ignored
      * @param error its context, if any, is the part that follows the line number
      */
-    record Result(RowBatch rows, long lineCount, boolean endOfData, @Nullable WharfException error) {}
+    record Result(
+            RowBatch rows,
+            long lineCount,
+            boolean endOfData,
+            @Nullable WharfException error) {}
 
     private static final int MAX_QUOTED_VALUE_BYTES = 100;
 
@@ -111,9 +115,8 @@ final class BlockDecoder {
                 }
             }
         } catch (WharfException error) {
-            throw error.withContext(
-                    ", column " + columns.get(index).name()
-                            + (binary ? "" : ": \"" + getFieldText(index, MAX_QUOTED_VALUE_BYTES) + "\""));
+            throw error.withContext(", column " + columns.get(index).name()
+                    + (binary ? "" : ": \"" + getFieldText(index, MAX_QUOTED_VALUE_BYTES) + "\""));
         }
         if (index < builders.length) {
             throw RowSplitter.createFormatError(
@@ -128,5 +131,4 @@ final class BlockDecoder {
                 Math.clamp(splitter.fieldLengths[index], 0, maxLength),
                 StandardCharsets.UTF_8);
     }
-
 }

@@ -114,7 +114,10 @@ public final class CopyDecoder implements RowStream {
                 WharfException error = new WharfException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "a row of COPY input exceeds the limit of " + MAX_ROW_BYTES + " bytes");
-                addBlock(CompletableFuture.completedFuture(new BlockDecoder.Result(new RowBatch(List.of(), 0), 1, false, error)), 0);
+                addBlock(
+                        CompletableFuture.completedFuture(
+                                new BlockDecoder.Result(new RowBatch(List.of(), 0), 1, false, error)),
+                        0);
                 return;
             }
         }

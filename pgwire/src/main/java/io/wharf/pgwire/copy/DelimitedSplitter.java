@@ -16,7 +16,8 @@ final class DelimitedSplitter extends RowSplitter {
     static final String CONTROL_CHARACTERS = "\b\f\n\r\t\u000b";
 
     private static final long LOWEST_BITS = 0x0101010101010101L;
-    private static final VarHandle LONG_IN_BYTES = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONG_IN_BYTES =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final CopyOptions options;
     private final boolean csv;

@@ -83,11 +83,14 @@ class CopyCodecTest {
     @Test
     void laterBlocksKeepLineNumbersLineEndingAndEndMarker() {
         String textRows = "1\tab\r\n".repeat(300_000);
-        assertError(textRows + "x\ta\r\n" + textRows + "y\ta\r\n", TEXT, "22P02", "COPY t, line 300001, column id: \"x\"");
+        assertError(
+                textRows + "x\ta\r\n" + textRows + "y\ta\r\n", TEXT, "22P02", "COPY t, line 300001, column id: \"x\"");
         assertError(textRows + "1\ta\n".repeat(300_000), TEXT, "22P04", "COPY t, line 300001");
         assertError("1,\"a\nb\"\n".repeat(200_000) + "2\n", CSV, "22P04", "COPY t, line 400001");
-        assertThat(decodeNotes(textRows + "\\.\r\n" + "ignored\n".repeat(300_000), TEXT)).hasSize(300_000);
-        assertThat(decodeNotes("1\ta\r".repeat(300_000) + "2\t" + "b".repeat(2_000_000) + "\r3\tc", TEXT)).hasSize(300_002);
+        assertThat(decodeNotes(textRows + "\\.\r\n" + "ignored\n".repeat(300_000), TEXT))
+                .hasSize(300_000);
+        assertThat(decodeNotes("1\ta\r".repeat(300_000) + "2\t" + "b".repeat(2_000_000) + "\r3\tc", TEXT))
+                .hasSize(300_002);
     }
 
     @Test

@@ -1,0 +1,28 @@
+package io.wharf.common;
+
+/**
+ * The division of a compute node's heap. The budgets can all be full at once, so together they must leave room for the
+ * unflushed rows, the sessions, the running queries and the garbage collector.
+ */
+public enum HeapBudget {
+    /** Decoded columns and their indexes. */
+    COLUMN_CACHE(40),
+    /** Partial aggregates. */
+    SUMMARY_CACHE(4),
+    /** Rows of bulk writes, flushes and compactions: two thirds for full files, and one third for files being filled. */
+    FILE_BUFFERS(18),
+    /** Uncommitted small writes, RETURNING rows and held cursors. */
+    SMALL_WRITES(8),
+    /** The deleted row ids of bulk commits. */
+    DELETE_FILE_CACHE(2);
+
+    private final int percent;
+
+    HeapBudget(int percent) {
+        this.percent = percent;
+    }
+
+    public long getSizeBytes() {
+        return Runtime.getRuntime().maxMemory() / 100 * percent;
+    }
+}
