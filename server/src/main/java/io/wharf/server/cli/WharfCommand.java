@@ -31,6 +31,9 @@ public final class WharfCommand {
     private WharfCommand() {}
 
     public static void main(String[] arguments) {
+        // With the default, virtual threads poll the sockets, and some connections starve while all carriers are busy.
+        System.setProperty("jdk.pollerMode", "SYSTEM_THREADS");
+        HeapTarget.startUpdates();
         System.exit(createCommandLine().execute(arguments));
     }
 

@@ -23,7 +23,7 @@ public final class NodeRuntime {
     /** Locks {@code directory}, and serves monitoring unless {@code monitoringAddress} is null. */
     public NodeRuntime(Path directory, @Nullable InetSocketAddress monitoringAddress) throws IOException {
         addService(new NodeDirectory(directory).lockDirectory());
-        addService(new HeapTarget());
+
         Runtime.getRuntime().addShutdownHook(new Thread(this::closeServices, "shutdown"));
         if (monitoringAddress != null) {
             Metrics.addRegistry(addService(new MonitoringServer(monitoringAddress, () -> stateSupplier.get()))

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.VectorKind;
@@ -18,19 +19,22 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class TableCache {
     /** A first or second query that needs cold files is likely to be ad hoc, and cheaper to answer from Parquet. */
     private static final int COLD_REQUESTS_BEFORE_LOAD = 3;
-    /** From this request on, at each power of two, the columns load for the whole table. */
-    private static final int COLD_REQUESTS_BEFORE_TABLE_LOAD = 8;
+    /** Once this many requests have each started a load, and again at each doubling, the whole table loads. */
+    private static final int LOADS_BEFORE_TABLE_LOAD = 8;
     /** Loading this many values takes about as long as the smallest query on Parquet. */
     private static final long FREE_LOAD_VALUE_COUNT = 1 << 20;
 
     private static final int ESTIMATED_BYTES_PER_VALUE = 4;
     private static final long IDLE_SECONDS = 600;
 
+    /** How often queries found a set of columns missing, and how many of them started a load. */
+    private record ColdRequests(AtomicInteger requestCount, AtomicInteger loadCount) {}
+
     private final ColumnCache cache;
     private final Set<Integer> readColumnIds = ConcurrentHashMap.newKeySet();
     private final Set<Integer> indexedColumnIds = ConcurrentHashMap.newKeySet();
     private final Set<Integer> rangeColumnIds = ConcurrentHashMap.newKeySet();
-    private final Map<List<ColumnDefinition>, AtomicInteger> coldRequestCounts = new ConcurrentHashMap<>();
+    private final Map<List<ColumnDefinition>, ColdRequests> coldRequests = new ConcurrentHashMap<>();
     private volatile long lastUseSeconds;
 
     TableCache(ColumnCache cache) {
@@ -54,18 +58,18 @@ public final class TableCache {
         if (missingValueCount == 0) {
             return true;
         }
-        int requestCount = coldRequestCounts
-                .computeIfAbsent(columns, _ -> new AtomicInteger())
-                .incrementAndGet();
+        ColdRequests requests =
+                coldRequests.computeIfAbsent(columns, _ -> new ColdRequests(new AtomicInteger(), new AtomicInteger()));
+        int requestCount = requests.requestCount().incrementAndGet();
         if ((missingValueCount > FREE_LOAD_VALUE_COUNT && requestCount < COLD_REQUESTS_BEFORE_LOAD)
                 || !cache.hasRoom(missingValueCount * ESTIMATED_BYTES_PER_VALUE)) {
             return false;
         }
-        prefetchColumns(readers, columns);
-        if (requestCount >= COLD_REQUESTS_BEFORE_TABLE_LOAD && Integer.bitCount(requestCount) == 1) {
+        int loadCount = prefetchColumns(readers, columns) ? requests.loadCount().incrementAndGet() : 0;
+        if (loadCount >= LOADS_BEFORE_TABLE_LOAD && Integer.bitCount(loadCount) == 1) {
             List<SegmentReader> allReaders =
                     table.getSegments().stream().map(this::openSegment).toList();
-            if (cache.hasRoom(2 * countMissingValues(allReaders, columns) * ESTIMATED_BYTES_PER_VALUE)) {
+            if (cache.hasRoom(countMissingValues(allReaders, columns) * ESTIMATED_BYTES_PER_VALUE)) {
                 prefetchColumns(allReaders, columns);
             }
         }
@@ -103,15 +107,19 @@ public final class TableCache {
         return valueCount;
     }
 
-    /** A failed prefetch is dropped: the query that needs the column repeats the load and reports its error. */
-    private void prefetchColumns(List<SegmentReader> readers, List<ColumnDefinition> columns) {
+    /** Returns whether it started a load. A failed one is dropped: the query that needs the column repeats the load and reports its error. */
+    @CanIgnoreReturnValue
+    private boolean prefetchColumns(List<SegmentReader> readers, List<ColumnDefinition> columns) {
+        boolean started = false;
         for (SegmentReader reader : readers.reversed()) {
             for (ColumnDefinition column : columns) {
                 if (!reader.isLoaded(column) && reader.claimPrefetch(column)) {
                     var _ = CompletableFuture.runAsync(() -> buildStructures(reader, column), cache.getWorkers());
+                    started = true;
                 }
             }
         }
+        return started;
     }
 
     private void buildStructures(SegmentReader reader, ColumnDefinition column) {

@@ -1,4 +1,4 @@
-package io.wharf.server.node;
+package io.wharf.server.cli;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
@@ -12,15 +12,16 @@ import java.util.concurrent.TimeUnit;
  * has already touched. Left alone, ZGC spreads them over the whole maximum heap, and on a virtual machine each first touch
  * is a fault in the host that can stall all threads. See journal/heap-growth.md.
  */
-final class HeapTarget implements AutoCloseable {
+final class HeapTarget {
     private static final long HEADROOM_BYTES = 1L << 30;
     private static final long PERIOD_MILLIS = 500;
 
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("heap-target").daemon().factory());
+    private HeapTarget() {}
 
     /** Does nothing under another collector. */
-    HeapTarget() {
+    static void startUpdates() {
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("heap-target").daemon().factory());
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (pool.getName().equals("ZGC Old Generation")) {
                 var _ = timer.scheduleWithFixedDelay(() -> updateLimit(pool), 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
@@ -35,10 +36,5 @@ final class HeapTarget implements AutoCloseable {
                 liveBytes + liveBytes / 2 + HEADROOM_BYTES, Runtime.getRuntime().maxMemory());
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
-    }
-
-    @Override
-    public void close() {
-        timer.shutdownNow();
     }
 }
