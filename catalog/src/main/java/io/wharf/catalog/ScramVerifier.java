@@ -5,8 +5,10 @@ import com.google.protobuf.ByteString;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -19,6 +21,10 @@ public record ScramVerifier(ByteString salt, int iterationCount, ByteString stor
     private static final BaseEncoding BASE64 = BaseEncoding.base64();
     private static final Pattern TEXT_FORM =
             Pattern.compile("SCRAM-SHA-256\\$([1-9][0-9]{0,6}):([^$:]+)\\$([^$:]{44}):([^$:]{44})");
+
+    /** The verifier of a random password, which stands in for that of a role that does not exist. */
+    public static final ScramVerifier UNKNOWN_USER =
+            createFromPassword(UUID.randomUUID().toString());
 
     /** Parses PostgreSQL's text form, which psql's password command sends. Returns empty for any other text. */
     public static Optional<ScramVerifier> parseVerifier(String text) {
@@ -35,13 +41,26 @@ public record ScramVerifier(ByteString salt, int iterationCount, ByteString stor
 
     /** Derives a verifier with a random salt, as PostgreSQL does by default. */
     public static ScramVerifier createFromPassword(String password) {
-        byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
+        return deriveVerifier(password, ScramFunctions.salt(SALT_BYTES, new SecureRandom()), ITERATION_COUNT);
+    }
+
+    /** Checks a password that a client has sent as text. An empty one never matches. */
+    public boolean matchesPassword(String password) {
+        return !password.isEmpty()
+                && MessageDigest.isEqual(
+                        storedKey.toByteArray(),
+                        deriveVerifier(password, salt.toByteArray(), iterationCount)
+                                .storedKey
+                                .toByteArray());
+    }
+
+    private static ScramVerifier deriveVerifier(String password, byte[] salt, int iterationCount) {
         byte[] saltedPassword = ScramFunctions.saltedPassword(
-                MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, ITERATION_COUNT);
+                MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, iterationCount);
         byte[] storedKey = ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword));
         return new ScramVerifier(
                 ByteString.copyFrom(salt),
-                ITERATION_COUNT,
+                iterationCount,
                 ByteString.copyFrom(storedKey),
                 ByteString.copyFrom(ScramFunctions.serverKey(MECHANISM, saltedPassword)));
     }

@@ -31,10 +31,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -128,6 +130,17 @@ public final class CommitService implements AutoCloseable {
 
     public void setPrefetchListener(PrefetchListener listener) {
         node.subscriptions().setPrefetchListener(listener);
+    }
+
+    /** Answers {@link #fetchActivityReport} with the result of {@code reportSupplier}, which may block. */
+    public void serveActivityReport(Supplier<ByteString> reportSupplier) {
+        server.registerHandler(
+                PeerMethod.REPORT_ACTIVITY.getId(), (_, _) -> CompletableFuture.supplyAsync(reportSupplier, executor));
+    }
+
+    /** Asks {@code peer}, which may be this node, for its report. The future completes on an event loop thread. */
+    public CompletableFuture<ByteString> fetchActivityReport(NodeRecord peer, Duration timeout) {
+        return node.peers().callPeer(peer, PeerMethod.REPORT_ACTIVITY, ByteString.EMPTY, timeout);
     }
 
     /** Returns the database that has {@code name} now, or throws 3D000. Concurrent calls share one storage read. */

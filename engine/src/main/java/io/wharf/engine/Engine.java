@@ -5,7 +5,9 @@ import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
 import io.wharf.engine.access.PolicyCache;
+import io.wharf.engine.access.Principal;
 import io.wharf.engine.admission.WriteAdmission;
+import io.wharf.engine.api.RunningStatement;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlService;
 import io.wharf.engine.api.SqlSession;
@@ -19,6 +21,7 @@ import io.wharf.engine.transaction.SessionDatabase;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.store.StoreUnavailableException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -70,6 +73,23 @@ public final class Engine implements SqlService, AutoCloseable {
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
         }
+    }
+
+    /**
+     * Returns the rights of {@code userName}, or empty unless the role can log in with {@code password}. While storage is
+     * unavailable it throws 57P03.
+     */
+    public Optional<Principal> authenticateUser(String userName, String password) {
+        Optional<ScramVerifier> verifier = findVerifier(userName);
+        // An unknown user costs the same key derivation, so that the response time does not reveal role names.
+        boolean matches = verifier.orElse(ScramVerifier.UNKNOWN_USER).matchesPassword(password);
+        return matches && verifier.isPresent()
+                ? Optional.of(new Principal(services.policies().getPolicy(), userName))
+                : Optional.empty();
+    }
+
+    public List<RunningStatement> listRunningStatements() {
+        return services.sessions().listRunningStatements();
     }
 
     @Override

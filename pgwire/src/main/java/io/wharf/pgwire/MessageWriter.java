@@ -1,6 +1,5 @@
 package io.wharf.pgwire;
 
-import io.micrometer.core.instrument.Metrics;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.format.BinaryFormat;
@@ -129,8 +128,7 @@ final class MessageWriter {
 
     /** {@code severity} is ERROR or FATAL. */
     void writeError(String severity, WharfException error) {
-        Metrics.counter("wharf.errors", "sqlstate", error.getSqlState().getCode())
-                .increment();
+        StatementMetrics.recordError(error.getSqlState());
         beginReport('E', severity, error.getSqlState().getCode(), error.getMessage());
         writeField('D', error.getDetail());
         writeField('H', error.getHint());

@@ -1,7 +1,5 @@
 package io.wharf.pgwire;
 
-import io.micrometer.core.instrument.Metrics;
-import io.micrometer.core.instrument.Timer;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -12,7 +10,6 @@ import io.wharf.engine.api.SqlSession.ParsedStatement;
 import io.wharf.engine.api.SqlSession.PreparedStatement;
 import io.wharf.engine.api.SqlSession.TransactionStatus;
 import io.wharf.sql.command.ResultColumn;
-import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the messages of the simple and extended query protocols, and holds a session's statements and portals. */
@@ -29,11 +24,6 @@ final class QueryHandler implements AutoCloseable {
     private static final int MAX_STATEMENT_COUNT = 10_000;
     private static final int MAX_PORTAL_COUNT = 1000;
     private static final String UNNAMED = "";
-    private static final Timer STATEMENT_TIMER = Timer.builder("wharf.statements")
-            .serviceLevelObjectives(LongStream.of(1, 2, 5, 10, 20, 50, 200, 1000, 10_000)
-                    .mapToObj(Duration::ofMillis)
-                    .toArray(Duration[]::new))
-            .register(Metrics.globalRegistry);
 
     private final SqlSession session;
     private final MessageReader reader;
@@ -194,7 +184,7 @@ final class QueryHandler implements AutoCloseable {
         boolean wasInTransactionBlock = session.getTransactionStatus() != TransactionStatus.IDLE;
         long startNanos = System.nanoTime();
         portal.executePortal(session, maxRowCount, endsImplicitTransaction, writer);
-        STATEMENT_TIMER.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        StatementMetrics.recordStatement(System.nanoTime() - startNanos);
         if (wasInTransactionBlock && session.getTransactionStatus() == TransactionStatus.IDLE) {
             close();
         }

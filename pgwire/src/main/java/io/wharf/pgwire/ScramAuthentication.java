@@ -26,8 +26,6 @@ final class ScramAuthentication {
     private static final Pattern CLIENT_FINAL =
             Pattern.compile("(?<bare>c=(?<binding>[^,]*+),r=(?<nonce>[^,]*+).*),p=(?<proof>[A-Za-z0-9+/]{43}=)");
     private static final SecureRandom RANDOM = new SecureRandom();
-    private static final ScramVerifier UNKNOWN_USER_VERIFIER =
-            ScramVerifier.createFromPassword(ScramFunctions.nonce(NONCE_LENGTH, RANDOM));
 
     private ScramAuthentication() {}
 
@@ -67,7 +65,7 @@ final class ScramAuthentication {
 
     /** The salt is stable for each name, as a real one is. */
     private static ScramVerifier createDecoyVerifier(String userName) {
-        ScramVerifier template = UNKNOWN_USER_VERIFIER;
+        ScramVerifier template = ScramVerifier.UNKNOWN_USER;
         byte[] digest = ScramFunctions.hmac(
                 MECHANISM, template.serverKey().toByteArray(), userName.getBytes(StandardCharsets.UTF_8));
         return new ScramVerifier(

@@ -12,7 +12,9 @@ public enum PeerMethod {
     SUBSCRIBE(6),
     PUSH_ENTRY(7),
     PUSH_ANNOUNCEMENT(8),
-    ACKNOWLEDGE_ANNOUNCEMENT(9);
+    ACKNOWLEDGE_ANNOUNCEMENT(9),
+    /** Asks a node for its recent statement latency and its running statements. */
+    REPORT_ACTIVITY(30);
 
     private final int id;
 

@@ -19,7 +19,6 @@ import java.util.Map;
 /** The rows of the system tables that describe running work, nodes, ownership and storage. */
 final class OperationalViews {
     private static final String HIDDEN_QUERY = "<insufficient privilege>";
-    private static final int MAX_QUERY_LENGTH = 1024;
 
     private OperationalViews() {}
 
@@ -72,11 +71,11 @@ final class OperationalViews {
                     });
             return row;
         }
-        String query = run.getStatement().getText();
+
         row.put("state", "active");
         row.put("xact_start", run.getTransactionStartMicros());
         row.put("query_start", run.getStatementStartMicros());
-        row.put("query", query.substring(0, Math.min(query.length(), MAX_QUERY_LENGTH)));
+        row.put("query", run.getDisplayText());
         row.put("changed_rows", run.getChangedRowCount());
         return row;
     }

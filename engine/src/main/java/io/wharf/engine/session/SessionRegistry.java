@@ -3,9 +3,14 @@ package io.wharf.engine.session;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.engine.access.Principal;
+import io.wharf.engine.api.RunningStatement;
+import io.wharf.engine.transaction.TransactionManager;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** The open sessions of a node, by process id. Thread-safe. */
 public final class SessionRegistry {
@@ -21,6 +26,24 @@ public final class SessionRegistry {
 
     Collection<SessionState> getSessions() {
         return sessionsByProcessId.values();
+    }
+
+    public List<RunningStatement> listRunningStatements() {
+        List<RunningStatement> statements = new ArrayList<>();
+        for (SessionState session : getSessions()) {
+            StatementRun run = session.activeStatement.findRun();
+            if (run != null) {
+                long elapsedMicros = TransactionManager.readClockMicros() - run.getStatementStartMicros();
+                statements.add(new RunningStatement(
+                        session.processId,
+                        session.getDatabaseName(),
+                        session.userName,
+                        TimeUnit.MICROSECONDS.toMillis(elapsedMicros),
+                        run.getChangedRowCount(),
+                        run.getDisplayText()));
+            }
+        }
+        return statements;
     }
 
     /** Cancels the running statement of a session as {@code user}, and returns false if there is no such session. */

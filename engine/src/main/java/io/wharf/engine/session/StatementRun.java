@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of a prepared statement, with the settings and the time at which it started. */
 final class StatementRun implements StatementScope, SessionContext {
+    private static final int MAX_DISPLAY_LENGTH = 1024;
+
     private final SessionState session;
     private final StatementHandle statement;
     private final List<@Nullable Object> parameters;
@@ -48,6 +50,12 @@ final class StatementRun implements StatementScope, SessionContext {
 
     StatementHandle getStatement() {
         return statement;
+    }
+
+    /** Returns the start of the statement's text. */
+    String getDisplayText() {
+        String text = statement.getText();
+        return text.substring(0, Math.min(text.length(), MAX_DISPLAY_LENGTH));
     }
 
     SettingValues getSettingValues() {

@@ -100,5 +100,10 @@ final class ClusterCommand {
                         node.host(), node.sqlPort(), ComputeNode.ADMIN_USER, databaseName, node.id());
             }
         }
+        nodes.stream()
+                .filter(node -> !node.isStorage())
+                .findFirst()
+                .ifPresent(node -> System.out.printf(
+                        "The web console, with the same login: http://%s:%d/%n", node.host(), node.httpPort()));
     }
 }

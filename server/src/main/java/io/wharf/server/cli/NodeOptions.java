@@ -27,7 +27,10 @@ final class NodeOptions {
             description = "The address for clients and monitoring. Default: ${DEFAULT-VALUE}.")
     String listenHost = "127.0.0.1";
 
-    @Option(names = "--http-port", paramLabel = "PORT", description = "Serve /health and /metrics on this port.")
+    @Option(
+            names = "--http-port",
+            paramLabel = "PORT",
+            description = "Serve /health, /metrics and a compute node's console on this port.")
     @Nullable
     Integer httpPort;
 

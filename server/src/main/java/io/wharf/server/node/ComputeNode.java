@@ -25,6 +25,8 @@ import io.wharf.pgwire.ProtocolOptions;
 import io.wharf.pgwire.ProtocolServer;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.PrivateFiles;
+import io.wharf.server.console.ActivityRecorder;
+import io.wharf.server.console.ConsoleHandler;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
 import java.io.IOException;
@@ -77,6 +79,8 @@ public record ComputeNode(
                 ProtocolOptions.createDefault(
                         sqlAddress, configuration.compute().maxConnections(), clientTls)));
         registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage);
+        runtime.addService(new ActivityRecorder(engine, server, commits));
+        runtime.serveConsole(new ConsoleHandler(engine, commits));
         runtime.markStarted(() -> NodeState.UP);
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
     }

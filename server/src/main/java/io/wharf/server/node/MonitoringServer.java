@@ -1,12 +1,11 @@
 package io.wharf.server.node;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,10 +24,11 @@ public final class MonitoringServer implements AutoCloseable {
     private static final String STATE_HEADER = "Wharf-State";
 
     private final HttpServer server;
-    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
     private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
 
-    MonitoringServer(InetSocketAddress address, Supplier<NodeState> stateSupplier) throws IOException {
+    MonitoringServer(InetSocketAddress address, PrometheusMeterRegistry registry, Supplier<NodeState> stateSupplier)
+            throws IOException {
         List.of(gcMetrics, new JvmMemoryMetrics(), new ProcessorMetrics()).forEach(metrics -> metrics.bindTo(registry));
         server = HttpServer.create(address, 0);
         server.setExecutor(
@@ -63,8 +63,9 @@ public final class MonitoringServer implements AutoCloseable {
         return state == null ? NodeState.UNRESPONSIVE : NodeState.valueOf(state);
     }
 
-    MeterRegistry getRegistry() {
-        return registry;
+    /** Serves all other paths with {@code handler}. */
+    void setDefaultHandler(HttpHandler handler) {
+        server.createContext("/", handler);
     }
 
     @Override
@@ -74,9 +75,15 @@ public final class MonitoringServer implements AutoCloseable {
     }
 
     private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
+        sendResponse(exchange, status, "text/plain; version=0.0.4", text);
+    }
+
+    /** Sends {@code text} in UTF-8, and closes {@code exchange}. */
+    public static void sendResponse(HttpExchange exchange, int status, String mediaType, String text)
+            throws IOException {
         try (exchange) {
             byte[] body = text.getBytes(StandardCharsets.UTF_8);
-            exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+            exchange.getResponseHeaders().set("Content-Type", mediaType + "; charset=utf-8");
             exchange.sendResponseHeaders(status, body.length);
             exchange.getResponseBody().write(body);
         }

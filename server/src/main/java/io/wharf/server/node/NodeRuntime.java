@@ -1,7 +1,10 @@
 package io.wharf.server.node;
 
+import com.sun.net.httpserver.HttpHandler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Metrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -18,6 +21,7 @@ public final class NodeRuntime {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
 
     private final BlockingDeque<AutoCloseable> services = new LinkedBlockingDeque<>();
+    private final @Nullable MonitoringServer monitoringServer;
     private volatile Supplier<NodeState> stateSupplier = () -> NodeState.STARTING;
 
     /** Locks {@code directory}, and serves monitoring unless {@code monitoringAddress} is null. */
@@ -25,9 +29,18 @@ public final class NodeRuntime {
         addService(new NodeDirectory(directory).lockDirectory());
 
         Runtime.getRuntime().addShutdownHook(new Thread(this::closeServices, "shutdown"));
-        if (monitoringAddress != null) {
-            Metrics.addRegistry(addService(new MonitoringServer(monitoringAddress, () -> stateSupplier.get()))
-                    .getRegistry());
+        // The console reads the meters of every node, also of one that serves no HTTP.
+        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        Metrics.addRegistry(registry);
+        monitoringServer = monitoringAddress == null
+                ? null
+                : addService(new MonitoringServer(monitoringAddress, registry, () -> stateSupplier.get()));
+    }
+
+    /** Has no effect if the node serves no HTTP. */
+    void serveConsole(HttpHandler handler) {
+        if (monitoringServer != null) {
+            monitoringServer.setDefaultHandler(handler);
         }
     }
 

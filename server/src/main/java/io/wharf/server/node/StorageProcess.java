@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
-import io.wharf.store.StorageNodeStatus;
 import io.wharf.store.node.StorageNode;
 import io.wharf.store.node.StorageNodeConfig;
 import java.io.IOException;
@@ -32,8 +31,7 @@ public record StorageProcess(Configuration configuration, int index, Path direct
         FunctionCounter.builder("wharf.storage.requests", node, source ->
                         (double) source.getStatus().getCounter("client_requests"))
                 .register(runtime.getMeterRegistry());
-        runtime.markStarted(
-                () -> node.getStatus().state() == StorageNodeStatus.State.UP ? NodeState.UP : NodeState.RECOVERING);
+        runtime.markStarted(() -> NodeState.convertStorageState(node.getStatus().state()));
         node.awaitTermination();
     }
 

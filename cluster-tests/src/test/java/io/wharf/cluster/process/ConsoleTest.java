@@ -1,0 +1,155 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The web console of the node ingest-0, over HTTP. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsoleTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_CONNECTION_COUNT = 4;
+    private static final String ANALYST_LOGIN = "maría:pass:wörd";
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+    private static TestCluster cluster;
+    private static String adminLogin;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.startConfigured(
+                directory, "[compute]\nmax_connections = " + MAX_CONNECTION_COUNT, "ingest", "etl");
+        adminLogin = "admin:" + cluster.readLayout().password();
+        cluster.executeSql("ingest-0", "CREATE USER maría PASSWORD 'pass:wörd'");
+    }
+
+    @AfterAll
+    static void killCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void requiresTheLoginOfARoleThatMayUseTheGroup() throws Exception {
+        for (String login : List.of("", "admin", "admin:", "admin:wrong", "nobody:wrong", "admin:\0\u200e")) {
+            HttpResponse<String> response = sendRequest(createRequest("ingest-0", "/", login));
+            assertThat(response.statusCode()).as(login).isEqualTo(401);
+            assertThat(response.headers().firstValue("WWW-Authenticate")).isPresent();
+            assertThat(response.body()).doesNotContain("ingest");
+        }
+        assertThat(readStatusCode(createRequest("ingest-0", "/", "").setHeader("Authorization", "Basic %%%")))
+                .isEqualTo(401);
+        assertThat(readStatusCode(createRequest("etl-0", "/", ANALYST_LOGIN))).isEqualTo(200);
+        cluster.executeSql("etl-0", "REVOKE USAGE ON COMPUTE GROUP etl FROM PUBLIC");
+        assertThat(readStatusCode(createRequest("etl-0", "/", ANALYST_LOGIN))).isEqualTo(403);
+        assertThat(readStatusCode(createRequest("etl-0", "/other", adminLogin))).isEqualTo(404);
+        assertThat(readStatusCode(createRequest("etl-0", "/", adminLogin).DELETE()))
+                .isEqualTo(405);
+    }
+
+    @Test
+    void showsStatementsOfOtherNodesAsTextAndOnlyToTheirUser() throws Exception {
+        try (Connection connection = cluster.openConnection("etl-0");
+                Statement statement = connection.createStatement();
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Boolean> query = threads.submit(() -> statement.execute("SELECT '<script>marker', pg_sleep(100)"));
+            await().atMost(TIMEOUT).until(() -> readPage(adminLogin).contains("&lt;script&gt;marker"));
+            assertThat(readPage(adminLogin)).doesNotContain("<script");
+            assertThat(readPage(ANALYST_LOGIN)).doesNotContain("marker");
+            statement.cancel();
+            assertThatThrownBy(query::get).hasCauseInstanceOf(SQLException.class);
+        }
+    }
+
+    @Test
+    void showsLatencyAndRefusalsOfTheGroupThatHadThem() throws Exception {
+        List<Connection> connections = new ArrayList<>();
+        assertThatThrownBy(() -> {
+                    while (connections.size() <= MAX_CONNECTION_COUNT) {
+                        connections.add(cluster.openConnection("etl-0"));
+                        TestCluster.queryLong(connections.getLast(), "SELECT 1");
+                    }
+                })
+                .hasFieldOrPropertyWithValue("SQLState", "53300");
+        for (Connection connection : connections) {
+            connection.close();
+        }
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(readGroupPanel("etl"))
+                        .contains("Refusals</dt><dd>1<", "<path class=\"refusals\" d=\"M", "<path class=\"p99\" d=\"M")
+                        .containsPattern("Median</dt><dd>[0-9.]+ m?s<"));
+        assertThat(readGroupPanel("ingest")).contains("Refusals</dt><dd>0<");
+        assertThat(sendRequest(createRequest("etl-0", "/metrics", "")).body())
+                .contains("wharf_refusals_total 1.0", "wharf_statements_seconds_bucket{le=\"0.2\"}");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void showsFailedNodesAndTheNewOwner() throws Exception {
+        cluster.executeSql("etl-0", "CREATE DATABASE \"<b>sales\"");
+        awaitText("&lt;b&gt;sales etl etl etl-0 up 1", "storage-2 up");
+        cluster.killNode("etl-0");
+        cluster.pauseNode("storage-2");
+        awaitText("etl-0 down", "&lt;b&gt;sales etl ingest ingest-0 up 2", "storage-1 up", "storage-2 unresponsive");
+    }
+
+    /** Waits until the page, without its tags, contains all of {@code expectedTexts}. */
+    private static void awaitText(String... expectedTexts) {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(readPage(adminLogin).replaceAll("(<[^>]*>|\\s)++", " "))
+                        .contains(expectedTexts));
+    }
+
+    private static String readGroupPanel(String groupName) throws Exception {
+        String page = readPage(adminLogin);
+        int startIndex = page.indexOf("<article id=\"group-" + groupName + "\"");
+        return page.substring(startIndex, page.indexOf("</article>", startIndex));
+    }
+
+    private static String readPage(String login) throws Exception {
+        HttpResponse<String> response = sendRequest(createRequest("ingest-0", "/", login));
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return response.body();
+    }
+
+    private static int readStatusCode(HttpRequest.Builder request) throws Exception {
+        return sendRequest(request).statusCode();
+    }
+
+    private static HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
+        return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    /** An empty {@code login} sends no credentials. */
+    private static HttpRequest.Builder createRequest(String nodeId, String path, String login) {
+        int port = cluster.readLayout().getNode(nodeId).httpPort();
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+        String token = Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8));
+        return login.isEmpty() ? request : request.header("Authorization", "Basic " + token);
+    }
+}

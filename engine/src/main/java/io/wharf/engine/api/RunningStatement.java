@@ -1,0 +1,5 @@
+package io.wharf.engine.api;
+
+/** A statement that a session is executing. {@code text} may be truncated, and holds no parameter values. */
+public record RunningStatement(
+        int processId, String databaseName, String userName, long elapsedMillis, long changedRowCount, String text) {}

@@ -1,0 +1,66 @@
+package io.wharf.server.console;
+
+import com.google.common.collect.EvictingQueue;
+import io.wharf.commit.CommitService;
+import io.wharf.engine.Engine;
+import io.wharf.engine.api.RunningStatement;
+import io.wharf.pgwire.ProtocolServer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Samples this node's {@link StatementMetrics} once a window, and reports its recent activity to any node that asks.
+ * Statements themselves do no work for it.
+ */
+public final class ActivityRecorder implements AutoCloseable {
+    static final Duration WINDOW = Duration.ofSeconds(5);
+    static final int MAX_WINDOW_COUNT = 120;
+    static final int MAX_STATEMENT_COUNT = 50;
+
+    private final Engine engine;
+    private final ProtocolServer server;
+    private final Queue<StatementCounts> windows = EvictingQueue.create(MAX_WINDOW_COUNT);
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("activity-recorder").daemon().factory());
+    private StatementCounts previousTotals = StatementCounts.ZERO;
+
+    public ActivityRecorder(Engine engine, ProtocolServer server, CommitService commits) {
+        this.engine = engine;
+        this.server = server;
+        // Windows end at multiples of their length on the wall clock, so that those of a group's nodes can be added.
+        long windowMillis = WINDOW.toMillis();
+        var _ = timer.scheduleAtFixedRate(
+                this::finishWindow,
+                windowMillis - System.currentTimeMillis() % windowMillis,
+                windowMillis,
+                TimeUnit.MILLISECONDS);
+        commits.serveActivityReport(() -> createReport().encodeReport());
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+
+    private synchronized void finishWindow() {
+        StatementCounts totals = StatementCounts.readProcessTotals();
+        windows.add(totals.subtractCounts(previousTotals));
+        previousTotals = totals;
+    }
+
+    private synchronized NodeReport createReport() {
+        return new NodeReport(
+                server.getSessionCount(),
+                List.copyOf(windows).reversed(),
+                engine.listRunningStatements().stream()
+                        .sorted(Comparator.comparingLong(RunningStatement::elapsedMillis)
+                                .reversed())
+                        .limit(MAX_STATEMENT_COUNT)
+                        .toList());
+    }
+}

@@ -1,0 +1,69 @@
+package io.wharf.server.console;
+
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.commit.CommitService;
+import io.wharf.server.config.Configuration;
+import io.wharf.server.node.NodeState;
+import io.wharf.store.ReplicatedObjectStore;
+import io.wharf.store.StorageNodeStatus;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+
+/**
+ * The state of the cluster at one time.
+ *
+ * @param reports by node id; a node that did not answer has none
+ * @param storageNodes by index; there are none on S3
+ */
+record ClusterSample(
+        Instant time,
+        Topology topology,
+        Map<String, NodeReport> reports,
+        List<Optional<StorageNodeStatus>> storageNodes) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    /** Asks all nodes at once, so that dead or paused nodes cost one timeout together. */
+    static ClusterSample collectSample(CommitService commits) {
+        Topology topology = commits.getTopology();
+        Map<String, NodeReport> reports = new ConcurrentHashMap<>();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<Void>> calls = topology.nodes().values().stream()
+                    .filter(NodeRecord::isUp)
+                    .map(node -> commits.fetchActivityReport(node, TIMEOUT)
+                            .thenAcceptAsync(
+                                    payload -> reports.put(node.getNodeId(), NodeReport.parseReport(payload)), threads)
+                            .exceptionally(_ -> null))
+                    .toList();
+            List<CompletableFuture<Optional<StorageNodeStatus>>> storageCalls =
+                    commits.getEnvironment().store() instanceof ReplicatedObjectStore store
+                            ? IntStream.range(0, Configuration.STORAGE_NODE_COUNT)
+                                    .mapToObj(index -> CompletableFuture.supplyAsync(
+                                            () -> store.fetchNodeStatus(index, TIMEOUT), threads))
+                                    .toList()
+                            : List.of();
+            calls.forEach(CompletableFuture::join);
+            return new ClusterSample(
+                    Instant.now(),
+                    topology,
+                    reports,
+                    storageCalls.stream().map(CompletableFuture::join).toList());
+        }
+    }
+
+    NodeState getNodeState(String nodeId) {
+        if (reports.containsKey(nodeId)) {
+            return NodeState.UP;
+        }
+        NodeRecord node = topology.nodes().get(nodeId);
+        return node != null && node.isUp() ? NodeState.UNRESPONSIVE : NodeState.DOWN;
+    }
+}

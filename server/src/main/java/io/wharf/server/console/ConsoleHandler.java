@@ -1,0 +1,105 @@
+package io.wharf.server.console;
+
+import com.google.common.base.Suppliers;
+import com.google.common.io.BaseEncoding;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import io.wharf.commit.CommitService;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.engine.Engine;
+import io.wharf.engine.access.Principal;
+import io.wharf.server.node.MonitoringServer;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the console to the roles that may connect to this node. HTTP Basic authentication sends the password
+ * unencrypted, so only clients on this host are served.
+ */
+public final class ConsoleHandler implements HttpHandler {
+    private static final String BASIC_SCHEME = "Basic ";
+    /** All viewers share one sample for this long, which bounds the requests to other nodes. */
+    private static final Duration SAMPLE_LIFETIME = Duration.ofSeconds(1);
+
+    private final Engine engine;
+    private final String groupName;
+    private final Supplier<ClusterSample> samples;
+
+    public ConsoleHandler(Engine engine, CommitService commits) {
+        this.engine = engine;
+        this.groupName = commits.getNode().getGroupName();
+        this.samples = Suppliers.memoizeWithExpiration(() -> ClusterSample.collectSample(commits), SAMPLE_LIFETIME);
+    }
+
+    @Override
+    public void handle(HttpExchange exchange) throws IOException {
+        Headers headers = exchange.getResponseHeaders();
+        headers.set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
+        headers.set("X-Content-Type-Options", "nosniff");
+        headers.set("Cache-Control", "no-store");
+        if (!exchange.getRequestURI().getPath().equals("/")) {
+            sendError(exchange, HttpURLConnection.HTTP_NOT_FOUND, "the paths are /, /health and /metrics");
+        } else if (!exchange.getRequestMethod().equals("GET")) {
+            headers.set("Allow", "GET");
+            sendError(exchange, HttpURLConnection.HTTP_BAD_METHOD, "the console is read-only, and accepts only GET");
+        } else if (!isFromThisHost(exchange)) {
+            sendError(
+                    exchange,
+                    HttpURLConnection.HTTP_FORBIDDEN,
+                    "the console serves only its own host; use an SSH tunnel or a TLS proxy on that host");
+        } else {
+            try {
+                sendPage(exchange);
+            } catch (WharfException error) {
+                sendError(
+                        exchange,
+                        error.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE
+                                ? HttpURLConnection.HTTP_FORBIDDEN
+                                : HttpURLConnection.HTTP_UNAVAILABLE,
+                        error.getMessage());
+            }
+        }
+    }
+
+    private void sendPage(HttpExchange exchange) throws IOException {
+        Optional<Principal> viewer =
+                authenticateViewer(exchange.getRequestHeaders().getFirst("Authorization"));
+        if (viewer.isEmpty()) {
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Wharf\", charset=\"UTF-8\"");
+            sendError(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "log in with the name and password of a role");
+            return;
+        }
+        viewer.get().requireGroupUsage(groupName);
+        String html = ConsolePage.createPage(samples.get(), viewer.get()).renderHtml();
+        MonitoringServer.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/html", html);
+    }
+
+    private Optional<Principal> authenticateViewer(@Nullable String header) {
+        if (header == null || !header.regionMatches(true, 0, BASIC_SCHEME, 0, BASIC_SCHEME.length())) {
+            return Optional.empty();
+        }
+        String token = header.substring(BASIC_SCHEME.length()).strip();
+        if (!BaseEncoding.base64().canDecode(token)) {
+            return Optional.empty();
+        }
+        String[] credentials = new String(BaseEncoding.base64().decode(token), StandardCharsets.UTF_8).split(":", 2);
+        return credentials.length == 2 ? engine.authenticateUser(credentials[0], credentials[1]) : Optional.empty();
+    }
+
+    private static boolean isFromThisHost(HttpExchange exchange) {
+        var clientAddress = exchange.getRemoteAddress().getAddress();
+        return clientAddress.isLoopbackAddress()
+                || clientAddress.equals(exchange.getLocalAddress().getAddress());
+    }
+
+    private static void sendError(HttpExchange exchange, int status, @Nullable String message) throws IOException {
+        MonitoringServer.sendResponse(exchange, status, "text/plain", message + "\n");
+    }
+}

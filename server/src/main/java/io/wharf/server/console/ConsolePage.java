@@ -1,0 +1,107 @@
+package io.wharf.server.console;
+
+import com.google.common.io.Resources;
+import com.samskivert.mustache.Mustache;
+import com.samskivert.mustache.Template;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.engine.access.Principal;
+import io.wharf.engine.api.RunningStatement;
+import io.wharf.server.node.NodeState;
+import io.wharf.store.StorageNodeStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The values of the console's template, which escapes all of them. */
+record ConsolePage(
+        String userName,
+        Instant time,
+        int minuteCount,
+        List<GroupPanel> groups,
+        List<DatabaseRow> databases,
+        List<StorageRow> storageNodes,
+        List<StatementRow> statements) {
+    private static final Template TEMPLATE = compileTemplate();
+
+    record DatabaseRow(DatabaseRecord database, NodeState ownerState) {}
+
+    record StorageRow(int index, NodeState state, String freeSpace, String excludedNodes) {}
+
+    record StatementRow(String nodeId, RunningStatement statement, String elapsedTime) {}
+
+    /** The page has only the statements that {@code viewer} may also see in {@code pg_stat_activity}. */
+    static ConsolePage createPage(ClusterSample sample, Principal viewer) {
+        int windowCount = sample.reports().values().stream()
+                .mapToInt(report -> report.windows().size())
+                .reduce(1, Math::max);
+        int minuteCount = Math.ceilDiv(windowCount, GroupPanel.WINDOWS_PER_MINUTE);
+        Map<String, List<String>> nodeIdsByGroup = sample.topology().nodes().values().stream()
+                .sorted(Comparator.comparing(NodeRecord::getNodeId))
+                .collect(Collectors.groupingBy(
+                        NodeRecord::getGroupName,
+                        TreeMap::new,
+                        Collectors.mapping(NodeRecord::getNodeId, Collectors.toList())));
+        return new ConsolePage(
+                viewer.getRoleName(),
+                sample.time().truncatedTo(ChronoUnit.SECONDS),
+                minuteCount,
+                nodeIdsByGroup.entrySet().stream()
+                        .map(group -> GroupPanel.createPanel(
+                                group.getKey(), group.getValue(), sample, minuteCount * GroupPanel.WINDOWS_PER_MINUTE))
+                        .toList(),
+                sample.topology().getLiveDatabases().stream()
+                        .sorted(Comparator.comparing(DatabaseRecord::name))
+                        .map(database -> new DatabaseRow(
+                                database, sample.getNodeState(database.lease().nodeId())))
+                        .toList(),
+                IntStream.range(0, sample.storageNodes().size())
+                        .mapToObj(index -> sample.storageNodes()
+                                .get(index)
+                                .map(status -> describeStorageNode(index, status))
+                                .orElseGet(() -> new StorageRow(index, NodeState.UNRESPONSIVE, "", "")))
+                        .toList(),
+                listStatements(sample, viewer));
+    }
+
+    String renderHtml() {
+        return TEMPLATE.execute(this);
+    }
+
+    private static StorageRow describeStorageNode(int index, StorageNodeStatus status) {
+        return new StorageRow(
+                index,
+                NodeState.convertStorageState(status.state()),
+                GroupPanel.formatNumber(status.usableBytes() / 1e9) + " GB",
+                status.excludedNodes().stream().map(peer -> "storage-" + peer).collect(Collectors.joining(", ")));
+    }
+
+    private static List<StatementRow> listStatements(ClusterSample sample, Principal viewer) {
+        return sample.reports().entrySet().stream()
+                .flatMap(report -> report.getValue().statements().stream()
+                        .filter(statement -> viewer.actsAs(statement.userName()))
+                        .map(statement -> new StatementRow(report.getKey(), statement, GroupPanel.formatLatency((double)
+                                statement.elapsedMillis()))))
+                .sorted(Comparator.comparingLong(row -> -row.statement().elapsedMillis()))
+                .limit(ActivityRecorder.MAX_STATEMENT_COUNT)
+                .toList();
+    }
+
+    private static Template compileTemplate() {
+        try {
+            return Mustache.compiler()
+                    .compile(Resources.toString(
+                            Resources.getResource(ConsolePage.class, "console.html"), StandardCharsets.UTF_8));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

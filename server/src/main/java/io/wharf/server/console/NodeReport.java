@@ -1,0 +1,33 @@
+package io.wharf.server.console;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import io.wharf.engine.api.RunningStatement;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * What a compute node tells the node that renders the console.
+ *
+ * @param windows the counts of consecutive windows of {@link ActivityRecorder#WINDOW}, the newest first
+ */
+record NodeReport(int sessionCount, List<StatementCounts> windows, List<RunningStatement> statements) {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    static NodeReport parseReport(ByteString payload) {
+        try {
+            return JSON.readValue(payload.newInput(), NodeReport.class);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    ByteString encodeReport() {
+        try {
+            return ByteString.copyFrom(JSON.writeValueAsBytes(this));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.server.console;
+
+import org.jspecify.annotations.NullMarked;
