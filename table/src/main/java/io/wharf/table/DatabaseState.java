@@ -138,6 +138,20 @@ public final class DatabaseState implements DatabaseSnapshot {
         return ChangedKeys.findChangedKeys(older.getTableState(tableId), getTableState(tableId));
     }
 
+    /**
+     * Returns a snapshot whose table has only the segments with rows that were added since {@code older}. They hold the
+     * live rows of all the keys of {@link #findChangedKeys}, so a query of those keys need not read the others.
+     */
+    public DatabaseSnapshot selectAddedSegments(DatabaseState older, long tableId) {
+        TableState table = getTableState(tableId);
+        SegmentTree added = SegmentTree.EMPTY;
+        for (TableSegment segment :
+                table.listSegmentsAddedSince(older.getTableState(tableId).getCounters())) {
+            added = added.putSegment(segment);
+        }
+        return withTable(table.withTree(added));
+    }
+
     private void addNewFiles(long tableId, List<SegmentRecord> records, List<NewFiles> newFiles) {
         TableState table = tables.get(tableId);
         if (table != null && !records.isEmpty()) {

@@ -8,6 +8,7 @@ import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.command.Write;
+import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import java.time.Duration;
@@ -28,6 +29,9 @@ final class KeyRecomputation {
     /** A slower restricted query leaves too little of the owner's 50 ms reservation for the rest of a round. */
     private static final Duration MAX_QUERY_DURATION = Duration.ofMillis(15);
 
+    /** This many changed keys mean that the table is busy, so that more rounds will follow. */
+    private static final int MIN_INDEXED_KEY_COUNT = 1000;
+
     private final Write write;
     private final Set<Long> readTableIds;
     private final StatementScope scope;
@@ -38,7 +42,7 @@ final class KeyRecomputation {
     private SourceIndex.@Nullable Restriction restriction;
 
     private @Nullable SourceIndex sourceIndex;
-    private int slowQueryCount;
+    private boolean hadSlowQuery;
 
     KeyRecomputation(
             Write write,
@@ -75,26 +79,27 @@ final class KeyRecomputation {
         if (keys.rowCount() == 0) {
             return new Result(discard.workspace(), 0);
         }
-        indexSlowSource(newer);
+        indexSourceIfNeeded(newer, keys.rowCount());
+        DatabaseSnapshot snapshot = newer.selectAddedSegments(base, tableId);
         reservation.resetUsage();
         long startNanos = System.nanoTime();
         try (ChangeApplier applier = new ChangeApplier(write, discard.workspace(), reservation, scope)) {
             applier.applyChanges(
                     sourceIndex != null
-                            ? sourceIndex.computeChanges(keys, newer, scope)
+                            ? sourceIndex.computeChanges(keys, snapshot, scope)
                             : restrictedQuery.execute(
-                                    scope.createContext(newer, Map.of(Write.RESTRICTED_KEYS_NAME, List.of(keys)))));
-            slowQueryCount += System.nanoTime() - startNanos > MAX_QUERY_DURATION.toNanos() ? 1 : 0;
+                                    scope.createContext(snapshot, Map.of(Write.RESTRICTED_KEYS_NAME, List.of(keys)))));
+            hadSlowQuery |= System.nanoTime() - startNanos > MAX_QUERY_DURATION.toNanos();
             return new Result(applier.finishChanges(), applier.getRowCount() - discard.discardedKeyCount());
         } finally {
             reservation.finishRun();
         }
     }
 
-    /** The executor can usually look up a table by key, though its first query is slow while it loads the index. */
-    private void indexSlowSource(DatabaseState state) {
+    /** After few changes, one restricted query is cheaper than the index, and may be the only one. */
+    private void indexSourceIfNeeded(DatabaseState state, int changedKeyCount) {
         SourceIndex.Restriction candidate = restriction;
-        if (candidate == null || slowQueryCount < (candidate.readsTableDirectly() ? 2 : 1)) {
+        if (candidate == null || (!hadSlowQuery && changedKeyCount < MIN_INDEXED_KEY_COUNT)) {
             return;
         }
         restriction = null;

@@ -1,9 +1,11 @@
 package io.wharf.engine.write;
 
+import io.wharf.data.SqlType;
 import io.wharf.data.Values;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.data.vector.VectorBuilder;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
@@ -15,50 +17,67 @@ import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DatabaseSnapshot;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The source rows of a bulk statement in memory, indexed by target key. It replaces a source that the executor cannot
- * look up by key, such as a subquery, so that recomputing a few keys does not evaluate the whole source again.
+ * The source rows of a bulk statement in memory, in a chained hash table by target key, so that recomputing a few keys does
+ * not evaluate the whole source again.
  */
 final class SourceIndex {
     private static final String INPUT_NAME = "indexed_source";
+    private static final long INDEX_BYTES_PER_ROW = 4L * Integer.BYTES;
 
     /** The part of a {@link Write#keyRestricted} plan that keeps the rows of {@code source} with the given keys. */
     record Restriction(Plan.Filter filter, List<Expression> keys) {
         Plan source() {
             return filter.input();
         }
-
-        boolean readsTableDirectly() {
-            Plan node = source();
-            while (node instanceof Plan.Project || node instanceof Plan.Filter) {
-                node = Plans.getInputs(node).getFirst();
-            }
-            return node instanceof Plan.TableScan;
-        }
     }
 
-    private final RowBatch rows;
-    /** For each row, its key hash in the upper half and its index in the lower half. Sorted. */
-    private final long[] entries;
+    /** Each has the columns of {@code sourceTypes}, and then the key. Rows are numbered consecutively over the batches. */
+    private final List<RowBatch> batches;
+
+    private final List<SqlType> sourceTypes;
+    private final int[] firstRowNumbers;
+    private final int[] hashes;
+    /** For each bucket, the number of its last row plus 1, or 0. */
+    private final int[] buckets;
+    /** For each row, the number of the previous row of its bucket plus 1, or 0. */
+    private final int[] links;
 
     private final PreparedQuery query;
 
-    private SourceIndex(RowBatch rowsWithKeys, int keyCount, PreparedQuery query) {
-        int columnCount = rowsWithKeys.columns().size() - keyCount;
-        List<ColumnVector> keys = rowsWithKeys.columns().subList(columnCount, columnCount + keyCount);
-        this.rows = new RowBatch(rowsWithKeys.columns().subList(0, columnCount), rowsWithKeys.rowCount());
-        this.entries = new long[rows.rowCount()];
-        Arrays.setAll(entries, rowIndex -> (long) hashKey(keys, rowIndex) << Integer.SIZE | rowIndex);
-        Arrays.sort(entries);
+    private SourceIndex(List<RowBatch> batches, List<SqlType> sourceTypes, PreparedQuery query) {
+        this.batches = batches;
+        this.sourceTypes = sourceTypes;
         this.query = query;
+        firstRowNumbers = new int[batches.size()];
+        hashes = new int[batches.stream().mapToInt(RowBatch::rowCount).sum()];
+        links = new int[hashes.length];
+        buckets = new int[HashCommon.nextPowerOfTwo(Math.max(1, hashes.length))];
+        int rowNumber = 0;
+        for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
+            RowBatch batch = batches.get(batchIndex);
+            List<ColumnVector> keys =
+                    batch.columns().subList(sourceTypes.size(), batch.columns().size());
+            firstRowNumbers[batchIndex] = rowNumber;
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                hashes[rowNumber++] = hashKey(keys, rowIndex);
+            }
+        }
+        for (int row = 0; row < hashes.length; row++) {
+            int bucket = hashes[row] & (buckets.length - 1);
+            links[row] = buckets[bucket];
+            buckets[bucket] = row + 1;
+        }
     }
 
     /** Returns the restriction of a source that can run by itself and does not read the target, or null. */
@@ -93,8 +112,10 @@ final class SourceIndex {
         List<RowBatch> batches = new ArrayList<>();
         try (RowStream stream = executor.prepareQuery(keyedSource).execute(context)) {
             for (RowBatch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
-                reservation.addRetainedRows(batch.getSizeBytes() + (long) Long.BYTES * batch.rowCount());
-                batches.add(batch);
+                reservation.addRetainedRows(batch.getSizeBytes() + INDEX_BYTES_PER_ROW * batch.rowCount());
+                if (batch.rowCount() > 0) {
+                    batches.add(batch);
+                }
             }
         }
         Plan indexedPlan = Plans.rewrite(
@@ -104,28 +125,54 @@ final class SourceIndex {
                                 new Plan.InputRelation(INPUT_NAME, outputs),
                                 restriction.filter().condition())
                         : node);
-        return new SourceIndex(
-                RowBatch.concatenate(keyedSource.getOutputTypes(), batches),
-                restriction.keys().size(),
-                executor.prepareQuery(indexedPlan));
+        return new SourceIndex(batches, restriction.source().getOutputTypes(), executor.prepareQuery(indexedPlan));
     }
 
     /** Runs the restricted query on the source rows whose key hash is that of one of {@code keys}. */
     RowStream computeChanges(RowBatch keys, DatabaseSnapshot snapshot, StatementScope scope) {
-        BitSet matches = new BitSet();
+        IntSortedSet rowNumbers = new IntAVLTreeSet();
+        IntArrayList keyIndexes = new IntArrayList();
         for (int keyIndex = 0; keyIndex < keys.rowCount(); keyIndex++) {
             int hash = hashKey(keys.columns(), keyIndex);
-            int found = Arrays.binarySearch(entries, (long) hash << Integer.SIZE);
-            for (int index = found < 0 ? -found - 1 : found;
-                    index < entries.length && entries[index] >> Integer.SIZE == hash;
-                    index++) {
-                matches.set((int) entries[index]);
+            boolean found = false;
+            for (int link = buckets[hash & (buckets.length - 1)]; link != 0; link = links[link - 1]) {
+                if (hashes[link - 1] == hash) {
+                    rowNumbers.add(link - 1);
+                    found = true;
+                }
+            }
+            if (found) {
+                keyIndexes.add(keyIndex);
             }
         }
-        int[] rowIndexes = matches.stream().toArray();
-        RowBatch sourceRows = rows.gather(rowIndexes, rowIndexes.length);
+        if (keyIndexes.isEmpty()) {
+            return RowStream.of(List.of());
+        }
+        RowBatch foundKeys = keys.gather(keyIndexes.elements(), keyIndexes.size());
         return query.execute(scope.createContext(
-                snapshot, Map.of(Write.RESTRICTED_KEYS_NAME, List.of(keys), INPUT_NAME, List.of(sourceRows))));
+                snapshot,
+                Map.of(
+                        Write.RESTRICTED_KEYS_NAME,
+                        List.of(foundKeys),
+                        INPUT_NAME,
+                        List.of(gatherRows(rowNumbers.toIntArray())))));
+    }
+
+    private RowBatch gatherRows(int[] rowNumbers) {
+        List<VectorBuilder> builders = sourceTypes.stream()
+                .map(type -> new VectorBuilder(type, rowNumbers.length))
+                .toList();
+        for (int rowNumber : rowNumbers) {
+            int found = Arrays.binarySearch(firstRowNumbers, rowNumber);
+            int batchIndex = found < 0 ? -found - 2 : found;
+            for (int columnIndex = 0; columnIndex < builders.size(); columnIndex++) {
+                builders.get(columnIndex)
+                        .appendFrom(
+                                batches.get(batchIndex).getColumn(columnIndex),
+                                rowNumber - firstRowNumbers[batchIndex]);
+            }
+        }
+        return new RowBatch(builders.stream().map(VectorBuilder::build).toList(), rowNumbers.length);
     }
 
     private static boolean isSelfContained(Plan.Filter filter, long targetTableId) {
@@ -142,8 +189,8 @@ final class SourceIndex {
         int hash = 0;
         for (ColumnVector key : keys) {
             Object value = key.getValue(rowIndex);
-            hash = HashCommon.mix(hash)
-                    + (value == null ? 0 : Values.normalizeValue(value).hashCode());
+            hash = HashCommon.mix(
+                    hash + (value == null ? 0 : Values.normalizeValue(value).hashCode()));
         }
         return hash;
     }
