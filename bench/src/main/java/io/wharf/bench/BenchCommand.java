@@ -1,5 +1,6 @@
 package io.wharf.bench;
 
+import io.wharf.bench.faults.FaultsCommand;
 import io.wharf.bench.mixed.MixedCommand;
 import io.wharf.bench.overload.OverloadCommand;
 import io.wharf.bench.tpch.TpchCommand;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
             CommitsCommand.class,
             CopyCommand.class,
             TpchCommand.class,
-            OverloadCommand.class
+            OverloadCommand.class,
+            FaultsCommand.class
         })
 public final class BenchCommand {}

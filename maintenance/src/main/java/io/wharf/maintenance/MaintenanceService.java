@@ -31,7 +31,8 @@ public final class MaintenanceService implements AutoCloseable {
 
     private static final Duration COMPACTION_INTERVAL = Duration.ofMillis(100);
     private static final Duration VERSION_READ_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(10);
+    private static final long MIN_COLLECTION_INTERVAL_SECONDS = 1;
+    private static final long MAX_COLLECTION_INTERVAL_SECONDS = 10;
 
     private final CommitService commitService;
     private final Compactor compactor;
@@ -55,7 +56,9 @@ public final class MaintenanceService implements AutoCloseable {
     public static MaintenanceService start(CommitService commitService, Duration retention) {
         MaintenanceService service = new MaintenanceService(commitService, retention);
         service.repeatTask("compaction", service::scheduleCompaction, COMPACTION_INTERVAL);
-        service.repeatTask("garbage collection", service::collectGarbage, COLLECTION_INTERVAL);
+        long collectionSeconds =
+                Math.clamp(retention.toSeconds(), MIN_COLLECTION_INTERVAL_SECONDS, MAX_COLLECTION_INTERVAL_SECONDS);
+        service.repeatTask("garbage collection", service::collectGarbage, Duration.ofSeconds(collectionSeconds));
         return service;
     }
 

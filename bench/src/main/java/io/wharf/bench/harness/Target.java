@@ -70,6 +70,13 @@ public final class Target {
         return postgres ? "PostgreSQL" : "Wharf";
     }
 
+    /** Returns the groups that have a node. */
+    public List<Group> listGroups() {
+        return Stream.of(Group.values())
+                .filter(group -> !addresses.getOrDefault(group, List.of()).isEmpty())
+                .toList();
+    }
+
     /** Connects to the group's nodes in turn. */
     public Connection connect(Group group, String database) throws SQLException {
         List<String> groupAddresses = addresses.getOrDefault(group, List.of());

@@ -132,7 +132,12 @@ public abstract class WorkloadCommand implements Callable<Integer> {
         return run.findings().isClean() ? 0 : 1;
     }
 
-    private CommandSpec getSpec() {
+    /** Returns the value of {@code --dir}. */
+    protected final @Nullable Path getClusterDirectory() {
+        return targetOptions.clusterDirectory;
+    }
+
+    protected final CommandSpec getSpec() {
         return Objects.requireNonNull(spec);
     }
 }

@@ -6,18 +6,25 @@ import io.wharf.server.local.LocalNode;
 import io.wharf.server.local.StatusReport;
 import io.wharf.server.node.ComputeNode;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code wharf cluster}. */
 @Command(name = "cluster", description = "Manages a cluster on this machine.")
 final class ClusterCommand {
+    @Spec
+    private @Nullable CommandSpec spec;
+
     @Command(name = "start", description = "Creates or reopens a cluster, and returns when it is ready.")
     void startCluster(
             @Mixin ClusterOption cluster,
@@ -37,9 +44,12 @@ final class ClusterCommand {
                     Path configurationFile)
             throws IOException {
         cluster.getCluster().startCluster(basePort, configurationFile);
-        System.out.println("The cluster is ready.");
+        getOutput().println("The cluster is ready.");
         printConnectionCommands(
-                cluster.getDirectory(), cluster.getDirectory().readLayout().nodes(), ComputeNode.INITIAL_DATABASE);
+                getOutput(),
+                cluster.getDirectory(),
+                cluster.getDirectory().readLayout().nodes(),
+                ComputeNode.INITIAL_DATABASE);
     }
 
     @Command(name = "status", description = "Shows the nodes and the owner of each database.")
@@ -48,19 +58,19 @@ final class ClusterCommand {
             @Option(names = "--json", description = "Print JSON, which includes the password.") boolean json)
             throws IOException, InterruptedException, ExecutionException {
         StatusReport report = StatusReport.readReport(cluster.getDirectory());
-        System.out.println(json ? report.formatJson() : report.formatText());
+        getOutput().println(json ? report.formatJson() : report.formatText());
     }
 
     @Command(name = "start-node", description = "Starts a stopped or killed node.")
     void startNode(@Mixin ClusterOption cluster, @Parameters(paramLabel = "NODE_ID") String nodeId) throws IOException {
         cluster.getCluster().startNode(nodeId);
-        System.out.println("Node " + nodeId + " is running.");
+        getOutput().println("Node " + nodeId + " is running.");
     }
 
     @Command(name = "stop", description = "Stops all nodes. The data stays.")
     void stopCluster(@Mixin ClusterOption cluster) throws IOException {
         cluster.getCluster().stopCluster();
-        System.out.println("The cluster is stopped.");
+        getOutput().println("The cluster is stopped.");
     }
 
     @Command(name = "add-group", description = "Adds a compute group to the running cluster.")
@@ -70,6 +80,7 @@ final class ClusterCommand {
             @Option(names = "--nodes", paramLabel = "N", defaultValue = "1", description = "Default: 1.") int nodeCount)
             throws IOException {
         printConnectionCommands(
+                getOutput(),
                 cluster.getDirectory(),
                 cluster.getCluster().addNodes(groupName, nodeCount, true),
                 ComputeNode.INITIAL_DATABASE);
@@ -78,6 +89,7 @@ final class ClusterCommand {
     @Command(name = "add-node", description = "Adds a node to a compute group.")
     void addNode(@Mixin ClusterOption cluster, @Parameters(paramLabel = "GROUP") String groupName) throws IOException {
         printConnectionCommands(
+                getOutput(),
                 cluster.getDirectory(),
                 cluster.getCluster().addNodes(groupName, 1, false),
                 ComputeNode.INITIAL_DATABASE);
@@ -87,15 +99,16 @@ final class ClusterCommand {
     void removeNode(@Mixin ClusterOption cluster, @Parameters(paramLabel = "NODE_ID") String nodeId)
             throws IOException {
         cluster.getCluster().removeNode(nodeId);
-        System.out.println("Node " + nodeId + " is removed.");
+        getOutput().println("Node " + nodeId + " is removed.");
     }
 
-    static void printConnectionCommands(ClusterDirectory directory, List<LocalNode> nodes, String databaseName) {
-        System.out.println("Connect with:");
-        System.out.println("  export PGPASSWORD=$(cat '" + directory.getPasswordFile() + "')");
+    static void printConnectionCommands(
+            PrintWriter output, ClusterDirectory directory, List<LocalNode> nodes, String databaseName) {
+        output.println("Connect with:");
+        output.println("  export PGPASSWORD=$(cat '" + directory.getPasswordFile() + "')");
         for (LocalNode node : nodes) {
             if (!node.isStorage()) {
-                System.out.printf(
+                output.printf(
                         "  psql -h %s -p %d -U %s %s    # %s%n",
                         node.host(), node.sqlPort(), ComputeNode.ADMIN_USER, databaseName, node.id());
             }
@@ -105,5 +118,9 @@ final class ClusterCommand {
                 .findFirst()
                 .ifPresent(node -> System.out.printf(
                         "The web console, with the same login: http://%s:%d/%n", node.host(), node.httpPort()));
+    }
+
+    private PrintWriter getOutput() {
+        return Objects.requireNonNull(spec).commandLine().getOut();
     }
 }

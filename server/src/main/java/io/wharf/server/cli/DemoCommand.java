@@ -4,6 +4,8 @@ import io.wharf.bench.BenchCommand;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.local.LocalCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -76,7 +78,10 @@ final class DemoCommand implements Callable<Integer> {
         } else {
             System.out.println("The cluster is still running, and the job's tables are in the database bench_mixed.");
             ClusterCommand.printConnectionCommands(
-                    directory, directory.readLayout().nodes(), "bench_mixed");
+                    new PrintWriter(System.out, true, Charset.defaultCharset()),
+                    directory,
+                    directory.readLayout().nodes(),
+                    "bench_mixed");
             System.out.println("Stop it with:\n  " + stopCommand);
         }
         return exitCode;

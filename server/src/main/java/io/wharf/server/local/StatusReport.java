@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -66,6 +67,7 @@ public record StatusReport(
                                     () -> MonitoringServer.probeState(node.host(), node.httpPort()), threads));
         }
         ClusterStatus status = new ClusterStatus(List.of(), List.of());
+        Set<Integer> excludedNodes = Set.of();
         String databasesError = "no storage majority is available";
         if (nodes.stream()
                                 .filter(entry -> entry.node.isStorage() && entry.pid == null)
@@ -73,10 +75,13 @@ public record StatusReport(
                         * 2
                 < Configuration.STORAGE_NODE_COUNT) {
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
+                Future<Set<Integer>> exclusions =
+                        CompletableFuture.supplyAsync(connection::fetchExcludedNodes, threads);
                 status = CompletableFuture.supplyAsync(
                                 () -> ClusterStatus.readStatus(new Catalog(connection.getStore())), threads)
                         .get(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
                 databasesError = null;
+                excludedNodes = exclusions.get();
             } catch (TimeoutException | ExecutionException exception) {
                 databasesError =
                         "storage did not answer: " + Objects.requireNonNullElse(exception.getCause(), exception);
@@ -84,12 +89,16 @@ public record StatusReport(
         }
         for (int index = 0; index < nodes.size(); index++) {
             NodeEntry entry = nodes.get(index);
+            NodeState state = states.get(index).get();
+            // A resumed storage node considers itself up until it learns that its peers excluded it.
+            boolean excluded =
+                    state == NodeState.UP && entry.node.isStorage() && excludedNodes.contains(entry.node.parseIndex());
             nodes.set(
                     index,
                     new NodeEntry(
                             entry.node,
                             entry.pid,
-                            states.get(index).get(),
+                            excluded ? NodeState.RECOVERING : state,
                             findCommitRequestBytes(status, entry.node)));
         }
         return new StatusReport(

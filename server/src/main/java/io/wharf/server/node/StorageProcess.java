@@ -28,6 +28,10 @@ public record StorageProcess(Configuration configuration, int index, Path direct
                 runtime.addService(StorageNode.startNode(createNodeConfig().withTrustDisk(trustDisk), transport));
         Gauge.builder("wharf.storage.usable.bytes", () -> node.getStatus().usableBytes())
                 .register(runtime.getMeterRegistry());
+        Gauge.builder(
+                        "wharf.storage.excluded.nodes",
+                        () -> node.getStatus().excludedNodes().size())
+                .register(runtime.getMeterRegistry());
         FunctionCounter.builder("wharf.storage.requests", node, source ->
                         (double) source.getStatus().getCounter("client_requests"))
                 .register(runtime.getMeterRegistry());

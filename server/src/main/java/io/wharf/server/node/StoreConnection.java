@@ -14,14 +14,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A client of the object store that a configuration names. */
 public final class StoreConnection implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreConnection.class);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration WAIT_REPORT_PERIOD = Duration.ofSeconds(10);
 
     private final RpcTransport transport;
@@ -78,6 +83,18 @@ public final class StoreConnection implements AutoCloseable {
 
     public ObjectStore getStore() {
         return store;
+    }
+
+    /** Returns the indexes of the storage nodes that a peer has excluded, among the peers that answer in time. */
+    public Set<Integer> fetchExcludedNodes() {
+        if (!(store instanceof ReplicatedObjectStore replicatedStore)) {
+            return Set.of();
+        }
+        return IntStream.range(0, Configuration.STORAGE_NODE_COUNT)
+                .mapToObj(index -> replicatedStore.fetchNodeStatus(index, STATUS_TIMEOUT))
+                .flatMap(Optional::stream)
+                .flatMap(status -> status.excludedNodes().stream())
+                .collect(Collectors.toSet());
     }
 
     RpcTransport getTransport() {

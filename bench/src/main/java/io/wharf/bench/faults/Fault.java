@@ -1,0 +1,21 @@
+package io.wharf.bench.faults;
+
+import io.wharf.bench.harness.Group;
+import java.util.List;
+
+/**
+ * A fault that was injected.
+ *
+ * @param interval from the injection until all nodes are up again
+ */
+record Fault(FaultKind kind, List<LocalNodes.Node> nodes, Interval interval) {
+    /** Returns whether Wharf makes no promise of availability during the fault. */
+    boolean losesStorageMajority() {
+        return nodes.stream().filter(LocalNodes.Node::isStorage).count() > 1;
+    }
+
+    boolean hitsGroup(Group group) {
+        return losesStorageMajority()
+                || nodes.stream().anyMatch(node -> node.group().equals(group.getName()));
+    }
+}

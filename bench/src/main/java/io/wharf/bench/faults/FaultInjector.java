@@ -1,0 +1,140 @@
+package io.wharf.bench.faults;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.wharf.bench.faults.LocalNodes.Node;
+import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Run;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/** Injects one fault at a time into a local cluster, and repairs it. Each starts from a healthy cluster. */
+final class FaultInjector {
+    private static final Duration MAJORITY_PAUSE = Duration.ofSeconds(19);
+    private static final long MIN_FAULT_MILLIS = 500;
+    /** Long enough for the eviction of a compute node and the exclusion of a storage node. */
+    private static final long MAX_FAULT_MILLIS = 7_000;
+
+    private final Run run;
+    private final LocalNodes cluster;
+    private final String database;
+    private final Random random;
+
+    /** The "owner" is that of {@code database}. */
+    FaultInjector(Run run, LocalNodes cluster, String database) {
+        this.run = run;
+        this.cluster = cluster;
+        this.database = database;
+        this.random = new Random(run.seed());
+    }
+
+    /** Goes through {@code kinds} in random order, again and again, and adds each fault to {@code faults}. */
+    void injectFaults(List<FaultKind> kinds, int faultCount, List<Fault> faults) throws IOException {
+        List<FaultKind> remainingKinds = new ArrayList<>();
+        try {
+            while (faults.size() < faultCount) {
+                if (remainingKinds.isEmpty()) {
+                    remainingKinds.addAll(kinds);
+                    Collections.shuffle(remainingKinds, random);
+                }
+                FaultKind kind = remainingKinds.removeLast();
+                Clock.sleep(Duration.ofMillis(random.nextLong(1_000, 3_000)));
+                List<Node> nodes = chooseNodes(kind, cluster.awaitHealthyCluster());
+                run.printProgress("Fault %d: %s of %s"
+                        .formatted(
+                                faults.size() + 1,
+                                kind,
+                                nodes.stream().map(Node::id).toList()));
+                long startTime = Clock.getNanos();
+                try {
+                    injectFault(kind, nodes, Duration.ofMillis(random.nextLong(MIN_FAULT_MILLIS, MAX_FAULT_MILLIS)));
+                    cluster.awaitHealthyCluster();
+                } finally {
+                    faults.add(new Fault(kind, nodes, new Interval(startTime, Clock.getNanos())));
+                }
+            }
+        } finally {
+            for (Node node : faults.stream()
+                    .flatMap(fault -> fault.nodes().stream())
+                    .filter(Node::isStorage)
+                    .toList()) {
+                deleteDirectory(getCopyDirectory(node));
+            }
+        }
+    }
+
+    private List<Node> chooseNodes(FaultKind kind, LocalNodes.Status status) {
+        List<Node> nodes = new ArrayList<>(status.nodes());
+        Collections.shuffle(nodes, random);
+        List<Node> storage = nodes.stream().filter(Node::isStorage).toList();
+        List<Node> compute = nodes.stream().filter(node -> !node.isStorage()).toList();
+        Node owner = compute.stream()
+                .filter(node -> node.id().equals(status.ownerIds().get(database)))
+                .findFirst()
+                .orElseThrow();
+        return switch (kind) {
+            case KILL_OWNER, PAUSE_OWNER, STOP_OWNER -> List.of(owner);
+            case KILL_COMPUTE, PAUSE_COMPUTE -> compute.subList(0, 1);
+            case KILL_STORAGE, PAUSE_STORAGE, EMPTY_STORAGE, ROLL_BACK_STORAGE -> storage.subList(0, 1);
+            case KILL_OWNER_AND_STORAGE -> List.of(owner, storage.getFirst());
+            case PAUSE_STORAGE_MAJORITY -> storage.subList(0, 2);
+            case KILL_ALL -> nodes;
+        };
+    }
+
+    private void injectFault(FaultKind kind, List<Node> nodes, Duration duration) throws IOException {
+        switch (kind) {
+            case PAUSE_OWNER, PAUSE_COMPUTE, PAUSE_STORAGE, PAUSE_STORAGE_MAJORITY -> {
+                cluster.sendSignal("STOP", nodes);
+                Clock.sleep(kind == FaultKind.PAUSE_STORAGE_MAJORITY ? MAJORITY_PAUSE : duration);
+                cluster.sendSignal("CONT", nodes);
+                return;
+            }
+            case STOP_OWNER -> cluster.endNodes("TERM", nodes);
+            case KILL_OWNER, KILL_COMPUTE, KILL_STORAGE, KILL_OWNER_AND_STORAGE, KILL_ALL ->
+                cluster.endNodes("KILL", nodes);
+            case EMPTY_STORAGE -> {
+                cluster.endNodes("KILL", nodes);
+                deleteDirectory(cluster.getDataDirectory(nodes.getFirst()));
+            }
+            case ROLL_BACK_STORAGE -> rollBackDirectory(nodes.getFirst());
+        }
+        Clock.sleep(duration);
+        cluster.startNodes();
+    }
+
+    /** The replaced directory becomes the copy, so that the node's next rollback goes further back. */
+    private void rollBackDirectory(Node node) throws IOException {
+        Path data = cluster.getDataDirectory(node);
+        Path copy = getCopyDirectory(node);
+        if (!Files.exists(copy)) {
+            cluster.sendSignal("STOP", List.of(node));
+            try {
+                LocalNodes.runProgram("cp", "-a", "--", data.toString(), copy.toString());
+            } finally {
+                cluster.sendSignal("CONT", List.of(node));
+            }
+            Clock.sleep(Duration.ofSeconds(2));
+        }
+        cluster.endNodes("KILL", List.of(node));
+        Path replaced = Files.move(data, data.resolveSibling("data.replaced"));
+        Files.move(copy, data);
+        Files.move(replaced, copy);
+    }
+
+    private Path getCopyDirectory(Node node) {
+        return cluster.getDataDirectory(node).resolveSibling("data.old");
+    }
+
+    private static void deleteDirectory(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package io.wharf.bench.faults;
+
+/** The faults that a run can inject. "Compute" and "storage" mean a random node of that role. */
+enum FaultKind {
+    KILL_OWNER,
+    PAUSE_OWNER,
+    /** SIGTERM, on which the owner hands its databases over. */
+    STOP_OWNER,
+    KILL_COMPUTE,
+    PAUSE_COMPUTE,
+    KILL_STORAGE,
+    PAUSE_STORAGE,
+    /** A restart with an empty directory. */
+    EMPTY_STORAGE,
+    /** A restart with an older copy of the directory. */
+    ROLL_BACK_STORAGE,
+    KILL_OWNER_AND_STORAGE,
+    /** A pause that is long enough for commits to end in 40003. */
+    PAUSE_STORAGE_MAJORITY,
+    KILL_ALL
+}

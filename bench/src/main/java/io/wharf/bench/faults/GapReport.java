@@ -1,0 +1,66 @@
+package io.wharf.bench.faults;
+
+import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Report;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+
+/** Adds the gaps in service to a report. Each figure is that of the worst database. */
+record GapReport(List<AvailabilityChecker> databases, Report report) {
+    private static final Duration MIN_REPORTED_GAP = Duration.ofMillis(500);
+
+    private record Gaps(double writeGapMillis, double readGapMillis) {}
+
+    /** Adds one row for each fault. */
+    void reportFaults(List<Fault> faults) {
+        for (int index = 0; index < faults.size(); index++) {
+            Fault fault = faults.get(index);
+            report.addRow("faults", (index + 1) + " " + fault.kind(), measureGaps(fault.interval()));
+        }
+    }
+
+    /** Adds one row, named by its time in UTC, for each period in which some database accepted no write. */
+    void reportStalls() {
+        Instant origin = Instant.now().minusNanos(Clock.getNanos());
+        List<Interval> stalls = new ArrayList<>();
+        databases.stream()
+                .flatMap(database -> database.getWriteGaps().stream())
+                .filter(gap -> gap.getNanos() >= MIN_REPORTED_GAP.toNanos())
+                .sorted(Comparator.comparingLong(Interval::startTime))
+                .forEach(gap -> {
+                    Interval first =
+                            !stalls.isEmpty() && stalls.getLast().overlapsInterval(gap) ? stalls.removeLast() : gap;
+                    stalls.add(new Interval(first.startTime(), Math.max(first.endTime(), gap.endTime())));
+                });
+        for (Interval stall : stalls) {
+            report.addRow(
+                    "stalls",
+                    origin.plusNanos(stall.startTime())
+                            .truncatedTo(ChronoUnit.MILLIS)
+                            .toString(),
+                    measureGaps(stall));
+        }
+    }
+
+    private Gaps measureGaps(Interval interval) {
+        return new Gaps(
+                findLongestMillis(AvailabilityChecker::getWriteGaps, interval),
+                findLongestMillis(AvailabilityChecker::getReadGaps, interval));
+    }
+
+    private double findLongestMillis(Function<AvailabilityChecker, List<Interval>> getGaps, Interval interval) {
+        return databases.stream()
+                        .map(getGaps)
+                        .flatMap(List::stream)
+                        .filter(interval::overlapsInterval)
+                        .mapToLong(Interval::getNanos)
+                        .max()
+                        .orElse(0)
+                / 1e6;
+    }
+}

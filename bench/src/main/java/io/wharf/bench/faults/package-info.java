@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.bench.faults;
+
+import org.jspecify.annotations.NullMarked;
