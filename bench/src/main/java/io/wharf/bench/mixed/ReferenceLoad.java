@@ -28,7 +28,7 @@ public final class ReferenceLoad implements AutoCloseable {
         private int connectionCount = 2000;
 
         @Option(names = "--warmup-seconds", description = "How long the load runs before it is measured.")
-        private int warmupSeconds = 10;
+        private int warmupSeconds = 20;
 
         public boolean isValid() {
             return multiple > 0 && connectionCount > 0 && warmupSeconds >= 0;
@@ -62,9 +62,9 @@ public final class ReferenceLoad implements AutoCloseable {
         run.report().addValue("load_multiple", options.multiple);
         run.report().addValue("dashboard_connections", options.connectionCount);
         run.printProgress("Opening %,d dashboard connections".formatted(options.connectionCount));
-        this.ingest = new IngestLoad(run, database, model, hotKeys);
+        this.ingest = new IngestLoad(run, database, model, hotKeys, options.multiple);
         this.dashboards = new DashboardLoad(run, database, model, hotKeys, options.connectionCount);
-        dashboards.prepareStatements(Duration.ofSeconds(2L * options.warmupSeconds));
+        dashboards.prepareStatements(Duration.ofSeconds(options.warmupSeconds));
     }
 
     public DashboardLoad getDashboards() {

@@ -2,6 +2,7 @@ package io.wharf.executor.local;
 
 import com.google.common.base.Suppliers;
 import io.wharf.common.HeapBudget;
+import io.wharf.common.IdleThreads;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
@@ -45,6 +46,7 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
 
     private final QueryExecutor general;
     private final ExecutorService workers;
+    private final ExecutorService idleWorkers;
     private final ColumnCache columns;
     private final SummaryCache summaries;
 
@@ -53,6 +55,10 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
         this.workers = Executors.newFixedThreadPool(
                 settings.workerCount(),
                 Thread.ofPlatform().name("local-executor-", 0).daemon().factory());
+        this.idleWorkers = Executors.newFixedThreadPool(
+                Runtime.getRuntime().availableProcessors(),
+                IdleThreads.wrapFactory(
+                        Thread.ofPlatform().name("local-warming-", 0).daemon().factory()));
         this.columns = new ColumnCache(files, settings.columnCacheBytes(), workers);
         this.summaries = new SummaryCache(settings.summaryCacheBytes(), workers);
     }
@@ -74,13 +80,14 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
 
     @Override
     public void warmFiles(TableDefinition table, List<DataFile> files) {
-        columns.getTable(table.id()).warmFiles(table, files);
+        columns.getTable(table.id()).warmFiles(table, files, idleWorkers);
         general.warmFiles(table, files);
     }
 
     @Override
     public void close() {
         workers.shutdownNow();
+        idleWorkers.shutdownNow();
     }
 
     private record LocalQuery(

@@ -53,6 +53,12 @@ final class CompactionPolicy {
         return chunks;
     }
 
+    /** Returns whether {@code chunks} make a file that one merge brings to about the target size. */
+    boolean isLargeFlush(List<Segment> chunks) {
+        return chunks.stream().mapToLong(chunk -> chunk.data().getRowCount()).sum()
+                >= targetRowCount / MIN_MERGE_FILE_COUNT;
+    }
+
     /**
      * Returns the files of the cheapest merge or, if none is due, the file with the most deleted rows over the limit.
      *

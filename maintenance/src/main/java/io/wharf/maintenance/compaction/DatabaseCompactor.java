@@ -39,6 +39,7 @@ final class DatabaseCompactor {
 
     private static final Logger LOG = LoggerFactory.getLogger(DatabaseCompactor.class);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_FLUSH_DELAY = Duration.ofSeconds(4);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     /** A smaller idle tail stays in memory, where it is faster to read than a tiny file. */
     private static final long MIN_SEALED_BYTES = 1 << 20;
@@ -50,6 +51,8 @@ final class DatabaseCompactor {
         final Set<String> fullObjectKeys = ConcurrentHashMap.newKeySet();
         long tailEndRowId;
         long tailChangeNanos;
+        long sealedFirstRowId = -1;
+        long sealedNanos;
     }
 
     private final Database database;
@@ -103,7 +106,7 @@ final class DatabaseCompactor {
                 inspectOpenChunk(state, tableId, progress, chunk);
             }
         }
-        if (!policy.chooseFlush(segments).isEmpty()) {
+        if (isFlushDue(state, progress, policy.chooseFlush(segments))) {
             startTask(TaskKind.FLUSH, progress, () -> rewriteSegments(tableId, progress, policy::chooseFlush));
         }
         UnaryOperator<List<Segment>> chooseCompaction =
@@ -111,6 +114,22 @@ final class DatabaseCompactor {
         if (!chooseCompaction.apply(segments).isEmpty()) {
             startTask(TaskKind.COMPACT, progress, () -> rewriteSegments(tableId, progress, chooseCompaction));
         }
+    }
+
+    /** Waits briefly for more chunks, since each level of small files costs every reading node another decoding of the rows. */
+    private boolean isFlushDue(DatabaseState state, TableProgress progress, List<Segment> chunks) {
+        if (chunks.isEmpty()) {
+            return false;
+        }
+        workPending = true;
+        long firstRowId = chunks.getFirst().data().getFirstRowId();
+        if (firstRowId != progress.sealedFirstRowId) {
+            progress.sealedFirstRowId = firstRowId;
+            progress.sealedNanos = ticker.read();
+        }
+        return policy.isLargeFlush(chunks)
+                || ticker.read() - progress.sealedNanos > MAX_FLUSH_DELAY.toNanos()
+                || state.getTailBytes() > maxTailBytes * TAIL_PRESSURE_FRACTION;
     }
 
     private void inspectOpenChunk(DatabaseState state, long tableId, TableProgress progress, MemoryRows chunk) {

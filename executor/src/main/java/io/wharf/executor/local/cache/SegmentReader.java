@@ -108,14 +108,14 @@ public final class SegmentReader {
 
     /**
      * Returns, in no order, a superset of the positions at which the LONG {@code column} is in the range, or null if a scan
-     * by the zone map is cheaper.
+     * by the zone map is cheaper or there are more than {@code maxCount}.
      */
-    public @Nullable IntArrayList findInRange(ColumnDefinition column, long minimum, long maximum) {
+    public @Nullable IntArrayList findInRange(ColumnDefinition column, long minimum, long maximum, int maxCount) {
         RangeIndex index = findRangeIndex(column);
         // A state that a fenced owner never committed can have sealed the same buffer at another length.
         return index == null || index.getRowCount() != getRowCount()
                 ? null
-                : index.findPositions(minimum, maximum, getRowCount() / MAX_RANGE_FRACTION_DIVISOR);
+                : index.findPositions(minimum, maximum, Math.min(maxCount, getRowCount() / MAX_RANGE_FRACTION_DIVISOR));
     }
 
     /** Returns null for a buffer that still grows, and where the zone map suffices. */
@@ -123,8 +123,7 @@ public final class SegmentReader {
     @Nullable
     RangeIndex findRangeIndex(ColumnDefinition column) {
         ColumnStructures cached = getColumn(column);
-        if ((data instanceof MemoryRows rows && !rows.isSealed())
-                || getZoneMap(column).getOverlappingLeafCount() < MIN_OVERLAPPING_LEAF_COUNT) {
+        if (isGrowing() || getZoneMap(column).getOverlappingLeafCount() < MIN_OVERLAPPING_LEAF_COUNT) {
             return null;
         }
         if (cached.rangeIndex == null) {
@@ -152,7 +151,7 @@ public final class SegmentReader {
     @CanIgnoreReturnValue
     EqualityIndex getIndex(ColumnDefinition column) {
         ColumnStructures cached = getColumn(column);
-        int requiredRowCount = data instanceof DataFile ? getRowCount() : getRowCount() - MAX_UNINDEXED_ROW_COUNT;
+        int requiredRowCount = isGrowing() ? getRowCount() - MAX_UNINDEXED_ROW_COUNT : getRowCount();
         if (cached.index.getRowCount() < requiredRowCount) {
             table.recordIndex(column);
             buildOnce(cached, () -> cached.index.getRowCount() < requiredRowCount, () -> {
@@ -163,6 +162,10 @@ public final class SegmentReader {
             });
         }
         return cached.index;
+    }
+
+    private boolean isGrowing() {
+        return data instanceof MemoryRows rows && !rows.isSealed();
     }
 
     boolean isLoaded(ColumnDefinition column) {

@@ -10,6 +10,7 @@ import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.executor.local.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The values of one column of one segment, with random access by position. */
@@ -87,6 +88,37 @@ public abstract sealed class StoredColumn {
 
     /** Appends the values at {@code positions[start]} up to {@code positions[end]}. */
     public abstract void appendValues(VectorBuilder builder, int[] positions, int start, int end);
+
+    /** Moves those of the first {@code count} positions whose LONG value is in the range to the front, and returns their number. */
+    public final int retainInRange(int[] positions, int count, long minimum, long maximum) {
+        int matchCount = retainSlotsInRange(positions, count, minimum, maximum);
+        if (nulls == null) {
+            return matchCount;
+        }
+        int nonNullCount = 0;
+        for (int index = 0; index < matchCount; index++) {
+            positions[nonNullCount] = positions[index];
+            nonNullCount += nulls[positions[index]] ? 0 : 1;
+        }
+        return nonNullCount;
+    }
+
+    private int retainSlotsInRange(int[] positions, int count, long minimum, long maximum) {
+        long[] slots = this instanceof Plain plain ? ((LongVector) plain.vector).getValues() : null;
+        PackedLongs packed = this instanceof Packed column ? column.values : null;
+        // Shifted like this, one signed comparison tests both bounds.
+        long offset = Long.MIN_VALUE - minimum;
+        long limit = maximum + offset;
+        int matchCount = 0;
+        for (int index = 0; index < count; index++) {
+            int position = positions[index];
+            long value = slots == null ? Objects.requireNonNull(packed).getLong(position) : slots[position];
+            if (value + offset <= limit) {
+                positions[matchCount++] = position;
+            }
+        }
+        return matchCount;
+    }
 
     long getSizeBytes() {
         return nulls == null ? 0 : size;

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node's access to the cached structures of one table. It remembers which ones queries use, to build them for new files. */
@@ -77,7 +78,7 @@ public final class TableCache {
     }
 
     /** Builds, for files that are about to commit, the structures that recent queries on the table have used. */
-    public void warmFiles(TableDefinition table, List<DataFile> files) {
+    public void warmFiles(TableDefinition table, List<DataFile> files, Executor workers) {
         List<ColumnDefinition> columns = table.columns().stream()
                 .filter(column -> readColumnIds.contains(column.id()))
                 .toList();
@@ -91,7 +92,7 @@ public final class TableCache {
         for (DataFile file : files) {
             for (ColumnDefinition column : columns) {
                 tasks.add(CompletableFuture.runAsync(
-                        () -> buildStructures(new SegmentReader(this, file, null), column), cache.getWorkers()));
+                        () -> buildStructures(new SegmentReader(this, file, null), column), workers));
             }
         }
         tasks.forEach(CompletableFuture::join);

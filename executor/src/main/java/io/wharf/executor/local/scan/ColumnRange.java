@@ -120,15 +120,6 @@ public record ColumnRange(ColumnDefinition column, long minimum, long maximum) {
 
     /** Removes from {@code positions} those at which {@code values} is outside the range. */
     void retainMatches(StoredColumn values, IntArrayList positions) {
-        int[] array = positions.elements();
-        int matchCount = 0;
-        for (int index = 0, count = positions.size(); index < count; index++) {
-            int position = array[index];
-            long value = values.getLong(position);
-            array[matchCount] = position;
-            matchCount +=
-                    Long.compareUnsigned(value - minimum, maximum - minimum) <= 0 && !values.isNull(position) ? 1 : 0;
-        }
-        positions.size(matchCount);
+        positions.size(values.retainInRange(positions.elements(), positions.size(), minimum, maximum));
     }
 }

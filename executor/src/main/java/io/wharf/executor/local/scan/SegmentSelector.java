@@ -31,6 +31,9 @@ record SegmentSelector(
     /** The cost of one key lookup, and of one visit to a segment, in rows. */
     private static final int PROBE_COST = 2;
 
+    /** If an equality leaves more candidates than this, a range may leave fewer. */
+    private static final int MAX_CANDIDATES_WITHOUT_RANGE_INDEX = 1024;
+
     BoundScan selectSegments(List<KeyFilter> filters) {
         RowBatch primaryKeys = combinePrimaryKeys(filters);
         return primaryKeys == null ? selectByIndexes(filters) : selectByPrimaryKeys(primaryKeys);
@@ -110,8 +113,10 @@ record SegmentSelector(
         }
         List<SegmentScan> segments = new ArrayList<>(readers.size());
         for (SegmentReader reader : readers) {
-            Positions candidates =
-                    filters.isEmpty() ? findRangeCandidates(reader) : findCandidates(reader, filters, keySets);
+            Positions candidates = findCandidates(reader, filters, keySets);
+            if (candidates == null || candidates.size() > MAX_CANDIDATES_WITHOUT_RANGE_INDEX) {
+                candidates = findRangeCandidates(reader, candidates);
+            }
             if (candidates == null || candidates.size() > 0) {
                 segments.add(new SegmentScan(reader, ranges, candidates));
             }
@@ -133,20 +138,23 @@ record SegmentSelector(
         return best;
     }
 
-    /** Returns the matches of the first range that is narrow enough for an index, or null if there is none. */
-    private @Nullable Positions findRangeCandidates(SegmentReader reader) {
+    /** Returns the matches of the first range that is narrow enough for an index and narrower than {@code known}, or else {@code known}. */
+    private @Nullable Positions findRangeCandidates(SegmentReader reader, @Nullable Positions known) {
+        int maxCount = known == null ? Integer.MAX_VALUE : known.size() / 4;
         for (ColumnRange range : ranges) {
             if (range.excludesAll(reader.getZoneMap(range.column()).getBounds(Zone.getRoot(reader.getRowCount())))) {
                 return Positions.EMPTY;
             }
-            IntArrayList positions = reader.findInRange(range.column(), range.minimum(), range.maximum());
+            IntArrayList positions = range.isSingleValue()
+                    ? null
+                    : reader.findInRange(range.column(), range.minimum(), range.maximum(), maxCount);
             if (positions != null) {
                 range.retainMatches(reader.getValues(range.column()), positions);
                 Arrays.sort(positions.elements(), 0, positions.size());
                 return Positions.of(positions);
             }
         }
-        return null;
+        return known;
     }
 
     private boolean isExcluded(SegmentData data) {
