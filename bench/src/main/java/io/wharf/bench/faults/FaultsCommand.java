@@ -212,15 +212,17 @@ public final class FaultsCommand extends WorkloadCommand {
                         Collectors.summarizingLong(write -> write.replyTime() - write.sendTime())))
                 .forEach((label, nanos) ->
                         report.addRow("writes", label, new Replies(nanos.getCount(), nanos.getMax() / 1e6)));
+        histories.stream()
+                .flatMap(history -> history.reads.stream())
+                .collect(Collectors.groupingBy(
+                        read -> read.group().getName() + (read.snapshot() == null ? " failed" : ""),
+                        TreeMap::new,
+                        Collectors.summarizingLong(read -> read.replyTime() - read.sendTime())))
+                .forEach((label, nanos) ->
+                        report.addRow("reads", label, new Replies(nanos.getCount(), nanos.getMax() / 1e6)));
         report.addValue(
                 "decided_lookups",
                 histories.stream().mapToInt(history -> history.lookups.size()).sum());
-        report.addValue(
-                "snapshots",
-                histories.stream()
-                        .flatMap(history -> history.reads.stream())
-                        .filter(read -> read.snapshot() != null)
-                        .count());
     }
 
     private void writeHistory(Set<History> histories, List<Fault> faults) throws IOException {

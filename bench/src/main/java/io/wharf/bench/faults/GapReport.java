@@ -8,9 +8,10 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** Adds the gaps in service to a report. Each figure is that of the worst database. */
+/** Adds the gaps in service to a report. A write gap is that of the worst database. A read gap is that of the first,
+ * which alone has clients that only read. */
 record GapReport(List<AvailabilityChecker> databases, Report report) {
     private static final Duration MIN_REPORTED_GAP = Duration.ofMillis(500);
 
@@ -49,15 +50,12 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
 
     private Gaps measureGaps(Interval interval) {
         return new Gaps(
-                findLongestMillis(AvailabilityChecker::getWriteGaps, interval),
-                findLongestMillis(AvailabilityChecker::getReadGaps, interval));
+                findLongestMillis(databases.stream().flatMap(database -> database.getWriteGaps().stream()), interval),
+                findLongestMillis(databases.getFirst().getReadGaps().stream(), interval));
     }
 
-    private double findLongestMillis(Function<AvailabilityChecker, List<Interval>> getGaps, Interval interval) {
-        return databases.stream()
-                        .map(getGaps)
-                        .flatMap(List::stream)
-                        .filter(interval::overlapsInterval)
+    private static double findLongestMillis(Stream<Interval> gaps, Interval interval) {
+        return gaps.filter(interval::overlapsInterval)
                         .mapToLong(Interval::getNanos)
                         .max()
                         .orElse(0)

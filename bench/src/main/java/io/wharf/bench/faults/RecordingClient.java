@@ -15,9 +15,13 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends each request once and records it with its reply. It opens a new session when one is lost. One thread uses it. */
 final class RecordingClient implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecordingClient.class);
+
     /** Above the longest pause plus the time that a node takes to resolve an unknown outcome. */
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(60);
 
@@ -103,7 +107,7 @@ final class RecordingClient implements AutoCloseable {
         try (Connection _ = connection) {
             connection = null;
         } catch (SQLException exception) {
-            run.findings().reportFailure("disconnection", describeFailure(exception));
+            LOGGER.debug("the node had already closed the connection", exception);
         }
     }
 
