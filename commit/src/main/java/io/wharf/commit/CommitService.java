@@ -109,6 +109,11 @@ public final class CommitService implements AutoCloseable {
         return node.environment();
     }
 
+    /** Returns the server on the node's RPC port. Other services may register method ids from 100. */
+    public RpcServer getServer() {
+        return server;
+    }
+
     public NodeRecord getNode() {
         return node.membership().getNode();
     }

@@ -18,6 +18,7 @@ public final class ReplicatedObjectStore extends PaxosObjectStore implements Aut
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
 
     private final RpcEnvironment environment;
+    private final int nodeCount;
 
     /**
      * Creates a client, which connects on demand.
@@ -39,6 +40,11 @@ public final class ReplicatedObjectStore extends PaxosObjectStore implements Aut
     private ReplicatedObjectStore(ShardLayout layout, RpcEnvironment environment, String group, Duration timeout) {
         super(environment, layout, group, timeout);
         this.environment = environment;
+        this.nodeCount = layout.nodeCount();
+    }
+
+    public int getNodeCount() {
+        return nodeCount;
     }
 
     /** Returns the node's status, or empty if it does not answer within {@code timeout}. */

@@ -126,15 +126,7 @@ public final class Checkpoint {
     private static ObjectReference uploadChunk(DatabaseState state, ChunkContent content) {
         CheckpointChunk.Builder chunk = CheckpointChunk.newBuilder().setFormatVersion(FormatVersions.CHECKPOINT);
         for (TableSegment segment : content.segments) {
-            SegmentRecord.Builder stored = chunk.addSegmentsBuilder()
-                    .setRowIds(segment.getRows().getRowIds().encodeSet())
-                    .setDeletedPositions(segment.getMask().toPositions().encodeSet());
-            switch (segment.getRows()) {
-                case StoredFile file -> stored.setFile(file.getDescriptor());
-                case MemoryChunk rows ->
-                    stored.setInlineRows(RowBatchEncoding.encodeRows(rows.selectColumns(content.table.columns())))
-                            .setSealed(rows.isSealed());
-            }
+            chunk.addSegments(encodeSegment(content.table, segment));
         }
         return state.getStorage()
                 .getTransfers()
@@ -173,8 +165,25 @@ public final class Checkpoint {
         }
         FormatVersions.checkVersion("checkpoint chunk", chunk.getFormatVersion(), FormatVersions.CHECKPOINT);
         return chunk.getSegmentsList().stream()
-                .map(stored -> new TableSegment(decodeRows(storage, table, stored), TableSegment.decodeMask(stored)))
+                .map(stored -> decodeSegment(storage, table, stored))
                 .toList();
+    }
+
+    static SegmentRecord encodeSegment(TableDefinition table, TableSegment segment) {
+        SegmentRecord.Builder stored = SegmentRecord.newBuilder()
+                .setRowIds(segment.getRows().getRowIds().encodeSet())
+                .setDeletedPositions(segment.getMask().toPositions().encodeSet());
+        switch (segment.getRows()) {
+            case StoredFile file -> stored.setFile(file.getDescriptor());
+            case MemoryChunk rows ->
+                stored.setInlineRows(RowBatchEncoding.encodeRows(rows.selectColumns(table.columns())))
+                        .setSealed(rows.isSealed());
+        }
+        return stored.build();
+    }
+
+    static TableSegment decodeSegment(TableStorage storage, TableState table, SegmentRecord stored) {
+        return new TableSegment(decodeRows(storage, table, stored), TableSegment.decodeMask(stored));
     }
 
     private static SegmentRows decodeRows(TableStorage storage, TableState table, SegmentRecord stored) {

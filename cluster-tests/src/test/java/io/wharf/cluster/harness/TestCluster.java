@@ -9,7 +9,11 @@ import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.local.ClusterLayout;
 import io.wharf.server.local.LocalNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -18,6 +22,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,7 +41,7 @@ public final class TestCluster implements AutoCloseable {
         this.directory = new ClusterDirectory(directory.resolve("cluster"));
     }
 
-    /** Starts one node in each of {@code groupNames}, or in all default groups. The first default group owns wharf. */
+    /** Starts one node for each entry of {@code groupNames}, or one in each default group. The first default group owns wharf. */
     public static TestCluster start(Path directory, String... groupNames) throws IOException {
         return startConfigured(directory, "", groupNames);
     }
@@ -55,7 +60,7 @@ public final class TestCluster implements AutoCloseable {
         Stream.concat(DEFAULT_GROUPS.stream(), activeGroups.stream())
                 .distinct()
                 .forEach(group -> configuration.append(
-                        "groups.%s.nodes = %d\n".formatted(group, activeGroups.contains(group) ? 1 : 0)));
+                        "groups.%s.nodes = %d\n".formatted(group, Collections.frequency(activeGroups, group))));
         Path configurationFile = Files.writeString(directory.resolve("test.toml"), configuration);
         TestCluster cluster = new TestCluster(directory);
         cluster.runWharf(
@@ -99,6 +104,22 @@ public final class TestCluster implements AutoCloseable {
 
     public String getOwnerNode(String databaseName) throws IOException {
         return readDatabaseStatus(databaseName).get("owner_node").asText();
+    }
+
+    /** Returns the value of a metric without labels. */
+    public double readMetric(String nodeId, String metricName) throws IOException {
+        LocalNode node = readLayout().getNode(nodeId);
+        try (InputStream page = URI.create("http://" + node.host() + ":" + node.httpPort() + "/metrics")
+                .toURL()
+                .openConnection(Proxy.NO_PROXY)
+                .getInputStream()) {
+            return new String(page.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith(metricName + " "))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(metricName.length())))
+                    .findFirst()
+                    .orElseThrow();
+        }
     }
 
     public void startCluster() {

@@ -26,7 +26,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /** A plan with its parameters substituted, its input relations read and the segments of its scans selected. */
 final class BoundQuery {
@@ -134,13 +133,8 @@ final class BoundQuery {
     }
 
     private void selectSegments(Plan.TableScan scan, Expression condition, DatabaseSnapshot snapshot) {
-        Predicate<DataFile> mayMatch = FilePruner.createFileTest(scan, condition, session.getTimeZone());
         List<Segment> allSegments = snapshot.getTable(scan.table().id()).getSegments();
-        List<Segment> segments = allSegments.stream()
-                .filter(segment ->
-                        segment.deletions().getDeletedCount() < segment.data().getRowCount())
-                .filter(segment -> !(segment.data() instanceof DataFile file) || mayMatch.test(file))
-                .toList();
+        List<Segment> segments = FilePruner.selectSegments(scan, condition, session.getTimeZone(), allSegments);
         long scanRowCount = segments.stream()
                 .mapToLong(segment -> segment.data().getRowCount())
                 .sum();

@@ -10,6 +10,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
+import io.wharf.table.Segment;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,17 @@ public final class FilePruner {
     private FilePruner(Plan.TableScan scan, ZoneId timeZone) {
         this.scan = scan;
         this.timeZone = timeZone;
+    }
+
+    /** Returns those of {@code segments} that may hold a live row of {@code scan} for which {@code condition} is true. */
+    public static List<Segment> selectSegments(
+            Plan.TableScan scan, Expression condition, ZoneId timeZone, List<Segment> segments) {
+        Predicate<DataFile> mayMatch = createFileTest(scan, condition, timeZone);
+        return segments.stream()
+                .filter(segment ->
+                        segment.deletions().getDeletedCount() < segment.data().getRowCount())
+                .filter(segment -> !(segment.data() instanceof DataFile file) || mayMatch.test(file))
+                .toList();
     }
 
     /** Returns a test that is false only for files of {@code scan} in which {@code condition} is true for no row. */

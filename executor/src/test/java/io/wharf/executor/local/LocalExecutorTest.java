@@ -3,27 +3,16 @@ package io.wharf.executor.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.Cancellation;
-import io.wharf.data.SqlType;
-import io.wharf.data.TableDefinition;
-import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
-import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
-import io.wharf.sql.binder.BindEnvironment;
-import io.wharf.sql.binder.Binder;
-import io.wharf.sql.command.Command;
-import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Plan;
-import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,31 +25,6 @@ class LocalExecutorTest {
     private static final int ROUND_COUNT = 12;
 
     private record CheckedQuery(QueryGenerator.Query query, PreparedQuery local, PreparedQuery general) {}
-
-    /** Counts the queries that the local executor passes on. */
-    private record CountingExecutor(QueryExecutor delegate, AtomicInteger executionCount) implements QueryExecutor {
-        @Override
-        public PreparedQuery prepareQuery(Plan plan) {
-            PreparedQuery prepared = delegate.prepareQuery(plan);
-            return new PreparedQuery() {
-                @Override
-                public RowStream execute(ExecutionContext context) {
-                    executionCount.incrementAndGet();
-                    return prepared.execute(context);
-                }
-
-                @Override
-                public List<String> explainPlan(ExecutionContext context) {
-                    return prepared.explainPlan(context);
-                }
-            };
-        }
-
-        @Override
-        public void warmFiles(TableDefinition table, List<DataFile> files) {
-            delegate.warmFiles(table, files);
-        }
-    }
 
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("wharf.seedCount", 2));
@@ -75,14 +39,14 @@ class LocalExecutorTest {
                         database.getFileCache(),
                         GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
                 LocalExecutor local = new LocalExecutor(
-                        new CountingExecutor(general, fallbackCount),
+                        new ObservedExecutor(general, (_, _) -> fallbackCount.incrementAndGet()),
                         database.getFileCache(),
                         LocalExecutor.Settings.createDefault())) {
             QueryGenerator generator = new QueryGenerator(seed);
             List<CheckedQuery> queries = Stream.generate(generator::generateQuery)
                     .limit(QUERY_COUNT)
                     .map(query -> {
-                        Plan plan = bindQuery(query, database.getSnapshot());
+                        Plan plan = TestQueries.bindQuery(query, database.getSnapshot());
                         return new CheckedQuery(query, local.prepareQuery(plan), general.prepareQuery(plan));
                     })
                     .toList();
@@ -105,32 +69,16 @@ class LocalExecutorTest {
         }
     }
 
-    private static Plan bindQuery(QueryGenerator.Query query, DatabaseSnapshot snapshot) {
-        BindEnvironment environment = new BindEnvironment(
-                snapshot.getCatalog(), "wharf", List.of("public"), TestSession.INSTANCE.getTimeZone());
-        return ((Command.Query) Binder.bindStatement(
-                                Parser.parseStatements(query.sql()).getFirst(),
-                                environment,
-                                Collections.nCopies(query.parameters().size(), SqlType.BIGINT))
-                        .command())
-                .plan();
-    }
-
     private static void compareResults(CheckedQuery checked, DatabaseSnapshot snapshot, long parameterShift) {
         List<Object> parameters = checked.query().parameters().stream()
                 .<Object>map(value -> (Long) value + parameterShift)
                 .toList();
         ExecutionContext context =
                 new ExecutionContext(snapshot, parameters, _ -> List.of(), TestSession.INSTANCE, new Cancellation());
-        assertThat(readRows(checked.local(), context, checked.query().ordered()))
+        assertThat(TestQueries.readRows(
+                        checked.local(), context, checked.query().ordered()))
                 .as("%s with %s at version %d", checked.query().sql(), parameters, snapshot.getVersion())
-                .isEqualTo(readRows(checked.general(), context, checked.query().ordered()));
-    }
-
-    private static List<String> readRows(PreparedQuery query, ExecutionContext context, boolean ordered) {
-        Stream<String> rows = query.execute(context).readAllBatches().stream()
-                .flatMap(batch -> IntStream.range(0, batch.rowCount())
-                        .mapToObj(index -> batch.getRow(index).toString()));
-        return (ordered ? rows : rows.sorted()).toList();
+                .isEqualTo(TestQueries.readRows(
+                        checked.general(), context, checked.query().ordered()));
     }
 }

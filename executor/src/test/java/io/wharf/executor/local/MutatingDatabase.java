@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** A fact table and a dimension table under random inserts, updates, deletes, bulk loads and rewrites. */
-final class MutatingDatabase implements AutoCloseable {
+public final class MutatingDatabase implements AutoCloseable {
     private static final long FIRST_DAY = LocalDate.of(2026, 3, 7).toEpochDay();
     private static final int CUSTOMER_COUNT = 300;
     private static final List<String> STATUSES = Arrays.asList("open", "open", "closed", "lost", "", null);
@@ -68,7 +68,7 @@ final class MutatingDatabase implements AutoCloseable {
     private DatabaseState state;
     private long nextId;
 
-    MutatingDatabase(Path directory, long seed) {
+    public MutatingDatabase(Path directory, long seed) {
         random = new Random(seed);
         duckDb = DuckDbInstance.open(
                 new DuckDbSettings(1, 1 << 30, directory.resolve("spill"), List.of(directory), false));
@@ -91,20 +91,24 @@ final class MutatingDatabase implements AutoCloseable {
         return new TableDefinition(id, "public", name, columns, List.of(0), columns.size() + 1);
     }
 
-    DataFileCache getFileCache() {
+    public TableStorage getStorage() {
+        return storage;
+    }
+
+    public DataFileCache getFileCache() {
         return storage.getFileCache();
     }
 
-    DatabaseSnapshot getSnapshot() {
+    public DatabaseSnapshot getSnapshot() {
         return state;
     }
 
     /** Returns a snapshot with updates that never commit. */
-    DatabaseSnapshot createUncommittedSnapshot() {
+    public DatabaseSnapshot createUncommittedSnapshot() {
         return writeRows(FACTS, chooseIds(300), true).getSnapshot();
     }
 
-    void applyRandomChange() {
+    public void applyRandomChange() {
         switch (random.nextInt(10)) {
             case 0, 1, 2 -> insertFacts(1 + random.nextInt(3000));
             case 3, 4, 5 -> commitChanges(writeRows(FACTS, chooseIds(500), true).toChanges());
@@ -113,20 +117,23 @@ final class MutatingDatabase implements AutoCloseable {
             case 8 ->
                 commitChanges(writeRows(CUSTOMERS, new long[] {random.nextInt(4)}, true)
                         .toChanges());
-            default -> {
-                insertFacts(1);
-                commitChanges(Changes.createSealTail(FACTS.id()));
-                commitChanges(Changes.rewriteSegments(
-                        state,
-                        FACTS.id(),
-                        state.getTable(FACTS.id()).getSegments().stream()
-                                .filter(segment -> !Changes.isBulkSegment(segment))
-                                .toList()));
-            }
+            default -> flushTail();
         }
     }
 
-    private void insertFacts(int rowCount) {
+    /** Rewrites all rows that were committed inline into one file. */
+    public void flushTail() {
+        insertFacts(1);
+        commitChanges(Changes.createSealTail(FACTS.id()));
+        commitChanges(Changes.rewriteSegments(
+                state,
+                FACTS.id(),
+                state.getTable(FACTS.id()).getSegments().stream()
+                        .filter(segment -> !Changes.isBulkSegment(segment))
+                        .toList()));
+    }
+
+    public void insertFacts(int rowCount) {
         nextId += rowCount;
         commitChanges(
                 writeRows(FACTS, LongStream.range(nextId - rowCount, nextId).toArray(), true)

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Random;
 
 /** Generates dashboard-like queries over the tables of {@link MutatingDatabase}. */
-final class QueryGenerator {
+public final class QueryGenerator {
     /** {@code ordered} tells whether the query determines the order of its rows. */
-    record Query(String sql, List<Object> parameters, boolean ordered) {}
+    public record Query(String sql, List<Object> parameters, boolean ordered) {}
 
     private static final List<String> GROUP_KEYS = List.of(
             "f.status",
@@ -58,11 +58,11 @@ final class QueryGenerator {
     private final Random random;
     private final List<Object> parameters = new ArrayList<>();
 
-    QueryGenerator(long seed) {
+    public QueryGenerator(long seed) {
         random = new Random(seed);
     }
 
-    Query generateQuery() {
+    public Query generateQuery() {
         parameters.clear();
         boolean joined = random.nextInt(3) == 0;
         String source = " FROM facts f" + (joined ? choose(JOINS) : "") + generateFilter();

@@ -5,7 +5,7 @@ import java.time.ZoneId;
 import java.util.List;
 
 /** A session in a time zone that changes to daylight saving time during the generated data. */
-enum TestSession implements SessionContext {
+public enum TestSession implements SessionContext {
     INSTANCE;
 
     @Override

@@ -2,6 +2,7 @@ package io.wharf.server.config;
 
 import com.google.common.net.HostAndPort;
 import io.wharf.server.UsageException;
+import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.s3.S3Config;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -22,7 +23,8 @@ public record Configuration(
         @Nullable Tls clientTls,
         @Nullable Tls nodeTls,
         Local local) {
-    public static final int STORAGE_NODE_COUNT = 3;
+    private static final int MIN_STORAGE_NODE_COUNT = ShardLayout.REPLICA_COUNT;
+    private static final int MAX_GROUP_NODE_COUNT = 100;
     /** The entry of {@link Local#groups} that describes the storage nodes. */
     public static final String STORAGE_GROUP = "storage";
 
@@ -32,9 +34,11 @@ public record Configuration(
             if (s3 != null && !nodes.isEmpty()) {
                 throw new UsageException("nodes and s3 exclude each other");
             }
-            if (!nodes.isEmpty() && Set.copyOf(nodes).size() != STORAGE_NODE_COUNT) {
-                throw new UsageException(
-                        "nodes must hold " + STORAGE_NODE_COUNT + " different addresses, but was " + nodes);
+            if (!nodes.isEmpty()
+                    && (nodes.size() < MIN_STORAGE_NODE_COUNT
+                            || Set.copyOf(nodes).size() != nodes.size())) {
+                throw new UsageException("nodes must hold at least " + MIN_STORAGE_NODE_COUNT
+                        + " addresses, all different, but was " + nodes);
             }
             for (String node : nodes) {
                 if (!HostAndPort.fromString(node).hasPort()) {
@@ -83,12 +87,14 @@ public record Configuration(
     }
 
     /** A size of 0 is derived from the machine. */
-    public record Compute(int maxConnections, long cacheMb, long queryMemoryMb, long retentionSeconds) {
+    public record Compute(
+            int maxConnections, long cacheMb, long queryMemoryMb, long retentionSeconds, long distributedScanRows) {
         public Compute {
             checkRange("max_connections", maxConnections, 1, 1_000_000);
             checkRange("cache_mb", cacheMb, 0, Integer.MAX_VALUE);
             checkRange("query_memory_mb", queryMemoryMb, 0, Integer.MAX_VALUE);
             checkRange("retention_seconds", retentionSeconds, 0, Integer.MAX_VALUE);
+            checkRange("distributed_scan_rows", distributedScanRows, 1, Long.MAX_VALUE);
         }
     }
 
@@ -111,8 +117,8 @@ public record Configuration(
             checkRange(
                     "groups.storage.nodes",
                     groups.getOrDefault(STORAGE_GROUP, groupDefaults).nodes(),
-                    STORAGE_NODE_COUNT,
-                    STORAGE_NODE_COUNT);
+                    MIN_STORAGE_NODE_COUNT,
+                    MAX_GROUP_NODE_COUNT);
         }
 
         public Group getGroup(String name) {
@@ -123,7 +129,7 @@ public record Configuration(
     /** An empty {@code cores} and a {@code heapMb} of 0 are derived from {@code weight}. */
     public record Group(int nodes, int weight, String cores, long heapMb, boolean lowPause, List<String> javaOptions) {
         public Group {
-            checkRange("nodes", nodes, 0, 100);
+            checkRange("nodes", nodes, 0, MAX_GROUP_NODE_COUNT);
             checkRange("weight", weight, 1, 1000);
             checkRange("heap_mb", heapMb, 0, Integer.MAX_VALUE);
             if (!cores.matches("(\\d+(-\\d+)?(,\\d+(-\\d+)?)*)?")) {

@@ -3,7 +3,6 @@ package io.wharf.server.console;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
-import io.wharf.server.config.Configuration;
 import io.wharf.server.node.NodeState;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;
@@ -45,7 +44,7 @@ record ClusterSample(
                     .toList();
             List<CompletableFuture<Optional<StorageNodeStatus>>> storageCalls =
                     commits.getEnvironment().store() instanceof ReplicatedObjectStore store
-                            ? IntStream.range(0, Configuration.STORAGE_NODE_COUNT)
+                            ? IntStream.range(0, store.getNodeCount())
                                     .mapToObj(index -> CompletableFuture.supplyAsync(
                                             () -> store.fetchNodeStatus(index, TIMEOUT), threads))
                                     .toList()

@@ -155,6 +155,12 @@ public final class LocalCluster {
         if (usesS3) {
             nodeCounts.remove(Configuration.STORAGE_GROUP);
         }
+        int storageNodeCount =
+                layout.listGroupNodes(Configuration.STORAGE_GROUP).size();
+        if (exists && nodeCounts.getOrDefault(Configuration.STORAGE_GROUP, 0) > storageNodeCount) {
+            throw new UsageException("local.groups.storage.nodes cannot grow: the cluster was formatted with "
+                    + storageNodeCount + " storage nodes");
+        }
         directory.writeCluster(layout.growGroups(nodeCounts), configuration);
     }
 

@@ -5,10 +5,10 @@ import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterStatus;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.Lease;
-import io.wharf.server.config.Configuration;
 import io.wharf.server.node.MonitoringServer;
 import io.wharf.server.node.NodeState;
 import io.wharf.server.node.StoreConnection;
+import io.wharf.store.protocol.ShardLayout;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,11 +69,11 @@ public record StatusReport(
         ClusterStatus status = new ClusterStatus(List.of(), List.of());
         Set<Integer> excludedNodes = Set.of();
         String databasesError = "no storage majority is available";
-        if (nodes.stream()
-                                .filter(entry -> entry.node.isStorage() && entry.pid == null)
-                                .count()
-                        * 2
-                < Configuration.STORAGE_NODE_COUNT) {
+        List<NodeEntry> storageNodes =
+                nodes.stream().filter(entry -> entry.node.isStorage()).toList();
+        long runningCount =
+                storageNodes.stream().filter(entry -> entry.pid != null).count();
+        if (storageNodes.isEmpty() || runningCount * 2 > ShardLayout.REPLICA_COUNT) {
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
                 Future<Set<Integer>> exclusions =
                         CompletableFuture.supplyAsync(connection::fetchExcludedNodes, threads);

@@ -56,7 +56,13 @@ public record ComputeNode(
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
         Path cacheDirectory = Directories.resetDirectory(directory.resolve("cache"));
         TableStorage tableStorage = openTableStorage(connection.getStore(), cacheDirectory);
-        QueryExecutor executor = openExecutor(tableStorage, cacheDirectory);
+        GroupScans scans = runtime.addService(new GroupScans(
+                openGeneralExecutor(tableStorage, cacheDirectory),
+                connection.getTransport(),
+                address,
+                configuration.compute().distributedScanRows()));
+        QueryExecutor executor = runtime.addService(new LocalExecutor(
+                scans.getExecutor(), tableStorage.getFileCache(), LocalExecutor.Settings.createDefault()));
 
         Catalog catalog = new Catalog(connection.getStore());
         StoreConnection.retryUntilAvailable(catalog::readTopology);
@@ -64,6 +70,7 @@ public record ComputeNode(
                 address,
                 CommitEnvironment.createDefault(connection.getStore(), tableStorage, connection.getTransport())));
         commits.setPrefetchListener(executor::warmFiles);
+        scans.joinGroup(commits, tableStorage, runtime.getMeterRegistry());
         if (adminPasswordFile != null && catalog.findRole(ADMIN_USER).isEmpty()) {
             initializeCluster(catalog, commits, PrivateFiles.readOrCreateSecret(adminPasswordFile));
         }
@@ -101,16 +108,14 @@ public record ComputeNode(
                 1, Runtime.getRuntime().maxMemory(), cacheDirectory.resolve("spill"), List.of(cacheDirectory), false));
     }
 
-    private QueryExecutor openExecutor(TableStorage tableStorage, Path cacheDirectory) throws IOException {
+    private QueryExecutor openGeneralExecutor(TableStorage tableStorage, Path cacheDirectory) throws IOException {
         long configuredBytes = configuration.compute().queryMemoryMb() << 20;
         GeneralExecutorSettings settings = GeneralExecutorSettings.createDefault(
                 cacheDirectory,
                 Directories.resetDirectory(directory.resolve("spill")),
                 Runtime.getRuntime().availableProcessors(),
                 configuredBytes > 0 ? configuredBytes : Runtime.getRuntime().maxMemory());
-        GeneralExecutor general = runtime.addService(new GeneralExecutor(tableStorage.getFileCache(), settings));
-        return runtime.addService(
-                new LocalExecutor(general, tableStorage.getFileCache(), LocalExecutor.Settings.createDefault()));
+        return runtime.addService(new GeneralExecutor(tableStorage.getFileCache(), settings));
     }
 
     private @Nullable SSLContext createClientTls() throws IOException {

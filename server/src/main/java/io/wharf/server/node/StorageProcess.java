@@ -8,7 +8,9 @@ import io.wharf.server.config.Configuration;
 import io.wharf.store.node.StorageNode;
 import io.wharf.store.node.StorageNodeConfig;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The storage node at {@code index} of the configuration's list. */
 public record StorageProcess(Configuration configuration, int index, Path directory) {
@@ -40,11 +42,10 @@ public record StorageProcess(Configuration configuration, int index, Path direct
     }
 
     private StorageNodeConfig createNodeConfig() {
-        if (index < 0 || index >= Configuration.STORAGE_NODE_COUNT) {
-            throw new UsageException(
-                    "--index must be between 0 and " + (Configuration.STORAGE_NODE_COUNT - 1) + ", but was " + index);
+        List<InetSocketAddress> addresses = configuration.storage().resolveAddresses();
+        if (index < 0 || index >= addresses.size()) {
+            throw new UsageException("--index must be between 0 and " + (addresses.size() - 1) + ", but was " + index);
         }
-        return new StorageNodeConfig(
-                directory.resolve("data"), index, configuration.storage().resolveAddresses());
+        return new StorageNodeConfig(directory.resolve("data"), index, addresses);
     }
 }

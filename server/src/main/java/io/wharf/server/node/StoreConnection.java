@@ -90,7 +90,7 @@ public final class StoreConnection implements AutoCloseable {
         if (!(store instanceof ReplicatedObjectStore replicatedStore)) {
             return Set.of();
         }
-        return IntStream.range(0, Configuration.STORAGE_NODE_COUNT)
+        return IntStream.range(0, replicatedStore.getNodeCount())
                 .mapToObj(index -> replicatedStore.fetchNodeStatus(index, STATUS_TIMEOUT))
                 .flatMap(Optional::stream)
                 .flatMap(status -> status.excludedNodes().stream())

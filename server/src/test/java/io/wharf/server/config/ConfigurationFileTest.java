@@ -38,7 +38,8 @@ class ConfigurationFileTest {
             compute.max_conections = 5 | unknown key compute.max_conections
             compute.max_connections = 0 | compute: max_connections must be between 1 and 1000000, but was 0
             compute.cache_mb = 'large' | compute.cache_mb
-            storage.nodes = ['a:1', 'b:1'] | must hold 3 different addresses
+            storage.nodes = ['a:1', 'b:1'] | must hold at least 3 addresses
+            storage.nodes = ['a:1', 'b:1', 'c:1', 'a:1'] | all different
             storage.nodes = ['a:1', 'b:1', 'c'] | must hold host:port addresses
             local.groups.etl.cores = 'all' | local.groups.etl: cores must be a list
             local.groups.'../x'.nodes = 1 | a group name must be

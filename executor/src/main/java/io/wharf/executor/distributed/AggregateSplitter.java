@@ -1,0 +1,133 @@
+package io.wharf.executor.distributed;
+
+import io.wharf.data.CastContext;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites one aggregation as a partial one, which runs on each part of the input, and a final one. */
+final class AggregateSplitter {
+    /** Applying one of these to the partial results yields its value for the whole input. */
+    private static final Set<String> SELF_COMBINING_NAMES =
+            Set.of("min", "max", "bool_and", "every", "bool_or", "bit_and", "bit_or", "bit_xor");
+
+    private final Plan.Aggregate aggregate;
+    private final Set<Symbol> partialKeys;
+    private final List<Plan.AggregateCall> partialCalls = new ArrayList<>();
+    private final List<Plan.AggregateCall> finalCalls = new ArrayList<>();
+    private final List<Plan.Assignment> results = new ArrayList<>();
+    private int nextSymbolId;
+
+    /** Every call of {@code aggregate} must be {@linkplain #isSplittable splittable}. */
+    AggregateSplitter(Plan.Aggregate aggregate, int firstUnusedSymbolId) {
+        this.aggregate = aggregate;
+        this.partialKeys = new LinkedHashSet<>(aggregate.keys());
+        this.nextSymbolId = firstUnusedSymbolId;
+        aggregate.keys().forEach(key -> results.add(new Plan.Assignment(key, new Expression.Column(key))));
+        aggregate.calls().forEach(call -> results.add(new Plan.Assignment(call.symbol(), splitCall(call))));
+    }
+
+    /** Partial sums of {@code real} values would be rounded to single precision, so they are excluded. */
+    static boolean isSplittable(Plan.AggregateCall call) {
+        if (!call.orderBy().isEmpty()) {
+            return false;
+        }
+        if (call.distinct()) {
+            return call.arguments().size() == 1;
+        }
+        return switch (call.function().name()) {
+            case "count", "grouping" -> true;
+            case "sum" -> getArgumentKind(call) != TypeKind.REAL;
+            case "avg" -> getArgumentKind(call) != TypeKind.REAL && getArgumentKind(call) != TypeKind.INTERVAL;
+            default -> SELF_COMBINING_NAMES.contains(call.function().name());
+        };
+    }
+
+    Plan createPartialPlan() {
+        List<Symbol> keys = List.copyOf(partialKeys);
+        return new Plan.Aggregate(aggregate.input(), keys, List.of(keys), partialCalls);
+    }
+
+    /** Returns a plan with the outputs of the original aggregation. */
+    Plan createFinalPlan(Plan partialRows) {
+        Plan finished = new Plan.Project(
+                new Plan.Aggregate(partialRows, aggregate.keys(), aggregate.groupingSets(), finalCalls), results);
+        // An aggregation yields an average rounded to DuckDB's 20 digits, but a projection at the top of a plan would
+        // return all digits (see ExactOutputs). The join with one empty row keeps the two results identical.
+        return new Plan.Join(
+                Plan.JoinKind.INNER, finished, new Plan.Values(List.of(), List.of(List.of())), Expressions.TRUE, false);
+    }
+
+    private static TypeKind getArgumentKind(Plan.AggregateCall call) {
+        return call.function().argumentTypes().getFirst().kind();
+    }
+
+    private Expression splitCall(Plan.AggregateCall call) {
+        String name = call.function().name();
+        if (call.distinct() || name.equals("grouping")) {
+            // As keys of the partial aggregation, all distinct arguments reach the unchanged call.
+            partialKeys.addAll(call.arguments());
+            Stream.ofNullable(call.filter()).forEach(partialKeys::add);
+            finalCalls.add(call);
+            return new Expression.Column(call.symbol());
+        }
+        return switch (name) {
+            case "count" -> combineCounts(call);
+            case "avg" -> combineAverages(call);
+            default -> castValue(combineParts(call, name, name), call.symbol().type());
+        };
+    }
+
+    /** The final sum has no input if the partial aggregation has keys and no row matched. */
+    private Expression combineCounts(Plan.AggregateCall call) {
+        return new Expression.Coalesce(
+                SqlType.BIGINT,
+                List.of(
+                        castValue(combineParts(call, "count", "sum"), SqlType.BIGINT),
+                        new Expression.Constant(SqlType.BIGINT, 0L)));
+    }
+
+    /** If the count is 0, the sum is NULL, and so is the quotient. */
+    private Expression combineAverages(Plan.AggregateCall call) {
+        SqlType type = call.symbol().type();
+        Expression sum = combineParts(call, "sum", "sum");
+        Expression count = combineCounts(call);
+        if (type.kind() == TypeKind.NUMERIC && !NumericTypes.isUnconstrained(sum.type())) {
+            return new Expression.Call(
+                    FunctionCatalog.getAggregateForm(call.function()).finisher(), List.of(count, sum));
+        }
+        return new Expression.Call(
+                FunctionCatalog.resolveOperator("/", List.of(type, type)), List.of(sum, castValue(count, type)));
+    }
+
+    private Expression combineParts(Plan.AggregateCall call, String partialName, String finalName) {
+        Plan.AggregateCall partialCall = createCall(partialName, call.arguments(), call.filter());
+        Plan.AggregateCall finalCall = createCall(finalName, List.of(partialCall.symbol()), null);
+        partialCalls.add(partialCall);
+        finalCalls.add(finalCall);
+        return new Expression.Column(finalCall.symbol());
+    }
+
+    private Plan.AggregateCall createCall(String name, List<Symbol> arguments, @Nullable Symbol filter) {
+        AggregateFunction function = FunctionCatalog.resolveAggregate(
+                name, arguments.stream().map(Symbol::type).toList());
+        return new Plan.AggregateCall(
+                new Symbol(nextSymbolId++, function.resultType()), function, arguments, false, filter, List.of());
+    }
+
+    private static Expression castValue(Expression value, SqlType type) {
+        return value.type().equals(type) ? value : new Expression.Cast(type, value, CastContext.EXPLICIT);
+    }
+}

@@ -1,0 +1,78 @@
+package io.wharf.executor.distributed;
+
+import io.wharf.data.SessionContext;
+import io.wharf.executor.proto.SessionRecord;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's view of the coordinator's session. A part that needs more fails, and so runs on the coordinator. */
+final class RemoteSession implements SessionContext {
+    private final SessionRecord record;
+    private final ZoneId timeZone;
+
+    RemoteSession(SessionRecord record) {
+        this.record = record;
+        this.timeZone = ZoneId.of(record.getTimeZone());
+    }
+
+    static SessionRecord encodeSession(SessionContext session) {
+        return SessionRecord.newBuilder()
+                .setTimeZone(session.getTimeZone().getId())
+                .setTransactionStartMicros(session.getTransactionStartMicros())
+                .setStatementStartMicros(session.getStatementStartMicros())
+                .setUserName(session.getUserName())
+                .setDatabaseName(session.getDatabaseName())
+                .setProcessId(session.getProcessId())
+                .build();
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return timeZone;
+    }
+
+    @Override
+    public long getTransactionStartMicros() {
+        return record.getTransactionStartMicros();
+    }
+
+    @Override
+    public long getStatementStartMicros() {
+        return record.getStatementStartMicros();
+    }
+
+    @Override
+    public String getUserName() {
+        return record.getUserName();
+    }
+
+    @Override
+    public String getDatabaseName() {
+        return record.getDatabaseName();
+    }
+
+    @Override
+    public int getProcessId() {
+        return record.getProcessId();
+    }
+
+    @Override
+    public List<String> getSearchPath() {
+        throw createUnavailable("search_path");
+    }
+
+    @Override
+    public @Nullable String findSetting(String name) {
+        throw createUnavailable(name);
+    }
+
+    @Override
+    public void changeSetting(String name, String value, boolean transactionLocal) {
+        throw createUnavailable(name);
+    }
+
+    private static IllegalStateException createUnavailable(String settingName) {
+        return new IllegalStateException("the setting " + settingName + " exists only on the coordinator");
+    }
+}

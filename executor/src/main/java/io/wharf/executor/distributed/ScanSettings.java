@@ -1,0 +1,29 @@
+package io.wharf.executor.distributed;
+
+import java.time.Duration;
+
+/**
+ * When and how a {@link DistributedExecutor} splits a scan.
+ *
+ * @param minRowCount the fewest rows, after pruning, of a scan that is split
+ * @param maxResultBytes the heap size of all partial results of one query; above it, the query runs on one node
+ * @param pingTimeout how long a worker may leave a ping unanswered before its part runs elsewhere
+ * @param minStragglerTimeout the least time that the slower half of the parts gets after the faster half has ended
+ */
+public record ScanSettings(
+        String nodeId,
+        String groupName,
+        long minRowCount,
+        long maxResultBytes,
+        Duration pingTimeout,
+        Duration minStragglerTimeout) {
+    public static ScanSettings createDefault(String nodeId, String groupName, long minRowCount) {
+        return new ScanSettings(
+                nodeId,
+                groupName,
+                minRowCount,
+                Math.min(Runtime.getRuntime().maxMemory() / 64, 64 << 20),
+                Duration.ofSeconds(3),
+                Duration.ofSeconds(15));
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.distributed;
+
+import org.jspecify.annotations.NullMarked;

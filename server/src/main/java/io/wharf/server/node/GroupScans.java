@@ -1,0 +1,72 @@
+package io.wharf.server.node;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.commit.CommitService;
+import io.wharf.common.rpc.RpcTransport;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.distributed.DistributedExecutor;
+import io.wharf.executor.distributed.ScanPeer;
+import io.wharf.executor.distributed.ScanSettings;
+import io.wharf.executor.distributed.ScanWorker;
+import io.wharf.table.TableStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Wires a compute node as the coordinator of its own large scans, and as a worker for those of its group. */
+final class GroupScans implements AutoCloseable {
+    private final QueryExecutor singleNode;
+    private final NodeAddress address;
+    private final RpcTransport transport;
+    private final QueryExecutor executor;
+    private volatile Supplier<Topology> topologySupplier = () -> Topology.EMPTY;
+
+    /** Partial results arrive on a sibling of {@code nodeTransport}, so that they do not delay commits. */
+    GroupScans(QueryExecutor singleNode, RpcTransport nodeTransport, NodeAddress address, long minRowCount) {
+        this.singleNode = singleNode;
+        this.address = address;
+        this.transport = nodeTransport.createSibling("scan", 1);
+        this.executor = new DistributedExecutor(
+                singleNode,
+                this::listPeers,
+                transport,
+                ScanSettings.createDefault(address.nodeId(), address.groupName(), minRowCount));
+    }
+
+    QueryExecutor getExecutor() {
+        return executor;
+    }
+
+    /** Until this call, the node neither sends nor accepts parts of scans. */
+    void joinGroup(CommitService commits, TableStorage tableStorage, MeterRegistry registry) {
+        ScanWorker worker = new ScanWorker(singleNode, tableStorage, address.groupName());
+        worker.registerHandlers(commits.getServer());
+        topologySupplier = commits::getTopology;
+        FunctionCounter.builder("wharf.scan.parts", worker, source -> (double) source.getStartedPartCount())
+                .register(registry);
+        Gauge.builder("wharf.scan.running.parts", worker::getRunningPartCount).register(registry);
+    }
+
+    private List<ScanPeer> listPeers() {
+        List<ScanPeer> peers = new ArrayList<>();
+        for (NodeRecord node : topologySupplier.get().nodes().values()) {
+            if (node.isUp()
+                    && node.getGroupName().equals(address.groupName())
+                    && !node.getNodeId().equals(address.nodeId())) {
+                peers.add(new ScanPeer(
+                        node.getNodeId(), node.address().host(), node.address().rpcPort()));
+            }
+        }
+        return peers;
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+}

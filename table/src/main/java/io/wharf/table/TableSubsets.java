@@ -1,0 +1,62 @@
+package io.wharf.table;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.data.TableDefinition;
+import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableSubset;
+import java.util.List;
+
+/**
+ * Builds snapshots from chosen segments of another snapshot, on the same node or on another. Such a snapshot serves only
+ * scans: it has no catalog and no keys. Its files stay readable for as long as the original is pinned.
+ */
+public final class TableSubsets {
+    private TableSubsets() {}
+
+    /** Returns {@code snapshot} with only {@code segments} left in the table that has {@code tableId}. */
+    public static DatabaseSnapshot restrictTable(DatabaseSnapshot snapshot, long tableId, List<Segment> segments) {
+        DatabaseState state = (DatabaseState) snapshot;
+        SegmentTree tree = SegmentTree.EMPTY;
+        for (Segment segment : segments) {
+            tree = tree.putSegment(unwrapSegment(segment));
+        }
+        return state.withTable(state.getTableState(tableId).withTree(tree));
+    }
+
+    /** Encodes file descriptors, deletion masks and in-memory rows. Row addresses are preserved. */
+    public static ByteString encodeSubset(TableDefinition table, List<Segment> segments) {
+        // Without a primary key, the receiver builds no key index for the in-memory rows.
+        TableSubset.Builder subset = TableSubset.newBuilder()
+                .setDefinition(DefinitionEncoding.encodeRelation(new TableDefinition(
+                        table.id(),
+                        table.schemaName(),
+                        table.name(),
+                        table.columns(),
+                        List.of(),
+                        table.nextColumnId())));
+        segments.forEach(segment -> subset.addSegments(Checkpoint.encodeSegment(table, unwrapSegment(segment))));
+        return subset.build().toByteString();
+    }
+
+    public static DatabaseSnapshot decodeSnapshot(TableStorage storage, List<ByteString> subsets)
+            throws InvalidProtocolBufferException {
+        DatabaseState state = DatabaseState.createEmpty(storage, "");
+        for (ByteString bytes : subsets) {
+            TableSubset subset = TableSubset.parseFrom(bytes);
+            TableState table =
+                    TableState.createEmpty((TableDefinition) DefinitionEncoding.decodeRelation(subset.getDefinition()));
+            SegmentTree tree = SegmentTree.EMPTY;
+            for (SegmentRecord segment : subset.getSegmentsList()) {
+                tree = tree.putSegment(Checkpoint.decodeSegment(storage, table, segment));
+            }
+            state = state.withTable(table.withTree(tree));
+        }
+        return state;
+    }
+
+    private static TableSegment unwrapSegment(Segment segment) {
+        return new TableSegment((SegmentRows) segment.data(), (PagedMask) segment.deletions());
+    }
+}
