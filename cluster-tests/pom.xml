@@ -10,6 +10,11 @@
   <artifactId>wharf-cluster-tests</artifactId>
   <description>Tests that run real node processes.</description>
 
+  <properties>
+    <!-- The simulation schedules virtual threads itself, and abandons those of crashed nodes to the garbage collector. -->
+    <wharf.extraTestArguments>--add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</wharf.extraTestArguments>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.wharf</groupId>
@@ -21,6 +26,12 @@
       <artifactId>wharf-store</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-commons</artifactId>
+      <version>9.10.1</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

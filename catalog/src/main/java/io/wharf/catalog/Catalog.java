@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -60,8 +61,9 @@ public final class Catalog {
         return objects.readValue(createKey(HEARTBEAT_PREFIX, nodeId), Heartbeat.class);
     }
 
+    /** The write is conditional, so that one that timed out earlier cannot replace it later. */
     public void writePins(String nodeId, NodePins pins) {
-        objects.writeValue(createKey(PINS_PREFIX, nodeId), pins);
+        objects.updateValue(createKey(PINS_PREFIX, nodeId), NodePins.class, new NodePins(0, Map.of()), _ -> pins);
     }
 
     public Optional<NodePins> findPins(String nodeId) {

@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /** One node's client of a table {@code (id bigint PRIMARY KEY, value bigint)}. */
-final class CounterTable {
+public final class CounterTable {
     /** Enough rows that a writer uploads them as files. */
     static final int BULK_ROW_COUNT = 300_000;
 
@@ -42,18 +42,17 @@ final class CounterTable {
             List.of(0),
             3);
 
-    final Database database;
+    public final Database database;
     private final TableStorage tableStorage;
     private final AtomicLong sessionVersion = new AtomicLong();
 
-    CounterTable(Database database, TableStorage tableStorage) {
+    public CounterTable(Database database, TableStorage tableStorage) {
         this.database = database;
         this.tableStorage = tableStorage;
-        database.acquireSnapshot(0, true).close();
     }
 
     /** Stages {@code value} for {@code count} consecutive ids, replacing the rows that have them. */
-    static Workspace stageRange(Workspace workspace, long firstId, int count, long value) {
+    public static Workspace stageRange(Workspace workspace, long firstId, int count, long value) {
         long[] values = new long[count];
         Arrays.fill(values, value);
         LongVector ids = createVector(LongStream.range(firstId, firstId + count).toArray());
@@ -77,7 +76,7 @@ final class CounterTable {
         }
     }
 
-    void createTable() {
+    public void createTable() {
         try (PinnedSnapshot snapshot = acquireSnapshot()) {
             commitWorkspace(Workspace.begin(snapshot.getState())
                     .applySchemaChanges(List.of(new SchemaChange.CreateRelation(DEFINITION))));
@@ -85,7 +84,7 @@ final class CounterTable {
     }
 
     /** Returns a snapshot that includes this client's commits. */
-    PinnedSnapshot acquireSnapshot() {
+    public PinnedSnapshot acquireSnapshot() {
         return database.acquireSnapshot(sessionVersion.get(), false);
     }
 
@@ -117,14 +116,29 @@ final class CounterTable {
 
     /** Returns a rewrite of all sealed rows that were committed inline. The caller holds the pin. */
     TransactionChanges prepareCompaction(PinnedSnapshot snapshot) {
-        List<Segment> segments = snapshot.getState().getTable(TABLE_ID).getSegments().stream()
-                .filter(segment -> !Changes.isBulkSegment(segment)
-                        && !(segment.data() instanceof MemoryRows rows && !rows.isSealed()))
-                .toList();
-        return Changes.rewriteSegments(snapshot.getState(), TABLE_ID, segments);
+        return prepareCompaction(snapshot, false);
     }
 
-    void sealTail() {
+    /** Returns a rewrite of {@link #listSealedSegments}. The caller holds the pin. */
+    public TransactionChanges prepareCompaction(PinnedSnapshot snapshot, boolean bulk) {
+        return Changes.rewriteSegments(snapshot.getState(), TABLE_ID, listSealedSegments(snapshot, bulk));
+    }
+
+    /** Returns the sealed segments whose rows were committed in files if {@code bulk}, and otherwise inline. */
+    public static List<Segment> listSealedSegments(PinnedSnapshot snapshot, boolean bulk) {
+        return snapshot.getState().getTable(TABLE_ID).getSegments().stream()
+                .filter(segment -> Changes.isBulkSegment(segment) == bulk
+                        && !(segment.data() instanceof MemoryRows rows && !rows.isSealed()))
+                .toList();
+    }
+
+    public boolean hasTable() {
+        try (PinnedSnapshot snapshot = acquireSnapshot()) {
+            return !snapshot.getState().getCatalog().getRelations().isEmpty();
+        }
+    }
+
+    public void sealTail() {
         recordVersion(database.commitMaintenance(Changes.createSealTail(TABLE_ID)));
     }
 
@@ -144,7 +158,7 @@ final class CounterTable {
     }
 
     /** Reads the values by id, and fails if an id has two live rows. */
-    Map<Long, Long> readCounters(PinnedSnapshot snapshot) {
+    public Map<Long, Long> readCounters(PinnedSnapshot snapshot) {
         Map<Long, Long> counters = new HashMap<>();
         for (Segment segment : snapshot.getState().getTable(TABLE_ID).getSegments()) {
             RowBatch rows = readRows(segment);
@@ -159,7 +173,7 @@ final class CounterTable {
         return counters;
     }
 
-    private Workspace stageIncrement(DatabaseState state, long id) {
+    public Workspace stageIncrement(DatabaseState state, long id) {
         long address = findAddress(state, id);
         long value = 0;
         if (address != TableSnapshot.ABSENT) {

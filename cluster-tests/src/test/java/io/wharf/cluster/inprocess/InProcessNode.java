@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.commit.CommitService;
+import io.wharf.commit.Database;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.common.rpc.RpcTransport;
@@ -53,7 +54,9 @@ final class InProcessNode {
     }
 
     CounterTable openCounters(String databaseName) {
-        return new CounterTable(service.openDatabase(databaseName), tableStorage);
+        Database database = service.openDatabase(databaseName);
+        database.acquireSnapshot(0, true).close();
+        return new CounterTable(database, tableStorage);
     }
 
     boolean ownsDatabase(CounterTable counters) {

@@ -8,6 +8,7 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.common.rpc.RpcException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,7 +92,7 @@ public final class FailureDetector {
     }
 
     private static Map<NodeRecord, Integer> rankWatchedNodes(Topology topology, NodeRecord self) {
-        Map<NodeRecord, Integer> ranks = new HashMap<>();
+        Map<NodeRecord, Integer> ranks = new LinkedHashMap<>();
         for (NodeRecord node : topology.getUpNodes()) {
             int rank = topology.getWatchers(node).indexOf(self);
             if (rank >= 0) {

@@ -1,0 +1,124 @@
+package io.wharf.cluster.simulation;
+
+import com.google.common.base.Ticker;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.commit.CommitService;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.PeerInterceptor;
+import io.wharf.maintenance.collection.GarbageCollector;
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.TableStorage;
+import java.time.Duration;
+import java.util.Random;
+import java.util.function.Consumer;
+
+/** A compute node, which runs the production commit service and collector in one process after another. */
+final class SimulatedNode {
+    private static final Duration MAX_OPERATION_INTERVAL = Duration.ofMillis(900);
+    private static final Duration MAX_MAINTENANCE_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration MAX_DOWNTIME = Duration.ofSeconds(6);
+
+    final NodeAddress address;
+    SimulatedProcess process;
+    SimulatedStore store;
+
+    /** Null while the process starts or is down. */
+    Workload workload;
+
+    private final CommitSimulation simulation;
+    private final Scheduler scheduler;
+
+    SimulatedNode(CommitSimulation simulation, String groupName, int port) {
+        this.simulation = simulation;
+        this.scheduler = simulation.scheduler;
+        this.address = new NodeAddress(groupName + "-" + port, groupName, "127.0.0.1", port, 0);
+    }
+
+    /** Starts a process with an empty cache. One that cannot register exits and is started again. */
+    void startProcess() {
+        process = new SimulatedProcess(address.nodeId(), scheduler.random.nextLong());
+        store = simulation.createStore();
+        scheduler.startThread(process, () -> {
+            try {
+                workload = new Workload(simulation, CommitService.start(address, createEnvironment()));
+                startClients(workload);
+            } catch (StoreUnavailableException e) {
+                killProcess();
+            }
+        });
+    }
+
+    /** Ends the process at whatever step its threads are, and starts another later. */
+    void killProcess() {
+        if (!process.crashed) {
+            process.crashed = true;
+            workload = null;
+            simulation.network.closeSockets(process);
+            scheduler.scheduleThread(scheduler.environment, scheduler.drawNanos(MAX_DOWNTIME), this::startProcess);
+        }
+    }
+
+    void stopProcess() {
+        startOperation(current -> {
+            if (!current.stopping) {
+                current.stopping = true;
+                current.service.close();
+                killProcess();
+            }
+        });
+    }
+
+    /** Runs {@code operation} in the background if the node is up. */
+    void startOperation(Consumer<Workload> operation) {
+        Workload current = workload;
+        if (current != null) {
+            scheduler.startThread(process, () -> current.tryOperation(() -> operation.accept(current)));
+        }
+    }
+
+    /** The limits are so low that many commits upload data files and delete files, and most reads miss the cache. */
+    private CommitEnvironment createEnvironment() {
+        Random random = scheduler.random;
+        TableStorage.Options storageOptions = new TableStorage.Options(
+                simulation.directory.resolve(address.nodeId()),
+                random.nextBoolean() ? 2000 : 1 << 20,
+                1,
+                64 << 20,
+                3 + random.nextInt(2),
+                random.nextInt(3),
+                1000);
+        Ticker ticker = new Ticker() {
+            @Override
+            public long read() {
+                return SimulatedJdk.nanoTime();
+            }
+        };
+        return new CommitEnvironment(
+                store,
+                new TableStorage(store, null, storageOptions),
+                simulation.network.createTransport(),
+                simulation.options,
+                ticker,
+                PeerInterceptor.NONE);
+    }
+
+    private void startClients(Workload current) {
+        GarbageCollector collector = new GarbageCollector(current.service, simulation.retention);
+        repeatOperation(current, MAX_OPERATION_INTERVAL, current::runTransaction);
+        repeatOperation(current, MAX_OPERATION_INTERVAL, current::runTransaction);
+        repeatOperation(current, MAX_OPERATION_INTERVAL, current::scanTable);
+        repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::compactTable);
+        repeatOperation(current, MAX_MAINTENANCE_INTERVAL, _ -> collector.collectGarbage());
+    }
+
+    private void repeatOperation(Workload current, Duration maxInterval, Consumer<String> operation) {
+        scheduler.startThread(process, () -> {
+            while (!simulation.clientsStopped && !current.stopping) {
+                simulation.runningOperations.add(process);
+                current.tryOperation(() -> operation.accept(simulation.drawDatabaseName()));
+                simulation.runningOperations.remove(process);
+                scheduler.sleepNanos(scheduler.drawNanos(maxInterval));
+            }
+        });
+    }
+}

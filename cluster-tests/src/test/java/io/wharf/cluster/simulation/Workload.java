@@ -1,0 +1,162 @@
+package io.wharf.cluster.simulation;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.cluster.inprocess.CounterTable;
+import io.wharf.commit.CommitService;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.Rebaser;
+import io.wharf.commit.TransactionOutcome;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.Workspace;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The clients and the maintenance of one compute process. Each method is one operation, and blocks. */
+final class Workload {
+    private static final Duration MAX_SCAN_DURATION = Duration.ofSeconds(8);
+
+    /** The errors after which nothing was applied. 72000 is not among them, because no pin expires in a run. */
+    private static final Set<SqlState> REFUSALS = Set.of(
+            SqlState.SERIALIZATION_FAILURE,
+            SqlState.CANNOT_CONNECT_NOW,
+            SqlState.DISK_FULL,
+            SqlState.DATABASE_DROPPED,
+            SqlState.DUPLICATE_DATABASE,
+            SqlState.INVALID_CATALOG_NAME,
+            SqlState.UNDEFINED_OBJECT,
+            SqlState.UNDEFINED_TABLE,
+            SqlState.DUPLICATE_TABLE);
+
+    final CommitService service;
+
+    /** A node that shuts down gives up its pins. */
+    boolean stopping;
+
+    private final CommitSimulation simulation;
+    private final Scheduler scheduler;
+
+    Workload(CommitSimulation simulation, CommitService service) {
+        this.simulation = simulation;
+        this.scheduler = simulation.scheduler;
+        this.service = service;
+    }
+
+    /** Returns whether {@code operation} succeeded, and throws any error that a fault does not justify. */
+    @CanIgnoreReturnValue
+    boolean tryOperation(Runnable operation) {
+        try {
+            operation.run();
+            return true;
+        } catch (StoreUnavailableException e) {
+            return false;
+        } catch (WharfException e) {
+            scheduler.printTrace(e.getSqlState() + " " + e.getMessage());
+            SqlState state = e.getSqlState();
+            if (REFUSALS.contains(state)
+                    || state == SqlState.STATEMENT_COMPLETION_UNKNOWN
+                    || (stopping && state == SqlState.SNAPSHOT_TOO_OLD)) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    void runTransaction(String databaseName) {
+        CounterTable counters = openCounters(databaseName);
+        History history = simulation.getHistory(counters.database.getId());
+        try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
+            History.Transaction transaction = history.beginTransaction(scheduler.random);
+            Function<DatabaseState, Workspace> stage = state -> CounterTable.stageRange(
+                    counters.stageIncrement(state, transaction.counterId),
+                    transaction.getFirstMarkerId(),
+                    transaction.markerCount,
+                    transaction.counterId);
+            Rebaser rebaser = scheduler.random.nextBoolean() ? Workspace::rebase : (_, state) -> stage.apply(state);
+            Workspace workspace = stage.apply(snapshot.getState());
+            if (scheduler.drawFault(0.05)) {
+                scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION));
+            }
+            try {
+                long version = counters.database.commitTransaction(workspace, rebaser);
+                scheduler.recordTrace("transaction " + transaction.index + " committed at version " + version);
+                history.recordCommit(transaction, version, scheduler.getNowNanos());
+            } catch (WharfException | StoreUnavailableException e) {
+                if (e instanceof WharfException failure
+                        && failure.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                    scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION));
+                    transaction.outcome =
+                            counters.database.findOutcome(failure.getDetail().replace("transaction_id=", ""));
+                } else {
+                    transaction.outcome = TransactionOutcome.NOT_COMMITTED;
+                }
+                scheduler.recordTrace("transaction " + transaction.index + " is " + transaction.outcome);
+                throw e;
+            }
+        }
+    }
+
+    /** Reads every row, sometimes long after the snapshot was taken. */
+    void scanTable(String databaseName) {
+        CounterTable counters = openCounters(databaseName);
+        try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
+            if (scheduler.drawFault(0.3)) {
+                scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION));
+            }
+            simulation
+                    .getHistory(counters.database.getId())
+                    .recordSnapshot(snapshot.getState().getVersion(), counters.readCounters(snapshot));
+        }
+    }
+
+    void compactTable(String databaseName) {
+        CounterTable counters = openCounters(databaseName);
+        boolean bulk = scheduler.random.nextBoolean();
+        if (!bulk) {
+            counters.sealTail();
+        }
+        try (PinnedSnapshot snapshot = counters.acquireSnapshot()) {
+            if (!CounterTable.listSealedSegments(snapshot, bulk).isEmpty()) {
+                counters.database.commitMaintenance(counters.prepareCompaction(snapshot, bulk));
+            }
+        }
+    }
+
+    /** Creates the database and its table unless they exist. */
+    void createDatabase(String databaseName) {
+        if (service.getTopology().findDatabase(databaseName).isEmpty()) {
+            service.createDatabase(databaseName);
+        }
+        CounterTable counters = new CounterTable(
+                service.openDatabase(databaseName), service.getEnvironment().tableStorage());
+        if (!counters.hasTable()) {
+            counters.createTable();
+        }
+    }
+
+    private CounterTable openCounters(String databaseName) {
+        DatabaseRecord record = service.getTopology()
+                .findDatabase(databaseName)
+                .orElseThrow(() -> new WharfException(SqlState.INVALID_CATALOG_NAME, databaseName));
+        CounterTable counters = new CounterTable(
+                service.getDatabase(record), service.getEnvironment().tableStorage());
+        if (!counters.hasTable()) {
+            throw new WharfException(SqlState.UNDEFINED_TABLE, databaseName);
+        }
+        return counters;
+    }
+
+    private PinnedSnapshot acquireSnapshot(CounterTable counters) {
+        boolean confirmed = !scheduler.drawFault(0.7);
+        long startNanos = scheduler.getNowNanos();
+        PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, confirmed);
+        simulation
+                .getHistory(counters.database.getId())
+                .checkFreshness(snapshot.getState().getVersion(), startNanos, confirmed);
+        return snapshot;
+    }
+}
