@@ -24,6 +24,7 @@ import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.store.StoreUnavailableException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -67,7 +69,15 @@ public final class CommitService implements AutoCloseable {
         Replicas replicas = new Replicas(catalog, membership, environment, executor);
         Subscriptions subscriptions = new Subscriptions(replicas, membership, peers, environment, executor);
         Owners owners = new Owners(membership, replicas, subscriptions, environment, executor);
-        this.node = new NodeServices(environment, membership, peers, replicas, subscriptions, owners);
+        this.node = new NodeServices(
+                environment,
+                membership,
+                peers,
+                replicas,
+                subscriptions,
+                owners,
+                executor,
+                new AtomicLong(new SecureRandom().nextLong()));
         this.leaseTransfers = new LeaseTransfers(membership, peers, replicas, owners);
         this.tasks = new NodeTasks(catalog, node);
         FailureDetector failureDetector = new FailureDetector(catalog, membership, peers, environment);

@@ -12,14 +12,12 @@ import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TransactionChanges;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The writer's side of one commit: announce the files, submit, and rebase until the owner accepts or a conflict remains. */
 final class Committer {
@@ -36,11 +34,10 @@ final class Committer {
     private static final int MAX_ANNOUNCEMENT_TIMEOUT_FACTOR = 10;
     private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(100);
 
-    private static final AtomicLong NONCES = new AtomicLong(new SecureRandom().nextLong());
-
     private final Replica replica;
     private final OwnerClient ownerClient;
     private final OutcomeResolver resolver;
+    private final OutcomeArchive archive;
     private final NodeServices node;
     private final Set<String> announcedKeys = new HashSet<>();
 
@@ -50,7 +47,13 @@ final class Committer {
     /** The token of the reservation that this writer holds, or 0. */
     private long reservationToken;
 
-    Committer(Replica replica, OwnerClient ownerClient, OutcomeResolver resolver, NodeServices node) {
+    Committer(
+            Replica replica,
+            OwnerClient ownerClient,
+            OutcomeResolver resolver,
+            OutcomeArchive archive,
+            NodeServices node) {
+        this.archive = archive;
         this.replica = replica;
         this.ownerClient = ownerClient;
         this.resolver = resolver;
@@ -151,6 +154,7 @@ final class Committer {
         reservationToken = 0;
         for (int sendCount = 0; sendCount < MAX_SEND_COUNT; sendCount++) {
             commit.setNonce(createNonce()).setStartVersion(replica.getHead().getVersion());
+            long sentAtNanos = System.nanoTime();
             OwnerClient.Exchange exchange = ownerClient.sendRequest(
                     OwnerRequest.newBuilder().setCommit(commit),
                     node.getOptions().responseTimeout());
@@ -169,6 +173,7 @@ final class Committer {
                                 .setVersion(version.getAsLong())
                                 .build();
                     }
+                    checkNotDelayedByFailover(exchange.request().getEpoch(), sentAtNanos);
                 }
                 case OVERLOADED ->
                     throw WharfException.createOverloaded(
@@ -176,6 +181,9 @@ final class Committer {
                                     .formatted(exchange.request().getGroupName(), response.getMessage()),
                             OVERLOAD_RETRY_DELAY);
                 case NOT_OWNER, STORAGE_UNAVAILABLE -> throw ownerClient.createUnavailable(response.getMessage());
+                case STORAGE_FULL ->
+                    throw new WharfException(SqlState.DISK_FULL, response.getMessage())
+                            .withHint("The transaction was not applied. Drop data or add disk space.");
                 case UPLOAD_REVOKED ->
                     throw new WharfException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: " + response.getMessage());
                 case FAILED ->
@@ -187,6 +195,17 @@ final class Committer {
         throw ownerClient.createUnavailable("its owner did not answer in time");
     }
 
+    /** A write that waited for a silent owner's successor is refused, since sending it again would queue it silently. */
+    private void checkNotDelayedByFailover(long epoch, long sentAtNanos) {
+        if (replica.getHead().epoch() > epoch
+                && System.nanoTime() - sentAtNanos
+                        >= node.getOptions().responseTimeout().toNanos()) {
+            throw replica.getHead().isDropped()
+                    ? ownerClient.createDropped()
+                    : ownerClient.createUnavailable("its owner failed before it committed the transaction");
+        }
+    }
+
     /** Returns the commit version, or empty if the transaction will never commit, or throws 40003. */
     private OptionalLong resolveOutcome(TransactionId id) {
         OutcomeResolver.Resolution resolution =
@@ -194,16 +213,18 @@ final class Committer {
         return switch (resolution.outcome()) {
             case COMMITTED -> OptionalLong.of(resolution.version());
             case NOT_COMMITTED -> OptionalLong.empty();
-            case UNKNOWN ->
+            case UNKNOWN -> {
+                archive.archiveWhenDecided(id);
                 throw new WharfException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "the outcome of the commit is unknown")
                         .withDetail("transaction_id=" + id)
                         .withHint("Look up the transaction id before you retry.");
+            }
         };
     }
 
     /** Returns a value that is not 0 and, among all nodes, unique with overwhelming probability. */
-    private static long createNonce() {
-        return NONCES.incrementAndGet() | Long.MIN_VALUE;
+    private long createNonce() {
+        return node.nonces().incrementAndGet() | Long.MIN_VALUE;
     }
 
     private static WharfException createConflict(OwnerResponse response) {

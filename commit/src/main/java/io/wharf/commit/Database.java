@@ -19,12 +19,14 @@ public final class Database {
     private final NodeServices node;
     private final OwnerClient ownerClient;
     private final OutcomeResolver resolver;
+    private final OutcomeArchive archive;
 
     Database(DatabaseRecord record, NodeServices node) {
         this.record = record;
         this.node = node;
         this.ownerClient = new OwnerClient(record, node);
         this.resolver = new OutcomeResolver(ownerClient, node.membership());
+        this.archive = new OutcomeArchive(record.id(), resolver, node);
     }
 
     public String getId() {
@@ -82,8 +84,10 @@ public final class Database {
     /** Looks up the transaction id of a 40003 error. A transaction that is still pending is aborted. */
     public TransactionOutcome findOutcome(String transactionId) {
         TransactionId id = TransactionId.parseId(transactionId);
-        return resolver.resolveOutcome(openReplica(), id, node.getOptions().responseTimeout())
+        TransactionOutcome outcome = resolver.resolveOutcome(
+                        openReplica(), id, node.getOptions().responseTimeout())
                 .outcome();
+        return outcome == TransactionOutcome.UNKNOWN ? archive.readOutcome(id) : outcome;
     }
 
     /** Makes the owner refuse the objects of the given upload leases for good, and returns a version that records it. */
@@ -100,7 +104,7 @@ public final class Database {
     }
 
     private Committer createCommitter() {
-        return new Committer(openReplica(), ownerClient, resolver, node);
+        return new Committer(openReplica(), ownerClient, resolver, archive, node);
     }
 
     private Replica openReplica() {

@@ -7,6 +7,8 @@ import io.wharf.commit.node.Peers;
 import io.wharf.commit.owner.Owners;
 import io.wharf.commit.replica.Replicas;
 import io.wharf.commit.replica.Subscriptions;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The parts of a node that its databases share. */
 record NodeServices(
@@ -15,7 +17,9 @@ record NodeServices(
         Peers peers,
         Replicas replicas,
         Subscriptions subscriptions,
-        Owners owners) {
+        Owners owners,
+        ExecutorService executor,
+        AtomicLong nonces) {
     CommitOptions getOptions() {
         return environment.options();
     }

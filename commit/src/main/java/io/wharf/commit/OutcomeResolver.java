@@ -4,13 +4,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.commit.log.LogHead;
-import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.TransactionId;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.proto.LoggedTransaction;
 import io.wharf.commit.replica.Replica;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -53,19 +53,28 @@ final class OutcomeResolver {
     Resolution resolveOutcome(Replica replica, TransactionId id, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
-            try {
-                OptionalLong barrier = findBarrier(replica, id);
-                if (barrier.isPresent()) {
-                    return searchLog(replica.getFollower().getLog(), id, barrier.getAsLong());
-                }
-            } catch (RuntimeException e) {
-                LOG.debug("cannot resolve transaction {} yet", id, e);
+            Optional<Resolution> resolution = tryResolveOutcome(replica, id);
+            if (resolution.isPresent()) {
+                return resolution.get();
             }
             if (System.nanoTime() - deadlineNanos >= 0) {
                 return searchKnownVersions(replica, id);
             }
             Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
         }
+    }
+
+    /** Returns the final resolution, which is unknown only after a trim, or empty if a later call may know more. */
+    Optional<Resolution> tryResolveOutcome(Replica replica, TransactionId id) {
+        try {
+            OptionalLong barrier = findBarrier(replica, id);
+            if (barrier.isPresent()) {
+                return Optional.of(searchLog(replica.getFollower().getLog(), id, barrier.getAsLong()));
+            }
+        } catch (RuntimeException e) {
+            LOG.debug("cannot resolve transaction {} yet", id, e);
+        }
+        return Optional.empty();
     }
 
     private OptionalLong findBarrier(Replica replica, TransactionId id) {
@@ -114,12 +123,14 @@ final class OutcomeResolver {
                 break;
             }
             if (summary.nonces().contains(id.nonce())) {
-                return new Resolution(TransactionOutcome.COMMITTED, version);
+                // A late put of a batch that lost its slot to a placeholder may have refilled that slot.
+                return log.readRoot().mayHaveTrimmed(version)
+                        ? Resolution.UNKNOWN
+                        : new Resolution(TransactionOutcome.COMMITTED, version);
             }
         }
         // A stale candidate may have refilled the trimmed slot that held the transaction.
-        LogRoot root = log.readRoot();
-        boolean trimmed = version > id.startVersion() && (root.floorVersion() > id.startVersion() || root.dropped());
+        boolean trimmed = version > id.startVersion() && log.readRoot().mayHaveTrimmed(id.startVersion() + 1);
         return trimmed ? Resolution.UNKNOWN : Resolution.NOT_COMMITTED;
     }
 

@@ -55,11 +55,18 @@ public interface ObjectStore {
 
     /** Lists every key that begins with {@code prefix}. A failed page fails the whole listing. */
     default List<ObjectSummary> listAllObjects(String prefix) {
+        return listAllObjects(prefix, "");
+    }
+
+    /** Like {@link #listAllObjects(String)}, for the keys that sort after {@code startAfterKey}. */
+    default List<ObjectSummary> listAllObjects(String prefix, String startAfterKey) {
         List<ObjectSummary> objects = new ArrayList<>();
         ObjectPage page;
         do {
             page = listObjects(
-                    prefix, objects.isEmpty() ? "" : objects.getLast().key(), 1000);
+                    prefix,
+                    objects.isEmpty() ? startAfterKey : objects.getLast().key(),
+                    1000);
             objects.addAll(page.objects());
         } while (page.truncated());
         return objects;

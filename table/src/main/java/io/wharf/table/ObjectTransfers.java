@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
@@ -101,6 +102,8 @@ final class ObjectTransfers {
     private static <T> T callStore(String key, Supplier<T> call) {
         try {
             return call.get();
+        } catch (StoreFullException exception) {
+            throw new WharfException(SqlState.DISK_FULL, "storage is full: " + exception.getMessage(), exception);
         } catch (StoreUnavailableException exception) {
             throw new WharfException(
                     SqlState.CANNOT_CONNECT_NOW, "storage is unavailable for object " + key, exception);

@@ -163,6 +163,20 @@ class CommitOrderTest extends InProcessCluster {
     }
 
     @Test
+    void refusesWritesWhileCheckpointsFailForTooLong() {
+        InProcessNode node = startNode("science-0");
+        CounterTable table = node.createCounters("unbounded");
+        node.store.injectAlways(FaultyStore.Operation.WRITE, "/checkpoints/", FaultyStore.LOSE_REQUEST);
+        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, () -> {
+            for (long id = 0; id < 21_000; id++) {
+                table.putCounter(id, 0);
+            }
+        });
+        node.store.clearFaults();
+        waitUntilAsserted(() -> table.putCounter(-1, 0));
+    }
+
+    @Test
     void managesDatabaseNames() {
         assertFailsWith(SqlState.DUPLICATE_DATABASE, () -> etl.service.createDatabase(DATABASE));
         assertFailsWith(SqlState.UNDEFINED_OBJECT, () -> etl.service.setOwnerGroup(DATABASE, "absent"));

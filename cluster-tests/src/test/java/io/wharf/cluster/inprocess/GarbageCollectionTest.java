@@ -66,6 +66,30 @@ class GarbageCollectionTest extends InProcessCluster {
     }
 
     @Test
+    void findsReplacedFilesWithoutListingOldOnes() {
+        collector = new GarbageCollector(maintenance.service, Duration.ofMillis(500));
+        Set<String> oldKeys = listReferencedKeys();
+        atOwner.putRange(100, CounterTable.BULK_ROW_COUNT, 1);
+        rewriteTable(1);
+        collectUntilOnlyRemain(Set.of());
+        assertThat(listDataKeys()).doesNotContainAnyElementsOf(oldKeys);
+        Set<String> settledKeys = listDataKeys();
+        rewriteTable(2);
+        collectUntilOnlyRemain(Set.of());
+        settledKeys.retainAll(listDataKeys());
+
+        Set<String> listedKeys = new TreeSet<>();
+        maintenance.store.injectOnce(Operation.LIST, "/data/", request -> {
+            ObjectStore.ObjectPage page = (ObjectStore.ObjectPage) request.get();
+            page.objects().forEach(object -> listedKeys.add(object.key()));
+            return page;
+        });
+        rewriteTable(3);
+        collectUntilOnlyRemain(Set.of());
+        assertThat(listedKeys).isNotEmpty().doesNotContainAnyElementsOf(settledKeys);
+    }
+
+    @Test
     void failsAReaderWhosePinHasLapsed() {
         try (PinnedSnapshot snapshot = atEtl.database.acquireSnapshot(0, true)) {
             expirePinsOfEtl();

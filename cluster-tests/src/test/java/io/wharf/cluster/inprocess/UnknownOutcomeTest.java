@@ -13,6 +13,7 @@ import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.store.StoreFullException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -134,6 +135,63 @@ class UnknownOutcomeTest extends InProcessCluster {
         assertThat(counters.database.findOutcome(transactionId)).isEqualTo(TransactionOutcome.NOT_COMMITTED);
         assertFailsWith(SqlState.INVALID_TEXT_REPRESENTATION, () -> counters.database.findOutcome("12"));
         assertThat(readFromStorage(DATABASE)).isEmpty();
+    }
+
+    @Test
+    void looksUpATransactionOnAnyNodeAfterTheLogIsTrimmed() {
+        setOptions(SHORT_TIMEOUTS);
+        InProcessNode owner = startNode("ingest-0");
+        CounterTable atOwner = owner.createCounters(DATABASE);
+        InProcessNode etl = startNode("etl-0");
+        CounterTable atEtl = etl.openCounters(DATABASE);
+        Gate put = owner.store.pauseBefore(Operation.WRITE, "/manifests/");
+        String transactionId = failWithUnknownOutcome(atEtl);
+        put.openGate();
+        waitUntil(() -> !listKeys(openLog(atOwner).getOutcomePrefix()).isEmpty());
+        etl.stopNode();
+        trimLog(owner, atOwner, atOwner.putCounter(2, 2));
+        assertThat(atOwner.database.findOutcome(transactionId)).isEqualTo(TransactionOutcome.COMMITTED);
+    }
+
+    @Test
+    void refusesAWriteThatWaitedForASilentOwnersSuccessor() {
+        setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofMillis(500), TIMEOUT));
+        InProcessNode owner = startNode("ingest-0");
+        owner.createCounters(DATABASE);
+        InProcessNode etl = startNode("etl-0");
+        CounterTable counters = etl.openCounters(DATABASE);
+        Gate put = owner.store.pauseBefore(Operation.WRITE, "/manifests/");
+        CompletableFuture<Long> commit = runInBackground(() -> counters.putCounter(1, 1));
+        put.awaitArrival();
+        evictNode(owner, etl);
+        assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> getResult(commit));
+        put.openGate();
+        assertThat(readFromStorage(DATABASE)).isEmpty();
+    }
+
+    @Test
+    void refusesACommitForWhichStorageHasNoSpaceAndKeepsTheLease() {
+        InProcessNode owner = startNode("ingest-0");
+        CounterTable counters = owner.createCounters(DATABASE);
+        owner.store.injectOnce(Operation.WRITE, "/manifests/", request -> {
+            throw new StoreFullException("injected");
+        });
+        assertFailsWith(SqlState.DISK_FULL, () -> counters.putCounter(1, 1));
+        waitUntilAsserted(() -> counters.putCounter(2, 2));
+        assertThat(readLease(DATABASE).epoch()).isEqualTo(1);
+        assertThat(readFromStorage(DATABASE)).isEqualTo(Map.of(2L, 2L));
+    }
+
+    @Test
+    void acknowledgesACommitThatFullStorageRefusedAndStillApplied() {
+        InProcessNode owner = startNode("ingest-0");
+        CounterTable counters = owner.createCounters(DATABASE);
+        owner.store.injectOnce(Operation.WRITE, "/manifests/", request -> {
+            var _ = request.get();
+            throw new StoreFullException("injected");
+        });
+        counters.putCounter(1, 1);
+        assertThat(readFromStorage(DATABASE)).isEqualTo(Map.of(1L, 1L));
     }
 
     private static String failWithUnknownOutcome(CounterTable counters) {

@@ -146,6 +146,7 @@ public final class CommitSimulation {
                 nodes.forEach(node -> network.cutLink(node.process.name, victim.process.name, durationNanos));
             case STORAGE_PARTITION -> victim.store.unavailableUntilNanos = endNanos;
             case STORAGE_OUTAGE -> nodes.forEach(node -> node.store.unavailableUntilNanos = endNanos);
+            case FULL_STORAGE -> nodes.forEach(node -> node.store.fullUntilNanos = endNanos);
             case WRONG_EVICTION -> evictNode(victim, scheduler.drawElement(nodes));
             case OWNER_CHANGE ->
                 victim.startOperation(
@@ -229,6 +230,7 @@ public final class CommitSimulation {
         INBOUND_PARTITION,
         STORAGE_PARTITION,
         STORAGE_OUTAGE,
+        FULL_STORAGE,
         WRONG_EVICTION,
         OWNER_CHANGE,
         DROP_AND_CREATE

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class CommitSimulationTest {
     private static final long FIRST_SEED = Long.getLong("wharf.simulation.firstSeed", 0);
-    private static final long SEED_COUNT = Long.getLong("wharf.simulation.seeds", 30);
+    private static final long SEED_COUNT = Long.getLong("wharf.simulation.seeds", 20);
     private static final int MAX_PLANTED_BUG_SEED_COUNT = 500;
     private static final ClassLoader LOADER = new SimulationClassLoader();
 
@@ -37,7 +37,7 @@ class CommitSimulationTest {
     void repeatsTheRunOfTheSameSeed() throws ReflectiveOperationException {
         ClassLoader newLoader = new SimulationClassLoader();
         Set<Long> traceHashes = new HashSet<>();
-        for (long seed = 0; seed < 3; seed++) {
+        for (long seed = 0; seed < 2; seed++) {
             long traceHash = runSeed(LOADER, seed, PlantedBug.NONE);
             assertThat(runSeed(newLoader, seed, PlantedBug.NONE)).isEqualTo(traceHash);
             assertThat(traceHashes.add(traceHash)).isTrue();

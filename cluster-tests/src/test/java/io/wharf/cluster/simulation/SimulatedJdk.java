@@ -3,6 +3,7 @@ package io.wharf.cluster.simulation;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Futures;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,10 @@ public final class SimulatedJdk {
 
     public static long nextLong(ThreadLocalRandom receiver, long bound) {
         return Scheduler.getCurrent().random.nextLong(bound);
+    }
+
+    public static long nextLong(SecureRandom receiver) {
+        return Scheduler.getCurrent().random.nextLong();
     }
 
     public static int nextInt(ThreadLocalRandom receiver, int bound) {

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,10 +21,13 @@ final class SimulatedStore implements ObjectStore {
     private static final Duration MAX_LATENCY = Duration.ofMillis(4);
     private static final Duration MAX_TIMEOUT = Duration.ofMillis(1500);
     private static final Duration MAX_LATE_DELAY = Duration.ofSeconds(10);
-    private static final Duration MAX_SYNC_DELAY = Duration.ofMillis(20);
+    private static final Duration MAX_SYNC_DELAY = Duration.ofMillis(300);
 
     /** Every request fails until this time. */
     long unavailableUntilNanos;
+
+    /** Log entries with transactions are refused until this time, although one replica may still accept them. */
+    long fullUntilNanos;
 
     private final Scheduler scheduler;
     private final InMemoryObjectStore store;
@@ -53,7 +57,12 @@ final class SimulatedStore implements ObjectStore {
 
     @Override
     public Optional<String> putObjectIfAbsent(String key, ByteString content) {
-        boolean isCommit = key.contains("/manifests/") && !isFence(content);
+        boolean isCommit =
+                key.contains("/manifests/") && decodeEntry(content).entry().getTransactionsCount() > 0;
+        if (isCommit && scheduler.getNowNanos() < fullUntilNanos) {
+            abandonRequest("create " + key, () -> store.putObjectIfAbsent(key, content));
+            throw new StoreFullException(key);
+        }
         if (isCommit && bug == PlantedBug.ACKNOWLEDGEMENT_BEFORE_DURABILITY) {
             return sendRequest("buffer " + key, () -> bufferPut(key, content));
         }
@@ -61,7 +70,7 @@ final class SimulatedStore implements ObjectStore {
             if (isCommit
                     && bug == PlantedBug.NO_FENCE
                     && store.getObject(key)
-                            .filter(object -> isFence(object.content()))
+                            .filter(object -> decodeEntry(object.content()).isFence())
                             .isPresent()) {
                 store.deleteObject(key);
             }
@@ -120,8 +129,8 @@ final class SimulatedStore implements ObjectStore {
         });
     }
 
-    private static boolean isFence(ByteString content) {
-        return StoredEntry.decodeEntry(content, "a log entry").entry().getTransactionsCount() == 0;
+    private static StoredEntry decodeEntry(ByteString content) {
+        return StoredEntry.decodeEntry(content, "a log entry");
     }
 
     private Optional<String> bufferPut(String key, ByteString content) {
@@ -138,16 +147,20 @@ final class SimulatedStore implements ObjectStore {
     @CanIgnoreReturnValue
     private <T> T sendRequest(String description, Supplier<T> operation) {
         if (scheduler.getNowNanos() < unavailableUntilNanos || scheduler.drawFault(faultProbability)) {
-            // The request is lost, or takes effect before or long after its caller has given up.
-            if (scheduler.random.nextBoolean()) {
-                applyRequest(description, operation, scheduler.random.nextBoolean() ? MAX_LATENCY : MAX_LATE_DELAY);
-            }
+            abandonRequest(description, operation);
             scheduler.sleepNanos(scheduler.drawNanos(MAX_TIMEOUT));
             throw new StoreUnavailableException("simulated timeout of " + description, null);
         }
         T result = applyRequest(description, operation, drawMaxLatency()).join();
         scheduler.sleepNanos(scheduler.drawNanos(drawMaxLatency()));
         return result;
+    }
+
+    /** The request is lost, or takes effect before or long after its caller has given up. */
+    private void abandonRequest(String description, Supplier<?> operation) {
+        if (scheduler.random.nextBoolean()) {
+            applyRequest(description, operation, scheduler.random.nextBoolean() ? MAX_LATENCY : MAX_LATE_DELAY);
+        }
     }
 
     private Duration drawMaxLatency() {

@@ -23,6 +23,11 @@ public record LogRoot(
         return new LogRoot(checkpointVersion, checkpointKey, newFloorVersion, trimmedVersion, dropped);
     }
 
+    /** Returns whether the slot of {@code version} may have been deleted and refilled. */
+    public boolean mayHaveTrimmed(long version) {
+        return dropped || version <= floorVersion;
+    }
+
     public LogRoot markTrimmed(long version) {
         return new LogRoot(checkpointVersion, checkpointKey, floorVersion, Math.max(version, trimmedVersion), dropped);
     }

@@ -38,7 +38,7 @@ public final class ManifestLog {
         return version == null ? OptionalLong.empty() : OptionalLong.of(version);
     }
 
-    static String formatVersion(long version) {
+    public static String formatVersion(long version) {
         return Strings.padStart(Long.toString(version), VERSION_DIGITS, '0');
     }
 
@@ -56,6 +56,10 @@ public final class ManifestLog {
 
     public String getCheckpointPrefix() {
         return databasePrefix + "checkpoints/";
+    }
+
+    public String getOutcomePrefix() {
+        return databasePrefix + "outcomes/";
     }
 
     public String getEntryPrefix() {

@@ -27,7 +27,7 @@ public record StoredEntry(LogEntry entry, ByteString content) {
     }
 
     public boolean isFence() {
-        return entry.getTransactionsCount() == 0 && !entry.hasRevokedUploads();
+        return entry.getTransactionsCount() == 0 && !entry.hasRevokedUploads() && !entry.getPlaceholder();
     }
 
     /** Parses the changes of each transaction, in commit order. */

@@ -17,6 +17,11 @@ public final class UploadLeases {
                 && Collections.binarySearch(revoked.getKeptVersionsList(), version) < 0;
     }
 
+    /** Returns the lowest version whose lease is valid. */
+    public static long getFirstValidVersion(RevokedUploads revoked) {
+        return revoked.getKeptVersionsCount() > 0 ? revoked.getKeptVersions(0) : revoked.getHorizonVersion();
+    }
+
     /** Returns the union of two sets of revoked leases, so that a late revocation cannot restore a lease. */
     public static RevokedUploads mergeRevocations(RevokedUploads first, RevokedUploads second) {
         return RevokedUploads.newBuilder()

@@ -22,6 +22,9 @@ final class CheckpointScheduler {
     private static final int MAX_REPLAY_ENTRIES = 1000;
     private static final long MAX_REPLAY_BYTES = 32 << 20;
 
+    /** Commits are refused once the log since the last checkpoint is this many times as long as it should get. */
+    private static final int OVERDUE_FACTOR = 20;
+
     /** A checkpoint writes the tail again. It is worth that early if it saves one log read for each this many bytes. */
     private static final long TAIL_BYTES_PER_ENTRY = 8 << 10;
 
@@ -61,6 +64,12 @@ final class CheckpointScheduler {
         if (isDue(headSupplier.get().state().getTailBytes()) && writing.compareAndSet(false, true)) {
             executor.execute(() -> writeCheckpoint(headSupplier));
         }
+    }
+
+    /** Returns whether checkpoints have failed or lagged for so long that the log must stop growing. */
+    boolean isOverdue() {
+        return entryCount.get() >= OVERDUE_FACTOR * MAX_REPLAY_ENTRIES
+                || byteCount.get() >= OVERDUE_FACTOR * MAX_REPLAY_BYTES;
     }
 
     private boolean isDue(long tailBytes) {

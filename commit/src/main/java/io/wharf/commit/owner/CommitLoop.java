@@ -3,18 +3,23 @@ package io.wharf.commit.owner;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.commit.log.LogHead;
+import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.replica.Replica;
+import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +34,9 @@ final class CommitLoop {
     private static final Logger LOG = LoggerFactory.getLogger(CommitLoop.class);
     private static final long RESERVATION_POLL_NANOS = Duration.ofMillis(1).toNanos();
     private static final Duration PUT_RETRY_DELAY = Duration.ofMillis(20);
+
+    /** After storage has refused an entry, rows are refused for this long without a put, which would use up its reserve. */
+    private static final Duration FULL_STORAGE_BACKOFF = Duration.ofSeconds(1);
 
     private final Replica replica;
     private final Consumer<StoredEntry> durableEntryListener;
@@ -50,6 +58,7 @@ final class CommitLoop {
     private volatile boolean stopped;
     private volatile boolean putInFlight;
     private volatile long putStartNanos;
+    private volatile long storageFullUntilNanos;
 
     /** Continues the log after {@code head}, which is this epoch's fence. */
     CommitLoop(
@@ -66,6 +75,7 @@ final class CommitLoop {
         this.stallTimeoutNanos = environment.options().getStallTimeout().toNanos();
         this.validator = new BatchValidator(environment.options().maxTailBytes());
         this.reservation = new Reservation(ticker);
+        this.storageFullUntilNanos = ticker.read();
     }
 
     /** Returns the last durable head of this epoch. */
@@ -91,6 +101,9 @@ final class CommitLoop {
                 refusal = Responses.NOT_OWNER;
             } else if (isStalled()) {
                 refusal = Responses.STORAGE_UNAVAILABLE;
+            } else if (ticker.read() - storageFullUntilNanos < 0
+                    && request.changes().getWritesCount() > 0) {
+                refusal = Responses.STORAGE_FULL;
             } else if (!queue.offerRequest(request)) {
                 refusal = Responses.createResponse(Status.OVERLOADED, "its commit queue is full");
             } else {
@@ -181,16 +194,19 @@ final class CommitLoop {
 
     private boolean commitBatch(List<PendingRequest> batch) {
         BatchValidator.Decision decision = validator.decideBatch(head, batch);
+        if (decision.entry() != null) {
+            decision = appendDecision(batch, decision, decision.entry());
+        }
+        if (decision == null) {
+            LOG.warn(
+                    "epoch {} of database {} ended at version {}",
+                    head.epoch(),
+                    replica.getDatabaseId(),
+                    head.getVersion());
+            return false;
+        }
         StoredEntry entry = decision.entry();
         if (entry != null) {
-            if (!appendEntry(entry)) {
-                LOG.warn(
-                        "epoch {} of database {} ended at version {}",
-                        head.epoch(),
-                        replica.getDatabaseId(),
-                        head.getVersion());
-                return false;
-            }
             head = decision.head();
             replica.publishOwnedHead(head, putStartNanos);
             durableEntryListener.accept(entry);
@@ -205,22 +221,61 @@ final class CommitLoop {
         return true;
     }
 
-    /** Repeats the same bytes until the slot's content is known. Returns false if fenced or stopped first. */
-    private boolean appendEntry(StoredEntry entry) {
+    /** Returns the decision that is durable, or null if the epoch has ended or the loop was stopped first. */
+    private BatchValidator.@Nullable Decision appendDecision(
+            List<PendingRequest> batch, BatchValidator.Decision decision, StoredEntry entry) {
         putStartNanos = ticker.read();
         putInFlight = true;
         try {
-            do {
+            return repeatRequest(() -> {
                 try {
-                    return replica.getFollower().getLog().appendEntry(entry);
-                } catch (StoreUnavailableException e) {
-                    LOG.debug("retrying version {} of database {}", entry.getVersion(), replica.getDatabaseId(), e);
-                    Uninterruptibles.sleepUninterruptibly(PUT_RETRY_DELAY);
+                    return getLog().appendEntry(entry) ? decision : null;
+                } catch (StoreFullException e) {
+                    storageFullUntilNanos = ticker.read() + FULL_STORAGE_BACKOFF.toNanos();
+                    return repeatRequest(() -> settleSlot(batch, decision, entry));
                 }
-            } while (!stopped);
-            return false;
+            });
         } finally {
             putInFlight = false;
         }
+    }
+
+    /**
+     * One replica may have accepted the entry that a full store refused, so the batch fails only if a placeholder wins its
+     * slot. With two contents for one slot, either could refill it after a trim, so the floor must be checked.
+     */
+    private BatchValidator.@Nullable Decision settleSlot(
+            List<PendingRequest> batch, BatchValidator.Decision decision, StoredEntry entry) {
+        StoredEntry placeholder = StoredEntry.encodeEntry(
+                head.startEntry(head.epoch()).setPlaceholder(true).build());
+        BatchValidator.Decision durable = null;
+        if (getLog().appendEntry(placeholder)) {
+            List<OwnerResponse> responses = batch.stream()
+                    .map(PendingRequest::request)
+                    .map(request ->
+                            request.hasCommit() || request.hasRevokeUploads() ? Responses.STORAGE_FULL : Responses.OK)
+                    .toList();
+            durable = new BatchValidator.Decision(placeholder, head.advanceTo(placeholder, head.state()), responses);
+        } else if (getLog().readEntry(entry.getVersion()).equals(Optional.of(entry))) {
+            durable = decision;
+        }
+        return getLog().readRoot().mayHaveTrimmed(entry.getVersion()) ? null : durable;
+    }
+
+    /** Repeats the idempotent {@code request} until storage answers it. Returns null if the loop is stopped first. */
+    private BatchValidator.@Nullable Decision repeatRequest(Supplier<BatchValidator.@Nullable Decision> request) {
+        do {
+            try {
+                return request.get();
+            } catch (StoreUnavailableException e) {
+                LOG.debug("retrying version {} of database {}", head.getVersion() + 1, replica.getDatabaseId(), e);
+                Uninterruptibles.sleepUninterruptibly(PUT_RETRY_DELAY);
+            }
+        } while (!stopped);
+        return null;
+    }
+
+    private ManifestLog getLog() {
+        return replica.getFollower().getLog();
     }
 }

@@ -51,6 +51,10 @@ final class Owner {
         return subscribers;
     }
 
+    boolean isCheckpointOverdue() {
+        return checkpoints.isOverdue();
+    }
+
     /** Returns the commit loop if this owner accepts writes. */
     @Nullable
     CommitLoop findActiveLoop() {

@@ -95,7 +95,11 @@ public final class Owners {
                     .completeOnTimeout(Responses.OK, timeout.toNanos(), TimeUnit.NANOSECONDS);
         }
         PendingRequest pending = PendingRequest.parseRequest(request);
-        if (pending.uploads().isEmpty()) {
+        if (pending.changes().getWritesCount() > 0 && owner.isCheckpointOverdue()) {
+            // Flushes, TRUNCATE and DROP continue, because they make the next checkpoint smaller.
+            pending.response()
+                    .complete(Responses.createResponse(Status.OVERLOADED, "the database's log waits for a checkpoint"));
+        } else if (pending.uploads().isEmpty()) {
             loop.submitRequest(pending);
         } else {
             executor.execute(() -> submitWithDeleteFiles(loop, pending));

@@ -11,6 +11,8 @@ final class Responses {
     static final OwnerResponse STORAGE_UNAVAILABLE =
             createResponse(Status.STORAGE_UNAVAILABLE, "its owner cannot write to storage");
 
+    static final OwnerResponse STORAGE_FULL = createResponse(Status.STORAGE_FULL, "storage is full");
+
     private Responses() {}
 
     static OwnerResponse createResponse(Status status, String message) {

@@ -43,6 +43,7 @@ final class DroppedDatabaseCollector implements Collector {
         deleter.deleteEntries(root.trimmedVersion(), Long.MAX_VALUE);
         deleter.deleteObjects(deleter.listKeys(log.getDataPrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCheckpointPrefix()));
+        deleter.deleteObjects(deleter.listKeys(log.getOutcomePrefix()));
         new Catalog(environment.store()).updateTopology(topology -> topology.removeDatabase(databaseId));
     }
 }

@@ -32,6 +32,9 @@ final class LiveDatabaseCollector implements Collector {
     /** How often a database without commits or garbage is searched for abandoned uploads. */
     private static final Duration SETTLED_INTERVAL = Duration.ofHours(1);
 
+    /** All data objects are listed once in this many retention periods, to find uploads that outlasted their lease. */
+    private static final int FULL_LISTING_FACTOR = 30;
+
     private record VersionSample(long atNanos, long version) {}
 
     private final Database database;
@@ -44,6 +47,12 @@ final class LiveDatabaseCollector implements Collector {
     private long horizonVersion;
     private long expiredVersion;
     private long nextRoundNanos;
+    private long nextFullListingNanos;
+
+    // As of the last complete round. Any other object that is not marked dead was uploaded after its lease's
+    // revocation.
+    private long firstValidLeaseVersion;
+    private List<ObjectReference> referencedObjects = List.of();
 
     LiveDatabaseCollector(Database database, CommitEnvironment environment, Duration retention) {
         this.database = database;
@@ -52,6 +61,7 @@ final class LiveDatabaseCollector implements Collector {
         this.ticker = environment.ticker();
         this.retention = retention;
         this.nextRoundNanos = ticker.read();
+        this.nextFullListingNanos = nextRoundNanos;
     }
 
     @Override
@@ -101,7 +111,10 @@ final class LiveDatabaseCollector implements Collector {
 
     /** Returns whether an unreferenced object remains whose upload lease is still valid. */
     private boolean markDeadUploads(PinSet pins) {
-        Set<String> candidates = listCandidates(log.getDataPrefix());
+        RevokedUploads revokedBeforeListing = readHead(0, false).revokedUploads();
+        boolean listsAll = ticker.read() - nextFullListingNanos >= 0;
+        Set<String> candidates = listCandidates(log.getDataPrefix(), listsAll ? 0 : firstValidLeaseVersion);
+        referencedObjects.forEach(object -> candidates.add(object.getKey()));
         LogHead head = readHead(0, false);
         removeReferenced(candidates, head.state().listObjects());
         RevokedUploads revocation = pins.createRevocation(horizonVersion);
@@ -118,12 +131,17 @@ final class LiveDatabaseCollector implements Collector {
                 hasUndecidedUploads = true;
             }
         }
+        firstValidLeaseVersion = UploadLeases.getFirstValidVersion(revokedBeforeListing);
+        referencedObjects = head.state().listObjects();
+        if (listsAll) {
+            nextFullListingNanos = ticker.read() + FULL_LISTING_FACTOR * retention.toNanos();
+        }
         return hasUndecidedUploads;
     }
 
     /** A later checkpoint holds only chunks of the current one and chunks with a later version in their key. */
     private void markDeadChunks() {
-        Set<String> candidates = listCandidates(log.getCheckpointPrefix());
+        Set<String> candidates = listCandidates(log.getCheckpointPrefix(), 0);
         LogRoot root = log.readRoot();
         candidates.remove(root.checkpointKey());
         removeReferenced(candidates, Checkpoints.listChunks(log, root));
@@ -133,8 +151,8 @@ final class LiveDatabaseCollector implements Collector {
     }
 
     /** Objects whose key holds no version were not written by Wharf, and are left alone. */
-    private Set<String> listCandidates(String prefix) {
-        return deleter.listKeys(prefix).stream()
+    private Set<String> listCandidates(String prefix, long firstVersion) {
+        return deleter.listKeys(prefix, firstVersion).stream()
                 .filter(key -> !deadVersionsByKey.containsKey(key)
                         && ManifestLog.findKeyVersion(key).isPresent())
                 .collect(Collectors.toCollection(HashSet::new));

@@ -18,7 +18,13 @@ final class ObjectDeleter {
     }
 
     List<String> listKeys(String prefix) {
-        return log.getStore().listAllObjects(prefix).stream()
+        return listKeys(prefix, 0);
+    }
+
+    /** Lists the keys whose last component begins with {@code firstVersion} or a later version. */
+    List<String> listKeys(String prefix, long firstVersion) {
+        String startAfterKey = firstVersion == 0 ? "" : prefix + ManifestLog.formatVersion(firstVersion);
+        return log.getStore().listAllObjects(prefix, startAfterKey).stream()
                 .map(ObjectStore.ObjectSummary::key)
                 .toList();
     }

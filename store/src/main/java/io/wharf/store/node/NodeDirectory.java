@@ -87,6 +87,10 @@ final class NodeDirectory {
         return getUsableBytes() >= config.reservedBytes() / 4;
     }
 
+    boolean hasSpaceForMetadata() {
+        return getUsableBytes() >= config.reservedBytes() / 16;
+    }
+
     private static long readUsableBytes(FileStore fileStore) {
         try {
             return fileStore.getUsableSpace();

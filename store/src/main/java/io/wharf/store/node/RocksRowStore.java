@@ -167,6 +167,11 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         return directory.hasSpaceForRecords();
     }
 
+    @Override
+    public boolean hasReservedSpace() {
+        return directory.hasSpaceForMetadata();
+    }
+
     /** Closes the database. No other method may be running. */
     @Override
     public void close() {

@@ -12,7 +12,8 @@ import java.util.List;
  *
  * @param nodeIndex the node's position in {@code nodeAddresses}; it listens on that address
  * @param nodeAddresses all storage nodes, in the same order on every node and client
- * @param reservedBytes blobs are refused while less disk space is free, and other writes below a quarter of it
+ * @param reservedBytes blobs are refused while less disk space is free, log entries below a quarter of it, and
+ *     all writes below a sixteenth
  * @param scrubInterval the pause between passes that verify all data, and the age at which an unused blob is removed
  */
 public record StorageNodeConfig(

@@ -15,6 +15,7 @@ import io.wharf.store.proto.Reply.Code;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ResolveBlob;
 import io.wharf.store.proto.ShardState;
+import io.wharf.store.protocol.LogKeys;
 import io.wharf.store.protocol.Records;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * after its batch of row changes is durable.
  */
 final class Acceptor {
+    private static final int MAX_RESERVED_LOG_ENTRY_BYTES = 256;
+
     private final RecordTable table;
     private final RowStore rows;
     private final BlobStore blobs;
@@ -149,7 +152,15 @@ final class Acceptor {
     }
 
     private boolean hasSpaceFor(KeyRecord current, KeyRecord record) {
-        return !Records.isLive(record) || record.getValue().equals(current.getValue()) || rows.hasSpace();
+        return !Records.isLive(record)
+                || record.getValue().equals(current.getValue())
+                || rows.hasSpace()
+                || (mayUseReserve(record) && rows.hasReservedSpace());
+    }
+
+    /** Leases, fences and the collector's records must be writable, or a full store could never be emptied. */
+    private static boolean mayUseReserve(KeyRecord record) {
+        return !LogKeys.isLogKey(record.getKey()) || record.getValue().getSizeBytes() <= MAX_RESERVED_LOG_ENTRY_BYTES;
     }
 
     /** Removes each record that is still at the given ballot. */

@@ -22,4 +22,7 @@ public interface RowStore {
 
     /** Returns whether the disk has room for new inline content. Deletes are always admitted. */
     boolean hasSpace();
+
+    /** Returns whether the last part of the disk, which only metadata may use, has space. */
+    boolean hasReservedSpace();
 }

@@ -255,6 +255,22 @@ class StorageFaultTest {
     }
 
     @Test
+    void acceptsMetadataAndSmallLogEntriesInTheReserve() throws IOException {
+        long usableBytes = Files.getFileStore(cluster.getConfig(0).directory()).getUsableSpace();
+        for (int node = 0; node < 3; node++) {
+            cluster.stopNode(node);
+            cluster.startNode(cluster.getConfig(node).withReservedBytes(8 * usableBytes));
+            cluster.awaitUp(node);
+        }
+        String logKey = "log/%020d".formatted(1);
+        assertThatThrownBy(() -> store.putObjectIfAbsent(logKey, createRandomContent(1000)))
+                .isInstanceOf(StoreFullException.class);
+        putObject(logKey, 40);
+        putObject("metadata", 10_000);
+        verifyObjects();
+    }
+
+    @Test
     void refusesWritesOnFullDisksButReadsAndDeletes() {
         putLogAndBlob("before");
         awaitBlobCount(1);

@@ -54,6 +54,11 @@ final class SimulatedDisk implements RowStore, BlobStore {
     }
 
     @Override
+    public boolean hasReservedSpace() {
+        return hasSpace();
+    }
+
+    @Override
     public boolean hasSpace() {
         return !full;
     }
