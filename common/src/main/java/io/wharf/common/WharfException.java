@@ -1,5 +1,6 @@
 package io.wharf.common;
 
+import java.io.Serializable;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -7,7 +8,15 @@ import org.jspecify.annotations.Nullable;
 public final class WharfException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    /** The table that rejected a write, and the column or the constraint at fault. */
+    public record Subject(
+            String schemaName,
+            String tableName,
+            @Nullable String columnName,
+            @Nullable String constraintName) implements Serializable {}
+
     private final SqlState sqlState;
+    private @Nullable Subject subject;
     private @Nullable String detail;
     private @Nullable String hint;
     private @Nullable String context;
@@ -53,6 +62,15 @@ public final class WharfException extends RuntimeException {
     public WharfException withPosition(int position) {
         this.position = position;
         return this;
+    }
+
+    public WharfException withSubject(Subject subject) {
+        this.subject = subject;
+        return this;
+    }
+
+    public @Nullable Subject getSubject() {
+        return subject;
     }
 
     public SqlState getSqlState() {

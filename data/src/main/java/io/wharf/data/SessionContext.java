@@ -29,8 +29,8 @@ public interface SessionContext {
     /** Changes a setting as {@code set_config} does. */
     void changeSetting(String name, String value, boolean transactionLocal);
 
-    /** Cancels the running statement of a session of this node, and returns false if there is no such session. */
-    default boolean cancelBackend(int processId) {
+    /** Cancels the statement of a session of this node, or ends the session. Returns false if there is no such session. */
+    default boolean cancelBackend(int processId, boolean disconnect) {
         throw WharfException.createUnsupported("pg_cancel_backend outside a session");
     }
 

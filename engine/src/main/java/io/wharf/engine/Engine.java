@@ -14,6 +14,7 @@ import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.session.NodeServices;
 import io.wharf.engine.session.Session;
 import io.wharf.engine.session.SessionRegistry;
+import io.wharf.engine.session.StatementHistory;
 import io.wharf.engine.session.StorageErrors;
 import io.wharf.engine.session.TemporarySchemas;
 import io.wharf.engine.statement.StatementCache;
@@ -24,7 +25,9 @@ import io.wharf.store.StoreUnavailableException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Supplier;
 
 /** The SQL service of one compute node. It does not own the services that it is given. */
 public final class Engine implements SqlService, AutoCloseable {
@@ -47,6 +50,8 @@ public final class Engine implements SqlService, AutoCloseable {
                 new PolicyCache(catalog),
                 new TemporarySchemas(options.nodeId()),
                 new SessionRegistry(),
+                new StatementHistory(),
+                new ConcurrentHashMap<>(),
                 timer);
     }
 
@@ -86,6 +91,11 @@ public final class Engine implements SqlService, AutoCloseable {
         return matches && verifier.isPresent()
                 ? Optional.of(new Principal(services.policies().getPolicy(), userName))
                 : Optional.empty();
+    }
+
+    /** Supplies the rows of a system table whose content only the caller knows. */
+    public void supplySystemTable(String tableName, Supplier<List<Map<String, Object>>> rowSupplier) {
+        services.suppliedTables().put(tableName, rowSupplier);
     }
 
     public List<RunningStatement> listRunningStatements() {

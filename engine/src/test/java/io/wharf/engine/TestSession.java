@@ -133,6 +133,11 @@ final class TestSession implements SessionClient, AutoCloseable {
     public void deallocateStatement(String name) {}
 
     @Override
+    public void closeConnection() {
+        session.cancelStatement();
+    }
+
+    @Override
     public void close() {
         session.close();
     }

@@ -72,7 +72,8 @@ final class ClientConnection implements SessionClient {
         transport.stopReading();
     }
 
-    void closeConnection() {
+    @Override
+    public void closeConnection() {
         transport.closeSocket();
         cancelStatement(secretKey);
     }
@@ -139,20 +140,32 @@ final class ClientConnection implements SessionClient {
 
     private void dispatchMessages(QueryHandler sessionHandler) {
         boolean skipsUntilSync = false;
+        boolean endsRequest = true;
         while (true) {
-            char type = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
+            char type = readMessage(endsRequest ? sessionHandler.getSession().getIdleTimeoutMillis() : 0);
             if (type == 'X') {
                 return;
             }
             if (skipsUntilSync && type != 'S') {
                 continue;
             }
-            boolean endsRequest = type == 'S' || type == 'Q' || type == 'F';
+            endsRequest = type == 'S' || type == 'Q' || type == 'F';
             skipsUntilSync = !handleMessage(type, sessionHandler) && !endsRequest;
             if (endsRequest) {
                 writer.writeReadyForQuery(sessionHandler.getSession().getTransactionStatus());
             }
         }
+    }
+
+    /** Returns the type of the next message. An {@code idleTimeoutMillis} of 0 waits without limit. */
+    private char readMessage(long idleTimeoutMillis) {
+        if (idleTimeoutMillis == 0) {
+            return reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
+        }
+        transport.setIdleTimeout(idleTimeoutMillis);
+        char type = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
+        transport.setIdleTimeout(0);
+        return type;
     }
 
     /** Returns false if it reported an error. */

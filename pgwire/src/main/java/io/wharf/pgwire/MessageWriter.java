@@ -134,6 +134,13 @@ final class MessageWriter {
         writeField('H', error.getHint());
         writeField('P', error.getPosition() == 0 ? null : Integer.toString(error.getPosition()));
         writeField('W', error.getContext());
+        WharfException.Subject subject = error.getSubject();
+        if (subject != null) {
+            writeField('s', subject.schemaName());
+            writeField('t', subject.tableName());
+            writeField('c', subject.columnName());
+            writeField('n', subject.constraintName());
+        }
         buffer.writeByte(0);
         endMessage();
         flushMessages();

@@ -126,7 +126,13 @@ final class QueryHandler implements AutoCloseable {
 
     void handleDescribe() {
         if (readTargetsPortal()) {
-            getPortal(reader.readString()).writeDescription(writer);
+            String name = reader.readString();
+            List<ResultColumn> cursorColumns = portals.containsKey(name) ? null : session.findCursorColumns(name);
+            if (cursorColumns == null) {
+                getPortal(name).writeDescription(writer);
+            } else {
+                writer.writeRowDescription(cursorColumns, FormatCodes.ALL_TEXT);
+            }
         } else {
             PreparedStatement statement = getStatement(reader.readString());
             writer.writeParameterDescription(statement == null ? List.of() : statement.getParameterTypes());

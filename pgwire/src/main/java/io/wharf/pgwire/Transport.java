@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,15 @@ final class Transport {
         deadlineNanos = NO_DEADLINE;
     }
 
+    /** Makes a read that waits for {@code timeoutMillis} fail with 25P03. 0 removes the timeout. */
+    void setIdleTimeout(long timeoutMillis) {
+        try {
+            socket.setSoTimeout(Math.clamp(timeoutMillis, 0, Integer.MAX_VALUE));
+        } catch (IOException exception) {
+            throw closeAfterFailure(exception);
+        }
+    }
+
     /** Blocks until it has read at least one byte, and returns the count. */
     int readBytes(byte[] bytes, int offset, int maxLength) {
         try {
@@ -71,6 +81,11 @@ final class Transport {
                         : closeAfterFailure(null);
             }
             return count;
+        } catch (SocketTimeoutException exception) {
+            throw new WharfException(
+                    SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                    "terminating connection due to idle-in-transaction timeout",
+                    exception);
         } catch (IOException exception) {
             throw closeAfterFailure(exception);
         }

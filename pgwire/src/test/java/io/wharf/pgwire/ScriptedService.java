@@ -176,6 +176,16 @@ final class ScriptedService implements SqlService {
         }
 
         @Override
+        public List<ResultColumn> findCursorColumns(String name) {
+            return null;
+        }
+
+        @Override
+        public long getIdleTimeoutMillis() {
+            return 0;
+        }
+
+        @Override
         public void cancelStatement() {
             events.add("cancel");
         }

@@ -33,6 +33,7 @@ final class TableErrors {
                         SqlState.NOT_NULL_VIOLATION,
                         "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
                                 .formatted(column.name(), table.name()))
+                .withSubject(new WharfException.Subject(table.schemaName(), table.name(), column.name(), null))
                 .withDetail(
                         "Failing row contains (%s).".formatted(formatRow(rows, rowIndex, MAX_PRINTED_VALUE_LENGTH)));
     }
@@ -52,6 +53,7 @@ final class TableErrors {
                         SqlState.UNIQUE_VIOLATION,
                         "duplicate key value violates unique constraint \"%s_pkey\""
                                 .formatted(table.getDefinition().name()))
+                .withSubject(describePrimaryKey(table.getDefinition()))
                 .withDetail(describeKey(table, keys, keyIndex) + " already exists.");
     }
 
@@ -68,6 +70,10 @@ final class TableErrors {
                         SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
                 .withHint(
                         "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
+    }
+
+    private static WharfException.Subject describePrimaryKey(TableDefinition table) {
+        return new WharfException.Subject(table.schemaName(), table.name(), null, table.getPrimaryKeyName());
     }
 
     private static RowBatch readKey(TableState table, long rowAddress) {

@@ -77,8 +77,13 @@ public final class Programs {
 
     /** Returns a program of the PostgreSQL installation that {@code bin/test} provides. */
     public static String getPostgresProgram(String name) {
-        String directory = System.getenv("WHARF_POSTGRES_BIN");
-        assertThat(directory).as("WHARF_POSTGRES_BIN, which bin/test sets").isNotNull();
+        return getToolProgram("WHARF_POSTGRES_BIN", name);
+    }
+
+    /** Returns a program in the directory that the environment variable {@code variableName} names. */
+    public static String getToolProgram(String variableName, String name) {
+        String directory = System.getenv(variableName);
+        assertThat(directory).as("%s, which bin/test sets", variableName).isNotNull();
         return Path.of(directory, name).toString();
     }
 }

@@ -203,9 +203,18 @@ public final class TestCluster implements AutoCloseable {
 
     /** Runs a client program of PostgreSQL against the database wharf. */
     public Programs.Result runClient(String nodeId, String input, String programName, String... arguments) {
+        return Programs.runProgram(
+                Stream.concat(Stream.of(Programs.getPostgresProgram(programName)), Stream.of(arguments))
+                        .toList(),
+                createClientEnvironment(nodeId),
+                input);
+    }
+
+    /** Returns the variables with which libpq and similar clients log in to the database wharf as the administrator. */
+    public Map<String, String> createClientEnvironment(String nodeId) {
         ClusterLayout layout = readLayout();
         LocalNode node = layout.getNode(nodeId);
-        Map<String, String> environment = Map.of(
+        return Map.of(
                 "PGHOST",
                 node.host(),
                 "PGPORT",
@@ -218,11 +227,6 @@ public final class TestCluster implements AutoCloseable {
                 "wharf",
                 "PGCLIENTENCODING",
                 "UTF8");
-        return Programs.runProgram(
-                Stream.concat(Stream.of(Programs.getPostgresProgram(programName)), Stream.of(arguments))
-                        .toList(),
-                environment,
-                input);
     }
 
     /** Kills all nodes. */

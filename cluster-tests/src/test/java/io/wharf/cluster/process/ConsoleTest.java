@@ -104,6 +104,11 @@ class ConsoleTest {
                         .contains("Refusals</dt><dd>1<", "<path class=\"refusals\" d=\"M", "<path class=\"p99\" d=\"M")
                         .containsPattern("Median</dt><dd>[0-9.]+ m?s<"));
         assertThat(readGroupPanel("ingest")).contains("Refusals</dt><dd>0<");
+        assertThat(
+                        cluster.runPsql(
+                                "ingest-0",
+                                "SELECT group_name, refusal_count, statement_count > 0, cpu_seconds > 0 FROM wharf_group_usage ORDER BY 1"))
+                .isEqualTo("etl|1|t|t\ningest|0|t|t\n");
         assertThat(sendRequest(createRequest("etl-0", "/metrics", "")).body())
                 .contains("wharf_refusals_total 1.0", "wharf_statements_seconds_bucket{le=\"0.2\"}");
     }

@@ -75,7 +75,7 @@ public final class Principal {
         requirePrivilege(Securable.createForGroup(groupName), Privilege.USAGE);
     }
 
-    void requireSuperuser(String action) {
+    public void requireSuperuser(String action) {
         if (!superuser) {
             throw createDenial("permission denied to " + action).withDetail("Only a superuser may do this.");
         }

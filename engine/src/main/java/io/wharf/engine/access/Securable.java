@@ -31,11 +31,11 @@ public record Securable(
             privileges = Sets.immutableEnumSet(first, others);
         }
 
-        Set<Privilege> getPrivileges() {
+        public Set<Privilege> getPrivileges() {
             return privileges;
         }
 
-        String getDisplayName() {
+        public String getDisplayName() {
             return name().toLowerCase(Locale.ROOT).replace('_', ' ');
         }
     }
@@ -44,7 +44,7 @@ public record Securable(
         return new Securable(Kind.DATABASE, name, "database/" + databaseId, null);
     }
 
-    static Securable createForGroup(String name) {
+    public static Securable createForGroup(String name) {
         return new Securable(Kind.COMPUTE_GROUP, name, "group/" + name, null);
     }
 
@@ -59,7 +59,7 @@ public record Securable(
         return new Securable(Kind.TABLE, relation.name(), key + "/relation/" + relation.id(), null);
     }
 
-    /** Returns the stored list, or else PostgreSQL's default. Every role may use a compute group by default. */
+    /** Returns the stored list, or else the default one. */
     public AccessList getAccessList(AccessPolicy policy) {
         AccessList stored = policy.accessLists().get(key);
         if (stored != null) {
@@ -67,14 +67,17 @@ public record Securable(
         }
         AccessList databaseList =
                 databaseKey == null ? null : policy.accessLists().get(databaseKey);
+        return new AccessList(databaseList == null ? null : databaseList.owner(), getDefaultPrivileges());
+    }
+
+    /** Returns the grants of a new object, as in PostgreSQL. Every role may use a compute group. */
+    public Map<String, Set<Privilege>> getDefaultPrivileges() {
         Set<Privilege> publicPrivileges = switch (kind) {
             case TABLE -> Set.of();
             case SCHEMA -> databaseKey == null ? Set.of() : Set.of(Privilege.USAGE);
             case DATABASE -> Set.of(Privilege.CONNECT, Privilege.TEMPORARY);
             case COMPUTE_GROUP -> Set.of(Privilege.USAGE);
         };
-        return new AccessList(
-                databaseList == null ? null : databaseList.owner(),
-                publicPrivileges.isEmpty() ? Map.of() : Map.of(AccessList.PUBLIC, publicPrivileges));
+        return publicPrivileges.isEmpty() ? Map.of() : Map.of(AccessList.PUBLIC, publicPrivileges);
     }
 }

@@ -2,4 +2,4 @@ package io.wharf.engine.api;
 
 /** A statement that a session is executing. {@code text} may be truncated, and holds no parameter values. */
 public record RunningStatement(
-        int processId, String databaseName, String userName, long elapsedMillis, long changedRowCount, String text) {}
+        int processId, String databaseName, String userName, long elapsedMicros, long changedRowCount, String text) {}

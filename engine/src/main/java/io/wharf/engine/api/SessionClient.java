@@ -22,4 +22,7 @@ public interface SessionClient {
 
     /** Forgets the named prepared statement, or all of them if {@code name} is null. */
     void deallocateStatement(@Nullable String name);
+
+    /** Disconnects the client and cancels its statement. Any thread may call this. */
+    void closeConnection();
 }

@@ -64,6 +64,13 @@ public interface SqlSession extends AutoCloseable {
 
     ZoneId getTimeZone();
 
+    /** Returns the columns of the cursor that DECLARE opened as {@code name}, or null if there is none. */
+    @Nullable
+    List<ResultColumn> findCursorColumns(String name);
+
+    /** Returns how long the client may now stay idle before it is disconnected; 0 if there is no limit. */
+    long getIdleTimeoutMillis();
+
     /** Cancels the running statement, if there is one, with error 57014. */
     void cancelStatement();
 

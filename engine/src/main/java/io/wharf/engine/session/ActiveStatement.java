@@ -35,6 +35,14 @@ final class ActiveStatement {
     }
 
     void deactivateRun() {
+        deactivateRun(false);
+    }
+
+    void deactivateRun(boolean failed) {
+        StatementRun currentRun = run;
+        if (currentRun != null) {
+            currentRun.recordHistory(failed);
+        }
         run = null;
         if (timeout != null) {
             timeout.cancel(false);

@@ -91,6 +91,13 @@ final class Cursors {
         return cursor == null ? null : cursor.columns;
     }
 
+    /** Returns the rows of {@code pg_cursors}. */
+    List<Map<String, Object>> describeCursors() {
+        return cursorsByName.entrySet().stream()
+                .map(entry -> Map.<String, Object>of("name", entry.getKey(), "is_holdable", entry.getValue().withHold))
+                .toList();
+    }
+
     /** Returns the next {@code maxRowCount} rows. The cursor advances as they are read. */
     RowStream fetchRows(String name, long maxRowCount) {
         Cursor cursor = getCursor(name);

@@ -6,7 +6,10 @@ import io.wharf.engine.access.PolicyCache;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.statement.StatementCache;
 import io.wharf.executor.QueryExecutor;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 
 /** What all sessions of a node share. */
 public record NodeServices(
@@ -20,4 +23,6 @@ public record NodeServices(
         PolicyCache policies,
         TemporarySchemas temporarySchemas,
         SessionRegistry sessions,
+        StatementHistory history,
+        Map<String, Supplier<List<Map<String, Object>>>> suppliedTables,
         ScheduledExecutorService timer) {}

@@ -25,12 +25,20 @@ final class OperationalViews {
     /** Returns the rows that {@code session} may see; none for any other table. */
     static List<Map<String, Object>> listRows(String tableName, SessionState session, DatabaseSnapshot snapshot) {
         Topology topology = session.services.commitService().getTopology();
+        Principal viewer = new Principal(session.services.policies().getPolicy(), session.userName);
         return switch (tableName) {
-            case "pg_stat_activity" -> {
-                Principal viewer = new Principal(session.services.policies().getPolicy(), session.userName);
-                yield session.services.sessions().getSessions().stream()
+            case "pg_stat_activity" ->
+                session.services.sessions().getSessions().stream()
                         .map(other -> describeSession(other, viewer))
                         .toList();
+            case "wharf_statement_history" -> session.services.history().listRows(viewer);
+            case "wharf_commits" -> {
+                viewer.requireSuperuser("read " + tableName);
+                yield LogViews.listCommits(session, snapshot);
+            }
+            case "wharf_pins" -> {
+                viewer.requireSuperuser("read " + tableName);
+                yield LogViews.listPins(session.services);
             }
             case "wharf_nodes" ->
                 topology.nodes().values().stream()
@@ -45,7 +53,11 @@ final class OperationalViews {
                         .filter(TableDefinition.class::isInstance)
                         .map(table -> describeStorage(snapshot.getTable(table.id())))
                         .toList();
-            default -> List.of();
+            default ->
+                session.services
+                        .suppliedTables()
+                        .getOrDefault(tableName, List::of)
+                        .get();
         };
     }
 

@@ -95,13 +95,13 @@ public final class Session implements SqlSession {
             }
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
-        } finally {
-            becomeIdle();
         }
+        becomeIdle();
     }
 
     @Override
     public void failTransaction() {
+        state.activeStatement.deactivateRun(true);
         state.transactions.failTransaction();
         becomeIdle();
     }
@@ -114,6 +114,16 @@ public final class Session implements SqlSession {
     @Override
     public ZoneId getTimeZone() {
         return state.settings.getValues().getTimeZone();
+    }
+
+    @Override
+    public @Nullable List<ResultColumn> findCursorColumns(String name) {
+        return state.cursors.findColumns(name);
+    }
+
+    @Override
+    public long getIdleTimeoutMillis() {
+        return state.transactions.isInBlock() ? state.settings.getValues().getIdleTransactionTimeoutMillis() : 0;
     }
 
     @Override

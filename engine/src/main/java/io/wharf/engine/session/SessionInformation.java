@@ -13,7 +13,7 @@ import io.wharf.sql.system.ObjectIdentifiers;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.MemoryRows;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,11 +23,13 @@ final class SessionInformation implements ClusterInformation {
     private final SessionState session;
     private final DatabaseSnapshot snapshot;
     private final AccessPolicy policy;
+    private final PrivilegeViews privileges;
 
     SessionInformation(SessionState session, DatabaseSnapshot snapshot) {
         this.session = session;
         this.snapshot = snapshot;
         this.policy = session.services.policies().getPolicy();
+        this.privileges = new PrivilegeViews(session, policy);
     }
 
     @Override
@@ -44,6 +46,10 @@ final class SessionInformation implements ClusterInformation {
                         .toList();
             case "pg_settings" ->
                 Settings.getAllSettings().stream().map(this::describeSetting).toList();
+            case "pg_cursors" -> session.cursors.describeCursors();
+            case "pg_auth_members" -> privileges.listMemberships(Role::parentRoles);
+            case "wharf_effective_roles" -> privileges.listMemberships(role -> policy.getEffectiveRoles(role.name()));
+            case "wharf_privileges" -> privileges.listPrivileges(snapshot.getCatalog());
             default -> OperationalViews.listRows(tableName, session, snapshot);
         };
     }
@@ -65,47 +71,36 @@ final class SessionInformation implements ClusterInformation {
     }
 
     private Map<String, Object> describeDatabase(DatabaseRecord database) {
-        return Map.of(
-                "oid",
-                ObjectIdentifiers.hashName(database.id()),
-                "datname",
-                database.name(),
-                "datdba",
-                ObjectIdentifiers.hashName(getOwner(Securable.createForDatabase(database.id(), database.name()))));
+        Map<String, Object> row =
+                new HashMap<>(Map.of("oid", ObjectIdentifiers.hashName(database.id()), "datname", database.name()));
+        return privileges
+                .describeOwnership(Securable.createForDatabase(database.id(), database.name()))
+                .addColumns(row, "datdba", "datacl");
     }
 
     private Map<String, Object> describeSetting(Setting setting) {
+        String value = Objects.requireNonNullElse(session.findSetting(setting.name()), setting.defaultValue());
         return Map.of(
                 "name",
                 setting.name(),
                 "setting",
-                Objects.requireNonNullElse(session.findSetting(setting.name()), setting.defaultValue()),
+                value,
+                "source",
+                value.equals(setting.defaultValue()) ? "default" : "session",
                 "short_desc",
                 setting.description(),
                 "boot_val",
                 setting.defaultValue());
     }
 
-    /** An object without a recorded owner belongs to the superusers, for whom the first by name stands. */
-    private String getOwner(Securable object) {
-        String owner = object.getAccessList(policy).owner();
-        return owner != null
-                ? owner
-                : policy.roles().values().stream()
-                        .filter(Role::superuser)
-                        .map(Role::name)
-                        .min(Comparator.naturalOrder())
-                        .orElse(session.userName);
+    @Override
+    public Ownership getSchemaOwnership(String schemaName) {
+        return privileges.describeOwnership(session.access.getDatabase().getSchema(schemaName));
     }
 
     @Override
-    public String getSchemaOwner(String schemaName) {
-        return getOwner(session.access.getDatabase().getSchema(schemaName));
-    }
-
-    @Override
-    public String getRelationOwner(RelationDefinition relation) {
-        return getOwner(session.access.getDatabase().getRelation(relation));
+    public Ownership getRelationOwnership(RelationDefinition relation) {
+        return privileges.describeOwnership(session.access.getDatabase().getRelation(relation));
     }
 
     @Override

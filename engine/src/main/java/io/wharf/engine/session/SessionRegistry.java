@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
 /** The open sessions of a node, by process id. Thread-safe. */
 public final class SessionRegistry {
@@ -38,7 +37,7 @@ public final class SessionRegistry {
                         session.processId,
                         session.getDatabaseName(),
                         session.userName,
-                        TimeUnit.MICROSECONDS.toMillis(elapsedMicros),
+                        elapsedMicros,
                         run.getChangedRowCount(),
                         run.getDisplayText()));
             }
@@ -46,16 +45,22 @@ public final class SessionRegistry {
         return statements;
     }
 
-    /** Cancels the running statement of a session as {@code user}, and returns false if there is no such session. */
-    boolean cancelStatement(int processId, Principal user) {
+    /** Cancels the statement of a session, or ends the session, as {@code user}. Returns false if there is none. */
+    boolean cancelStatement(int processId, boolean disconnect, Principal user) {
         SessionState session = sessionsByProcessId.get(processId);
         if (session == null) {
             return false;
         }
         if (!user.actsAs(session.userName)) {
-            throw new WharfException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to cancel query");
+            throw new WharfException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied to " + (disconnect ? "terminate process" : "cancel query"));
         }
-        session.activeStatement.cancelRun();
+        if (disconnect) {
+            session.client.closeConnection();
+        } else {
+            session.activeStatement.cancelRun();
+        }
         return true;
     }
 }

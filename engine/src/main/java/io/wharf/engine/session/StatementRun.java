@@ -37,6 +37,7 @@ final class StatementRun implements StatementScope, SessionContext {
     private final long statementStartMicros = TransactionManager.readClockMicros();
     private final Cancellation cancellation = new Cancellation();
     private volatile long changedRowCount;
+    private boolean recorded;
     private @Nullable SchemaCatalog lastCatalog;
 
     StatementRun(SessionState session, StatementHandle statement, List<@Nullable Object> parameters) {
@@ -56,6 +57,24 @@ final class StatementRun implements StatementScope, SessionContext {
     String getDisplayText() {
         String text = statement.getText();
         return text.substring(0, Math.min(text.length(), MAX_DISPLAY_LENGTH));
+    }
+
+    /** Adds the run to the node's history. A portal or cursor that is read in parts is recorded after the first. */
+    void recordHistory(boolean failed) {
+        if (!recorded) {
+            recorded = true;
+            session.services
+                    .history()
+                    .addEntry(new StatementHistory.Entry(
+                            session.processId,
+                            getDatabaseName(),
+                            session.userName,
+                            statementStartMicros,
+                            TransactionManager.readClockMicros() - statementStartMicros,
+                            changedRowCount,
+                            failed,
+                            getDisplayText()));
+        }
     }
 
     SettingValues getSettingValues() {
@@ -143,8 +162,8 @@ final class StatementRun implements StatementScope, SessionContext {
     }
 
     @Override
-    public synchronized boolean cancelBackend(int processId) {
-        return session.services.sessions().cancelStatement(processId, session.access.getPrincipal());
+    public synchronized boolean cancelBackend(int processId, boolean disconnect) {
+        return session.services.sessions().cancelStatement(processId, disconnect, session.access.getPrincipal());
     }
 
     @Override

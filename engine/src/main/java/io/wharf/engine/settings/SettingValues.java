@@ -16,6 +16,7 @@ public final class SettingValues {
     private final ZoneId timeZone;
     private final List<String> searchPath;
     private final long statementTimeoutMillis;
+    private final long idleTransactionTimeoutMillis;
     private final boolean strongReads;
     private final IsolationLevel defaultIsolationLevel;
     private final boolean defaultReadOnly;
@@ -26,6 +27,8 @@ public final class SettingValues {
         searchPath = SearchPaths.parsePath(getValue(Settings.SEARCH_PATH), getValue(Settings.SESSION_AUTHORIZATION));
         statementTimeoutMillis =
                 Normalizers.parseMillis(Settings.STATEMENT_TIMEOUT, getValue(Settings.STATEMENT_TIMEOUT));
+        idleTransactionTimeoutMillis =
+                Normalizers.parseMillis(Settings.IDLE_TRANSACTION_TIMEOUT, getValue(Settings.IDLE_TRANSACTION_TIMEOUT));
         strongReads = getValue(Settings.READ_CONSISTENCY).equals("strong");
         defaultIsolationLevel = Settings.parseIsolationLevel(getValue(Settings.DEFAULT_ISOLATION));
         defaultReadOnly = getValue(Settings.DEFAULT_READ_ONLY).equals("on");
@@ -74,6 +77,10 @@ public final class SettingValues {
 
     public long getStatementTimeoutMillis() {
         return statementTimeoutMillis;
+    }
+
+    public long getIdleTransactionTimeoutMillis() {
+        return idleTransactionTimeoutMillis;
     }
 
     public boolean hasStrongReads() {

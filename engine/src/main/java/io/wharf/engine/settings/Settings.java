@@ -22,6 +22,7 @@ public final class Settings {
     public static final String COMPUTE_NODE = "compute_node";
     public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
     public static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
+    public static final String IDLE_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
     public static final String IS_SUPERUSER = "is_superuser";
     public static final String READ_CONSISTENCY = "read_consistency";
     public static final String SEARCH_PATH = "search_path";
@@ -77,7 +78,11 @@ public final class Settings {
         add("default_tablespace", "", restrictValues(text, ""), "There are no tablespaces.");
         add(DEFAULT_ISOLATION, "repeatable read", isolation, "The isolation level of new transactions.");
         add("extra_float_digits", "1", restrictValues(text, "1", "2", "3"), "Floats print in shortest exact form.");
-        add("idle_in_transaction_session_timeout", "0", restrictValues(duration, "0"), "Always disabled.");
+        add(
+                IDLE_TRANSACTION_TIMEOUT,
+                "0",
+                duration,
+                "Ends a session that is idle in a transaction block; 0 disables it.");
         add("lock_timeout", "0", duration, "No effect: transactions hold no locks.");
         add("max_identifier_length", "63", constant, "The maximum identifier length.");
         add("max_index_keys", "32", constant, "The maximum number of primary key columns.");

@@ -56,9 +56,15 @@ public final class ActivityRecorder implements AutoCloseable {
     private synchronized NodeReport createReport() {
         return new NodeReport(
                 server.getSessionCount(),
+                ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toMillis(),
+                StatementCounts.readProcessTotals(),
                 List.copyOf(windows).reversed(),
                 engine.listRunningStatements().stream()
-                        .sorted(Comparator.comparingLong(RunningStatement::elapsedMillis)
+                        .sorted(Comparator.comparingLong(RunningStatement::elapsedMicros)
                                 .reversed())
                         .limit(MAX_STATEMENT_COUNT)
                         .toList());

@@ -1,11 +1,9 @@
 package io.wharf.server.console;
 
-import com.google.common.base.Suppliers;
 import com.google.common.io.BaseEncoding;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
-import io.wharf.commit.CommitService;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.engine.Engine;
@@ -14,9 +12,7 @@ import io.wharf.server.node.MonitoringServer;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +21,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConsoleHandler implements HttpHandler {
     private static final String BASIC_SCHEME = "Basic ";
-    /** All viewers share one sample for this long, which bounds the requests to other nodes. */
-    private static final Duration SAMPLE_LIFETIME = Duration.ofSeconds(1);
 
     private final Engine engine;
     private final String groupName;
-    private final Supplier<ClusterSample> samples;
+    private final ClusterSampler sampler;
 
-    public ConsoleHandler(Engine engine, CommitService commits) {
+    public ConsoleHandler(Engine engine, String groupName, ClusterSampler sampler) {
         this.engine = engine;
-        this.groupName = commits.getNode().getGroupName();
-        this.samples = Suppliers.memoizeWithExpiration(() -> ClusterSample.collectSample(commits), SAMPLE_LIFETIME);
+        this.groupName = groupName;
+        this.sampler = sampler;
     }
 
     @Override
@@ -77,7 +71,7 @@ public final class ConsoleHandler implements HttpHandler {
             return;
         }
         viewer.get().requireGroupUsage(groupName);
-        String html = ConsolePage.createPage(samples.get(), viewer.get()).renderHtml();
+        String html = ConsolePage.createPage(sampler.getSample(), viewer.get()).renderHtml();
         MonitoringServer.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/html", html);
     }
 

@@ -89,8 +89,8 @@ record ConsolePage(
                 .flatMap(report -> report.getValue().statements().stream()
                         .filter(statement -> viewer.actsAs(statement.userName()))
                         .map(statement -> new StatementRow(report.getKey(), statement, GroupPanel.formatLatency((double)
-                                statement.elapsedMillis()))))
-                .sorted(Comparator.comparingLong(row -> -row.statement().elapsedMillis()))
+                                statement.elapsedMicros()))))
+                .sorted(Comparator.comparingLong(row -> -row.statement().elapsedMicros()))
                 .limit(ActivityRecorder.MAX_STATEMENT_COUNT)
                 .toList();
     }

@@ -10,9 +10,15 @@ import java.util.List;
 /**
  * What a compute node tells the node that renders the console.
  *
+ * @param totals the counts since the process started, as is {@code cpuMillis}
  * @param windows the counts of consecutive windows of {@link ActivityRecorder#WINDOW}, the newest first
  */
-record NodeReport(int sessionCount, List<StatementCounts> windows, List<RunningStatement> statements) {
+record NodeReport(
+        int sessionCount,
+        long cpuMillis,
+        StatementCounts totals,
+        List<StatementCounts> windows,
+        List<RunningStatement> statements) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     static NodeReport parseReport(ByteString payload) {

@@ -26,6 +26,7 @@ import io.wharf.pgwire.ProtocolServer;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.PrivateFiles;
 import io.wharf.server.console.ActivityRecorder;
+import io.wharf.server.console.ClusterSampler;
 import io.wharf.server.console.ConsoleHandler;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
@@ -87,7 +88,9 @@ public record ComputeNode(
                         sqlAddress, configuration.compute().maxConnections(), clientTls)));
         registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage);
         runtime.addService(new ActivityRecorder(engine, server, commits));
-        runtime.serveConsole(new ConsoleHandler(engine, commits));
+        ClusterSampler sampler = new ClusterSampler(commits);
+        engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);
+        runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler));
         runtime.markStarted(() -> NodeState.UP);
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
     }

@@ -145,7 +145,7 @@ final class FromBinder {
         ExpressionBinder binder =
                 new ExpressionBinder(context, outer.createChild(preceding), Clause.of("functions in FROM"));
         String name = CallBinder.resolveName(table.call());
-        if (name.equals("pg_get_keywords")) {
+        if (name.equals("pg_get_keywords") || name.equals("pg_available_extensions")) {
             return bindNamedTable(new TableSyntax.NamedTable(table.call().name(), table.alias()));
         }
         List<String> names = new ArrayList<>(List.of(name));

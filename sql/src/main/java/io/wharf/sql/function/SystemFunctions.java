@@ -75,7 +75,10 @@ final class SystemFunctions {
         });
         registry.define("pg_cancel_backend(int4) -> bool")
                 .withVolatility(Volatility.VOLATILE)
-                .withJava(call -> call.getSession().cancelBackend(call.getInt(0)));
+                .withJava(call -> call.getSession().cancelBackend(call.getInt(0), false));
+        registry.define("pg_terminate_backend(int4) -> bool")
+                .withVolatility(Volatility.VOLATILE)
+                .withJava(call -> call.getSession().cancelBackend(call.getInt(0), true));
         registry.define("wharf_transaction_status(text) -> text")
                 .withVolatility(Volatility.VOLATILE)
                 .withJava(call -> call.getSession().findTransactionStatus(call.getText(0)));

@@ -31,6 +31,7 @@ final class TypeNameFunctions {
                     SqlState sqlState = switch (call.getText(0)) {
                         case "relation" -> SqlState.UNDEFINED_TABLE;
                         case "schema" -> SqlState.INVALID_SCHEMA_NAME;
+                        case "database" -> SqlState.INVALID_CATALOG_NAME;
                         default -> SqlState.UNDEFINED_OBJECT;
                     };
                     throw new WharfException(sqlState, call.getText(0) + " \"" + call.getText(1) + "\" does not exist");

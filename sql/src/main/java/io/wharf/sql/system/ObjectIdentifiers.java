@@ -42,7 +42,7 @@ public final class ObjectIdentifiers {
         return FIRST_USER_OID + checksum.getValue() % (Integer.MAX_VALUE - 2 * FIRST_USER_OID);
     }
 
-    static long getSchemaOid(String schemaName) {
+    public static long getSchemaOid(String schemaName) {
         return FIXED_SCHEMA_OIDS.getOrDefault(schemaName, hashName(schemaName));
     }
 

@@ -37,15 +37,13 @@ final class SchemaRows {
                         Stream.of(SystemCatalog.CATALOG_SCHEMA, SystemCatalog.INFORMATION_SCHEMA),
                         catalog.getSchemaNames().stream().sorted())
                 .filter(this::isListed)
-                .forEach(name -> addRow(
-                        "pg_namespace",
-                        Map.of(
-                                "oid",
-                                ObjectIdentifiers.getSchemaOid(name),
-                                "nspname",
-                                name,
+                .forEach(name -> cluster.getSchemaOwnership(name)
+                        .addColumns(
+                                addRow(
+                                        "pg_namespace",
+                                        Map.of("oid", ObjectIdentifiers.getSchemaOid(name), "nspname", name)),
                                 "nspowner",
-                                ObjectIdentifiers.hashName(cluster.getSchemaOwner(name)))));
+                                "nspacl"));
         oids.getRelations().stream()
                 .filter(relation -> isListed(relation.schemaName()))
                 .forEach(this::addRelation);
@@ -95,7 +93,7 @@ final class SchemaRows {
         for (int index = 0; index < columns.size(); index++) {
             addAttribute(oid, index + 1, columns.get(index));
         }
-        return addRow(
+        Map<String, Object> row = addRow(
                 "pg_class",
                 Map.of(
                         "oid",
@@ -106,10 +104,9 @@ final class SchemaRows {
                         ObjectIdentifiers.getSchemaOid(relation.schemaName()),
                         "relnatts",
                         columns.size(),
-                        "relowner",
-                        ObjectIdentifiers.hashName(cluster.getRelationOwner(relation)),
                         "relpersistence",
                         SystemCatalog.isTemporarySchema(relation.schemaName()) ? "t" : "p"));
+        return cluster.getRelationOwnership(relation).addColumns(row, "relowner", "relacl");
     }
 
     private void addAttribute(long relationOid, int number, ColumnDefinition column) {

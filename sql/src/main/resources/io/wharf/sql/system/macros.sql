@@ -23,6 +23,37 @@ SELECT CASE WHEN $2 = 0 THEN pg_get_indexdef($1)
 PREPARE pg_table_size (oid) AS SELECT size_bytes FROM wharf_objects WHERE oid = $1;
 PREPARE pg_relation_size (oid) AS SELECT pg_table_size($1);
 PREPARE pg_total_relation_size (oid) AS SELECT pg_table_size($1);
+-- NULL for another database, whose tables this session cannot see.
+PREPARE pg_database_size (text) AS
+SELECT CASE WHEN $1 = current_database() THEN (SELECT sum(size_bytes)::bigint FROM wharf_objects) END;
+
+-- Privileges. A role, schema or database is given by its name or its oid, and privileges as a list with commas.
+PREPARE wharf_get_role (text) AS
+SELECT coalesce((SELECT oid FROM pg_roles WHERE $1 IN (rolname, oid::text)), wharf_reject_name('role', $1));
+PREPARE wharf_get_schema (text) AS
+SELECT coalesce((SELECT oid FROM pg_namespace WHERE $1 IN (nspname, oid::text)), wharf_reject_name('schema', $1));
+PREPARE wharf_get_database (text) AS
+SELECT coalesce((SELECT oid FROM pg_database WHERE $1 IN (datname, oid::text)), wharf_reject_name('database', $1));
+PREPARE wharf_has_privilege (oid, text, oid, text) AS
+SELECT EXISTS (
+    SELECT 1 FROM wharf_effective_privileges
+    WHERE role_oid = $1 AND object_type = $2 AND object_oid = $3
+      AND privilege_type = ANY (string_to_array(regexp_replace(upper(replace($4, ' ', '')), 'TEMP(,|$)', 'TEMPORARY\1'), ',')));
+-- Only superusers have the rights of PostgreSQL's predefined roles, and there is no SET ROLE.
+PREPARE pg_has_role (text, text, text) AS
+SELECT EXISTS (
+    SELECT 1 FROM pg_roles JOIN wharf_effective_roles ON member = oid
+    WHERE oid = wharf_get_role($1)
+      AND (rolsuper OR upper($3) IN ('MEMBER', 'USAGE') AND roleid = CASE WHEN $2 !~ '^pg_' THEN wharf_get_role($2) END));
+PREPARE pg_has_role (text, text) AS SELECT pg_has_role(current_user, $1, $2);
+PREPARE has_table_privilege (text, oid, text) AS SELECT wharf_has_privilege(wharf_get_role($1), 'table', $2, $3);
+PREPARE has_table_privilege (oid, text) AS SELECT has_table_privilege(current_user, $1, $2);
+PREPARE has_schema_privilege (text, text, text) AS
+SELECT wharf_has_privilege(wharf_get_role($1), 'schema', wharf_get_schema($2), $3);
+PREPARE has_schema_privilege (text, text) AS SELECT has_schema_privilege(current_user, $1, $2);
+PREPARE has_database_privilege (text, text, text) AS
+SELECT wharf_has_privilege(wharf_get_role($1), 'database', wharf_get_database($2), $3);
+PREPARE has_database_privilege (text, text) AS SELECT has_database_privilege(current_user, $1, $2);
 
 -- Conversions of regclass, regtype, regnamespace and regrole from and to text.
 PREPARE to_regclass (text) AS SELECT oid FROM wharf_objects WHERE wharf_normalize_name($1) IN (qualified_name, display_name);
@@ -43,6 +74,7 @@ PREPARE obj_description (oid, name) AS SELECT NULL::text;
 PREPARE shobj_description (oid, name) AS SELECT NULL::text;
 PREPARE col_description (oid, int) AS SELECT NULL::text;
 PREPARE pg_get_serial_sequence (text, text) AS SELECT NULL::text;
+PREPARE pg_tablespace_location (oid) AS SELECT ''::text;
 PREPARE pg_get_partkeydef (oid) AS SELECT NULL::text;
 PREPARE pg_get_ruledef (oid, bool) AS SELECT NULL::text;
 PREPARE pg_get_triggerdef (oid, bool) AS SELECT NULL::text;

@@ -52,12 +52,30 @@ CREATE TABLE pg_roles (
     rolname name, rolsuper bool, rolinherit bool DEFAULT true, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool,
     rolreplication bool DEFAULT false, rolconnlimit int DEFAULT -1, rolpassword text DEFAULT '********',
     rolvaliduntil timestamptz, rolbypassrls bool DEFAULT false, rolconfig text[], oid oid);
-CREATE TABLE pg_settings (name text, setting text, unit text, short_desc text, boot_val text);
+CREATE TABLE pg_settings (name text, setting text, unit text, short_desc text, source text, boot_val text);
+CREATE TABLE pg_cursors (name text, is_holdable bool, is_binary bool DEFAULT false, is_scrollable bool DEFAULT false);
+CREATE TABLE pg_auth_members (
+    roleid oid, member oid, grantor oid, admin_option bool DEFAULT false, inherit_option bool DEFAULT true,
+    set_option bool DEFAULT false);
+-- The reflexive and transitive closure of pg_auth_members.
+CREATE TABLE wharf_effective_roles (roleid oid, member oid);
+CREATE TABLE wharf_privileges (
+    object_type text, object_oid oid, schema_name name, object_name name, owner_name name, grantee name,
+    privilege_type text);
 CREATE TABLE pg_stat_activity (
     datname name, pid int, usename name, application_name text, backend_start timestamptz, xact_start timestamptz,
     query_start timestamptz, state text, query text, backend_type text DEFAULT 'client backend', changed_rows bigint);
 CREATE TABLE wharf_nodes (node_id text, group_name text, host text, sql_port int, state text, incarnation bigint);
 CREATE TABLE wharf_databases (database_name name, preferred_group text, owner_group text, owner_node text, epoch bigint);
+CREATE TABLE wharf_statement_history (
+    datname name, pid int, usename name, query_start timestamptz, duration_ms float8, changed_rows bigint, failed bool,
+    query text);
+CREATE TABLE wharf_node_usage (
+    node_id text, session_count int, statement_count bigint, refusal_count bigint, cpu_seconds float8);
+CREATE TABLE wharf_commits (
+    version bigint, epoch bigint, is_takeover bool, transaction_count int, schema_change_count int, rewrite_count int,
+    written_tables text[], size_bytes int);
+CREATE TABLE wharf_pins (node_id text, database_name name, standing_version bigint, held_versions bigint[]);
 CREATE TABLE wharf_table_storage (
     schema_name name, table_name name, live_rows bigint DEFAULT 0, deleted_rows bigint DEFAULT 0,
     file_count bigint DEFAULT 0, file_bytes bigint DEFAULT 0, unflushed_rows bigint DEFAULT 0,
@@ -66,6 +84,8 @@ CREATE TABLE wharf_table_storage (
 -- Always empty, because Wharf has no such objects.
 CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int, description text);
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);
+CREATE TABLE pg_available_extensions (name name, default_version text, installed_version text, comment text);
+CREATE TABLE pg_default_acl (oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl text[]);
 CREATE TABLE pg_depend (
     classid oid, objid oid, objsubid int, refclassid oid, refobjid oid, refobjsubid int, deptype "char");
 CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name);

@@ -30,6 +30,34 @@ SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname, NU
 FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid
 JOIN pg_namespace n ON n.oid = t.relnamespace;
 
+CREATE VIEW wharf_group_usage AS
+SELECT group_name, count(*) AS node_count, sum(session_count) AS session_count,
+       sum(statement_count)::bigint AS statement_count, sum(refusal_count)::bigint AS refusal_count,
+       sum(cpu_seconds) AS cpu_seconds
+FROM wharf_node_usage JOIN wharf_nodes USING (node_id) GROUP BY group_name;
+
+-- A superuser has the privileges of every owner. Every role may read the system relations.
+CREATE VIEW wharf_effective_privileges AS
+SELECT member AS role_oid, object_type, object_oid, privilege_type
+FROM wharf_privileges JOIN pg_roles r ON rolname = grantee JOIN wharf_effective_roles ON roleid = r.oid
+UNION ALL
+SELECT oid, object_type, object_oid, privilege_type FROM wharf_privileges, pg_roles WHERE rolsuper OR grantee = 'PUBLIC'
+UNION ALL
+SELECT r.oid, 'schema', n.oid, 'USAGE' FROM pg_roles r, pg_namespace n WHERE nspname IN ('pg_catalog', 'information_schema')
+UNION ALL
+SELECT r.oid, 'table', c.oid, 'SELECT' FROM pg_roles r, pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE nspname IN ('pg_catalog', 'information_schema');
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT owner_name AS grantor, grantee, current_database() AS table_catalog, schema_name AS table_schema,
+       object_name AS table_name, privilege_type::varchar,
+       (CASE WHEN grantee = owner_name THEN 'YES' ELSE 'NO' END)::varchar AS is_grantable,
+       (CASE privilege_type WHEN 'SELECT' THEN 'YES' ELSE 'NO' END)::varchar AS with_hierarchy
+FROM wharf_privileges WHERE object_type = 'table';
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC';
+
 CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner,
        NULL::name AS default_character_set_catalog, NULL::name AS default_character_set_schema,

@@ -1,0 +1,145 @@
+package io.wharf.engine.session;
+
+import io.wharf.catalog.AccessList;
+import io.wharf.catalog.AccessPolicy;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Privilege;
+import io.wharf.catalog.Role;
+import io.wharf.catalog.Topology;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.access.Securable;
+import io.wharf.sql.system.ClusterInformation.Ownership;
+import io.wharf.sql.system.ObjectIdentifiers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** What the system tables show about owners, grants and role memberships. */
+final class PrivilegeViews {
+    /** The order in which PostgreSQL prints the letters of privileges in an {@code aclitem}. */
+    private static final String LETTER_ORDER = "arwdDUCTc";
+
+    private final SessionState session;
+    private final AccessPolicy policy;
+
+    PrivilegeViews(SessionState session, AccessPolicy policy) {
+        this.session = session;
+        this.policy = policy;
+    }
+
+    Ownership describeOwnership(Securable object) {
+        String ownerName = getOwner(object);
+        if (object.getAccessList(policy).privilegesByGrantee().equals(object.getDefaultPrivileges())) {
+            return new Ownership(ownerName, List.of());
+        }
+        List<String> aclItems = new ArrayList<>();
+        listGrants(object)
+                .forEach((grantee, privileges) -> aclItems.add("%s=%s/%s"
+                        .formatted(
+                                grantee.equals(AccessList.PUBLIC) ? "" : grantee,
+                                formatLetters(privileges),
+                                ownerName)));
+        return new Ownership(ownerName, aclItems);
+    }
+
+    /** Returns the rows of {@code wharf_privileges}: those of all databases and groups, and of this database's objects. */
+    List<Map<String, Object>> listPrivileges(SchemaCatalog catalog) {
+        List<Map<String, Object>> rows = new ArrayList<>();
+        Topology topology = session.services.commitService().getTopology();
+        topology.nodes().values().stream()
+                .map(NodeRecord::getGroupName)
+                .distinct()
+                .forEach(name -> addRows(rows, Securable.createForGroup(name), Map.of()));
+        for (DatabaseRecord database : topology.getLiveDatabases()) {
+            addRows(
+                    rows,
+                    Securable.createForDatabase(database.id(), database.name()),
+                    Map.of("object_oid", ObjectIdentifiers.hashName(database.id())));
+        }
+        Securable database = session.access.getDatabase();
+        for (String name : catalog.getSchemaNames()) {
+            addRows(rows, database.getSchema(name), Map.of("object_oid", ObjectIdentifiers.getSchemaOid(name)));
+        }
+        ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
+        for (RelationDefinition relation : catalog.getRelations()) {
+            addRows(
+                    rows,
+                    database.getRelation(relation),
+                    Map.of("object_oid", oids.getRelationOid(relation), "schema_name", relation.schemaName()));
+        }
+        return rows;
+    }
+
+    /** Returns a row for each role and each of the roles that {@code listRoleNames} yields for it. */
+    List<Map<String, Object>> listMemberships(Function<Role, Set<String>> listRoleNames) {
+        return policy.roles().values().stream()
+                .flatMap(member -> listRoleNames.apply(member).stream()
+                        .map(roleName -> Map.<String, Object>of(
+                                "roleid", ObjectIdentifiers.hashName(roleName),
+                                "member", ObjectIdentifiers.hashName(member.name()))))
+                .toList();
+    }
+
+    private void addRows(List<Map<String, Object>> rows, Securable object, Map<String, Object> identity) {
+        String ownerName = getOwner(object);
+        listGrants(object)
+                .forEach((grantee, privileges) -> privileges.forEach(privilege -> {
+                    Map<String, Object> row = new HashMap<>(identity);
+                    row.put("object_type", object.kind().getDisplayName());
+                    row.put("object_name", object.name());
+                    row.put("owner_name", ownerName);
+                    row.put("grantee", grantee.equals(AccessList.PUBLIC) ? "PUBLIC" : grantee);
+                    row.put("privilege_type", privilege.name());
+                    rows.add(row);
+                }));
+    }
+
+    /** Returns the privileges by grantee, starting with the owner, who has all. */
+    private Map<String, Set<Privilege>> listGrants(Securable object) {
+        Map<String, Set<Privilege>> grants = new LinkedHashMap<>();
+        grants.put(getOwner(object), object.kind().getPrivileges());
+        object.getAccessList(policy).privilegesByGrantee().forEach(grants::putIfAbsent);
+        return grants;
+    }
+
+    /** An object without a recorded owner belongs to the superusers, for whom the first by name stands. */
+    private String getOwner(Securable object) {
+        String owner = object.getAccessList(policy).owner();
+        return owner != null
+                ? owner
+                : policy.roles().values().stream()
+                        .filter(Role::superuser)
+                        .map(Role::name)
+                        .min(Comparator.naturalOrder())
+                        .orElse(session.userName);
+    }
+
+    private static String formatLetters(Set<Privilege> privileges) {
+        return privileges.stream()
+                .map(PrivilegeViews::getLetter)
+                .sorted(Comparator.comparingInt(LETTER_ORDER::indexOf))
+                .collect(Collectors.joining());
+    }
+
+    private static String getLetter(Privilege privilege) {
+        return switch (privilege) {
+            case INSERT -> "a";
+            case SELECT -> "r";
+            case UPDATE -> "w";
+            case DELETE -> "d";
+            case TRUNCATE -> "D";
+            case USAGE -> "U";
+            case CREATE -> "C";
+            case TEMPORARY -> "T";
+            case CONNECT -> "c";
+        };
+    }
+}
