@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.key.KeyIndex;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -53,7 +55,10 @@ final class LocalObjectCache {
         }
     }
 
-    /** Pins the object, after one of the concurrent callers has loaded it if necessary. */
+    /**
+     * Pins the object, after one of the concurrent callers has loaded it if necessary. If the disk is full, it evicts half
+     * of the cache and throws 53100.
+     */
     Pin openObject(String key, Loader loader) {
         Pin pin = new Pin(pinEntry(key));
         try {
@@ -61,7 +66,22 @@ final class LocalObjectCache {
             return pin;
         } catch (RuntimeException exception) {
             pin.close();
+            if (isDiskFull(exception)) {
+                removeExcessEntries(getSizeBytes() / 2).forEach(LocalObjectCache::deleteFile);
+            }
             throw exception;
+        }
+    }
+
+    /** Like {@link #openObject}, for a loader that may run twice. It does if the disk was full. */
+    Pin downloadObject(String key, Loader loader) {
+        try {
+            return openObject(key, loader);
+        } catch (WharfException exception) {
+            if (!isDiskFull(exception)) {
+                throw exception;
+            }
+            return openObject(key, loader);
         }
     }
 
@@ -99,13 +119,15 @@ final class LocalObjectCache {
             }
         } catch (IOException exception) {
             throw createIoError(entry.path, exception);
+        } catch (UncheckedIOException exception) {
+            throw createIoError(entry.path, Objects.requireNonNull(exception.getCause()));
         } finally {
             if (!entry.loaded) {
                 deleteFile(entry.path);
             }
             entry.lock.unlock();
         }
-        removeExcessEntries().forEach(LocalObjectCache::deleteFile);
+        removeExcessEntries(capacityBytes).forEach(LocalObjectCache::deleteFile);
     }
 
     private synchronized void accountEntry(Entry entry, long fileSizeBytes) {
@@ -114,10 +136,10 @@ final class LocalObjectCache {
     }
 
     /** Returns the files of the removed entries. */
-    private synchronized List<Path> removeExcessEntries() {
+    private synchronized List<Path> removeExcessEntries(long maxSizeBytes) {
         List<Path> evictedFiles = new ArrayList<>();
         for (int stepsLeft = 2 * evictionQueue.size();
-                stepsLeft > 0 && (sizeBytes > capacityBytes || entries.size() > MAX_ENTRY_COUNT);
+                stepsLeft > 0 && (sizeBytes > maxSizeBytes || entries.size() > MAX_ENTRY_COUNT);
                 stepsLeft--) {
             Entry entry = evictionQueue.removeFirst();
             if (entry.pinCount > 0 || entry.referenced) {
@@ -141,9 +163,17 @@ final class LocalObjectCache {
         }
     }
 
+    private static boolean isDiskFull(RuntimeException exception) {
+        return exception instanceof WharfException error && error.getSqlState() == SqlState.DISK_FULL;
+    }
+
     private static WharfException createIoError(Path path, IOException cause) {
+        // Java exposes ENOSPC only through its message.
+        boolean diskFull = String.valueOf(cause.getMessage()).contains("No space left on device");
         return new WharfException(
-                SqlState.IO_ERROR, "cannot access cache file %s: %s".formatted(path, cause.getMessage()), cause);
+                diskFull ? SqlState.DISK_FULL : SqlState.IO_ERROR,
+                "cannot access cache file %s: %s".formatted(path, cause.getMessage()),
+                cause);
     }
 
     /** One object. It may be held after its eviction. */

@@ -130,7 +130,7 @@ public final class TableStorage implements AutoCloseable {
     }
 
     LocalObjectCache.Pin openObject(ObjectReference object) {
-        return objectCache.openObject(object.getKey(), path -> transfers.downloadFile(object, path));
+        return objectCache.downloadObject(object.getKey(), path -> transfers.downloadFile(object, path));
     }
 
     /** Creates an object in the cache with {@code loader}, and uploads it. */

@@ -36,6 +36,7 @@ public final class Target {
         properties.setProperty("password", password);
         properties.setProperty("prepareThreshold", "1");
         properties.setProperty("ApplicationName", "wharf-bench");
+        properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty("socketTimeout", Long.toString(SOCKET_TIMEOUT.toSeconds()));
     }
 

@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Storage nodes in this process, with real sockets and disks, and short background intervals. */
-final class LocalStorageCluster implements AutoCloseable {
+public final class LocalStorageCluster implements AutoCloseable {
     private static final Settings SETTINGS =
             new Settings(Duration.ofSeconds(2), Duration.ofMillis(300), Duration.ofMillis(300), false);
 
@@ -29,7 +29,7 @@ final class LocalStorageCluster implements AutoCloseable {
     private final Map<Integer, StorageNode> nodes = new HashMap<>();
     private final List<ReplicatedObjectStore> clients = new ArrayList<>();
 
-    LocalStorageCluster(Path directory, int nodeCount) throws IOException {
+    public LocalStorageCluster(Path directory, int nodeCount) throws IOException {
         this.directory = directory;
         List<ServerSocket> sockets = new ArrayList<>();
         for (int node = 0; node < nodeCount; node++) {
@@ -44,12 +44,12 @@ final class LocalStorageCluster implements AutoCloseable {
         IntStream.range(0, nodeCount).forEach(this::awaitUp);
     }
 
-    StorageNodeConfig getConfig(int node) {
+    public StorageNodeConfig getConfig(int node) {
         return new StorageNodeConfig(
                 directory.resolve("node-" + node), node, addresses, 1 << 20, Duration.ofSeconds(2), SETTINGS);
     }
 
-    ReplicatedObjectStore createClient(Duration timeout) {
+    public ReplicatedObjectStore createClient(Duration timeout) {
         clients.add(new ReplicatedObjectStore(addresses, transport, "test", timeout));
         return clients.getLast();
     }
@@ -58,12 +58,12 @@ final class LocalStorageCluster implements AutoCloseable {
         nodes.put(config.nodeIndex(), StorageNode.startNode(config, transport));
     }
 
-    void startNodeAndAwaitUp(int node) {
+    public void startNodeAndAwaitUp(int node) {
         startNode(getConfig(node));
         awaitUp(node);
     }
 
-    void stopNode(int node) {
+    public void stopNode(int node) {
         nodes.remove(node).close();
     }
 

@@ -28,7 +28,7 @@ final class RegisterHistory {
 
     private final List<Operation> operations = new ArrayList<>();
 
-    void addOperation(Operation operation) {
+    synchronized void addOperation(Operation operation) {
         operations.add(operation);
     }
 

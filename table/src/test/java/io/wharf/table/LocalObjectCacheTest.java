@@ -1,0 +1,55 @@
+package io.wharf.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cache on a disk that has room for two objects, although its capacity allows more. */
+class LocalObjectCacheTest {
+    private static final int DISK_OBJECT_COUNT = 2;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void evictsObjectsWhenTheDiskIsFull() {
+        LocalObjectCache cache = new LocalObjectCache(directory, Long.MAX_VALUE);
+        for (int index = 0; index < 10; index++) {
+            try (LocalObjectCache.Pin pin = cache.downloadObject("object " + index, this::writeObject)) {
+                assertThat(pin.getPath()).hasContent("content");
+            }
+        }
+    }
+
+    @Test
+    void reportsAFullDiskAndKeepsPinnedObjects() {
+        LocalObjectCache cache = new LocalObjectCache(directory, Long.MAX_VALUE);
+        try (LocalObjectCache.Pin first = cache.downloadObject("first", this::writeObject);
+                LocalObjectCache.Pin second = cache.downloadObject("second", this::writeObject)) {
+            assertThatThrownBy(() -> cache.downloadObject("third", this::writeObject))
+                    .isInstanceOfSatisfying(
+                            WharfException.class,
+                            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.DISK_FULL));
+            assertThat(first.getPath()).exists();
+            assertThat(second.getPath()).exists();
+        }
+    }
+
+    private void writeObject(Path path) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            if (files.count() >= DISK_OBJECT_COUNT) {
+                throw new UncheckedIOException(new IOException("No space left on device"));
+            }
+        }
+        Files.writeString(path, "content");
+    }
+}
