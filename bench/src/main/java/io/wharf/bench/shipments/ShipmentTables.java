@@ -1,5 +1,7 @@
 package io.wharf.bench.shipments;
 
+import java.sql.Statement;
+import java.sql.Connection;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
@@ -112,7 +114,9 @@ public final class ShipmentTables {
     /** Runs {@code merge} in the ETL group, checks its row count, and returns its seconds, retries and commit included. */
     public double runMerge(Client client, Dataset.Merge merge) throws SQLException {
         long startTime = Clock.getNanos();
-        long rowCount = client.executeUpdate(formatMerge(merge), List.of());
+        long rowCount = run.target().isPostgres()
+                ? client.sendRequest(connection -> mergeOnPostgres(connection, formatMerge(merge)))
+                : client.executeUpdate(formatMerge(merge), List.of());
         run.findings().checkCount("row count of MERGE", dataset.getMergeRowCount(), rowCount);
         return Clock.getSecondsSince(startTime);
     }
@@ -122,6 +126,23 @@ public final class ShipmentTables {
         client.executeStatements("BEGIN", formatMerge(Dataset.Merge.TRIAL), "ROLLBACK");
         if (run.target().isPostgres()) {
             client.executeStatements("VACUUM shipments");
+        }
+    }
+
+    /** A MERGE that deadlocks with upserts does so on every plain retry, so the retry first locks out the other writers. */
+    private static long mergeOnPostgres(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            try {
+                return statement.executeLargeUpdate(sql);
+            } catch (SQLException exception) {
+                if (!"40P01".equals(exception.getSQLState())) {
+                    throw exception;
+                }
+            }
+            statement.execute("BEGIN; LOCK TABLE shipments IN SHARE ROW EXCLUSIVE MODE");
+            long rowCount = statement.executeLargeUpdate(sql);
+            statement.execute("COMMIT");
+            return rowCount;
         }
     }
 
