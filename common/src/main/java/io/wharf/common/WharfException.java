@@ -21,6 +21,7 @@ public final class WharfException extends RuntimeException {
     private @Nullable String hint;
     private @Nullable String context;
     private int position;
+    private Duration retryAfter = Duration.ZERO;
 
     public WharfException(SqlState sqlState, String message) {
         this(sqlState, message, null);
@@ -38,8 +39,14 @@ public final class WharfException extends RuntimeException {
 
     /** Returns the 53000 error, whose hint tells the client when to retry. */
     public static WharfException createOverloaded(String message, Duration retryAfter) {
-        return new WharfException(SqlState.INSUFFICIENT_RESOURCES, message)
-                .withHint("retry_after_ms=" + retryAfter.toMillis());
+        WharfException exception = new WharfException(SqlState.INSUFFICIENT_RESOURCES, message);
+        exception.retryAfter = retryAfter;
+        return exception.withHint("retry_after_ms=" + retryAfter.toMillis());
+    }
+
+    /** Returns the delay that the hint of {@link #createOverloaded} states, or zero for another error. */
+    public Duration getRetryAfter() {
+        return retryAfter;
     }
 
     public WharfException withDetail(String detail) {

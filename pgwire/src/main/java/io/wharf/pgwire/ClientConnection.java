@@ -21,6 +21,7 @@ final class ClientConnection implements SessionClient {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    private final RefusalPacer refusalPacer = new RefusalPacer();
     private final Transport transport;
     private final MessageReader reader;
     private final MessageWriter writer;
@@ -192,6 +193,7 @@ final class ClientConnection implements SessionClient {
                 throw error;
             }
             sessionHandler.failTransaction();
+            refusalPacer.paceError(error);
             writer.writeError("ERROR", error);
             return false;
         }

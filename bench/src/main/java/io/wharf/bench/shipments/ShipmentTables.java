@@ -1,14 +1,14 @@
 package io.wharf.bench.shipments;
 
-import java.sql.Statement;
-import java.sql.Connection;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.Run;
 import io.wharf.bench.harness.Tasks;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

@@ -21,6 +21,7 @@ import io.wharf.table.DataFileCache;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -49,6 +50,7 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
     private final ExecutorService idleWorkers;
     private final ColumnCache columns;
     private final SummaryCache summaries;
+    private final InteractiveTables interactiveTables = new InteractiveTables();
 
     public LocalExecutor(QueryExecutor general, DataFileCache files, Settings settings) {
         this.general = general;
@@ -65,6 +67,10 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
 
     @Override
     public PreparedQuery prepareQuery(Plan plan) {
+        return interactiveTables.observeQuery(plan, compileQuery(plan));
+    }
+
+    private PreparedQuery compileQuery(Plan plan) {
         try {
             Planner planner = new Planner(plan, columns, summaries);
             return new LocalQuery(
@@ -80,8 +86,17 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
 
     @Override
     public void warmFiles(TableDefinition table, List<DataFile> files) {
-        columns.getTable(table.id()).warmFiles(table, files, idleWorkers);
-        general.warmFiles(table, files);
+        CompletableFuture<Void> warming = CompletableFuture.runAsync(
+                () -> {
+                    columns.getTable(table.id()).warmFiles(table, files, idleWorkers);
+                    general.warmFiles(table, files);
+                },
+                Thread::startVirtualThread);
+        // The writer of the files waits for this call. A node that only runs long scans must not delay it, and a query
+        // that meets a failed load repeats it.
+        if (interactiveTables.containsTable(table.id())) {
+            warming.join();
+        }
     }
 
     @Override
