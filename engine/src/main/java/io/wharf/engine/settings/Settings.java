@@ -6,6 +6,7 @@ import static io.wharf.engine.settings.Normalizers.restrictValues;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.engine.settings.Setting.Normalizer;
+import io.wharf.executor.ExecutorSwitch;
 import io.wharf.sql.command.Command.IsolationLevel;
 import java.util.Collection;
 import java.util.Collections;
@@ -77,6 +78,7 @@ public final class Settings {
         add("default_table_access_method", "heap", restrictValues(text, "heap"), "There is one access method.");
         add("default_tablespace", "", restrictValues(text, ""), "There are no tablespaces.");
         add(DEFAULT_ISOLATION, "repeatable read", isolation, "The isolation level of new transactions.");
+        add(ExecutorSwitch.ENABLE_LOCAL_EXECUTOR, "on", flag, "With off, DuckDB runs all queries of the session.");
         add("extra_float_digits", "1", restrictValues(text, "1", "2", "3"), "Floats print in shortest exact form.");
         add(
                 IDLE_TRANSACTION_TIMEOUT,
@@ -84,6 +86,7 @@ public final class Settings {
                 duration,
                 "Ends a session that is idle in a transaction block; 0 disables it.");
         add("lock_timeout", "0", duration, "No effect: transactions hold no locks.");
+        add("maintenance_work_mem", "64MB", text, "No effect: the node's configuration limits memory.");
         add("max_identifier_length", "63", constant, "The maximum identifier length.");
         add("max_index_keys", "32", constant, "The maximum number of primary key columns.");
         add("password_encryption", "scram-sha-256", restrictValues(text, "scram-sha-256"), "The password hash.");
@@ -103,6 +106,7 @@ public final class Settings {
         add(TRANSACTION_ISOLATION, "repeatable read", isolation, "The isolation level of this transaction.");
         add(TRANSACTION_READ_ONLY, "off", flag, "Whether this transaction is read-only.");
         add("transaction_timeout", "0", restrictValues(duration, "0"), "Always disabled.");
+        add("work_mem", "4MB", text, "No effect: the node's configuration limits memory.");
         add("xmloption", "content", acceptOneOf("content", "document"), "No effect: there is no XML type.");
     }
 

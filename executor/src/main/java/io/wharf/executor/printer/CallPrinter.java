@@ -78,9 +78,7 @@ final class CallPrinter {
     private static boolean isRepeatable(Expression argument, String sql) {
         return argument instanceof Expression.Column
                 || argument instanceof Expression.Constant
-                || (sql.length() <= MAX_REPEATED_LENGTH
-                        && Expressions.getVolatility(argument) != Volatility.VOLATILE
-                        && !Expressions.anyMatch(argument, node -> Expressions.getSubquery(node) != null));
+                || (sql.length() <= MAX_REPEATED_LENGTH && Expressions.isRepeatable(argument));
     }
 
     private String printFallback(Expression.Call call, List<String> arguments) {

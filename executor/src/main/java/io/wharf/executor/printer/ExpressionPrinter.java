@@ -3,10 +3,12 @@ package io.wharf.executor.printer;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.VectorKind;
 import io.wharf.sql.function.CastFunctions;
 import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
@@ -23,6 +25,9 @@ import java.util.stream.Collectors;
 final class ExpressionPrinter {
     /** Matches a JSON string, to keep it, or the zeros at the end of a number's fraction. */
     private static final String JSON_TRAILING_ZEROS = "(\"(?:[^\"\\\\]|\\\\.)*\")|\\.0+\\b|(\\.\\d*[1-9])0+\\b";
+
+    /** A guard repeats the text of the preceding operands, so this bounds the growth of nested conditions. */
+    private static final int MAX_GUARD_LENGTH = 4000;
 
     private final PlanPrinter plans;
     private final CallPrinter calls;
@@ -91,8 +96,8 @@ final class ExpressionPrinter {
                 ConstantPrinter.printCast("list_value" + printList(array.elements(), ", "), array.type());
             case Expression.ScalarSubquery subquery -> "(" + plans.printQuery(subquery.query()) + ")";
             case Expression.ArraySubquery subquery -> "ARRAY(" + plans.printQuery(subquery.query()) + ")";
-            case Expression.And and -> and.operands().isEmpty() ? "TRUE" : printList(and.operands(), " AND ");
-            case Expression.Or or -> or.operands().isEmpty() ? "FALSE" : printList(or.operands(), " OR ");
+            case Expression.And and -> printShortCircuit(and.operands(), true);
+            case Expression.Or or -> printShortCircuit(or.operands(), false);
             case Expression.Not not -> "(NOT " + printExpression(not.operand()) + ")";
             case Expression.IsNull test -> "(" + printExpression(test.operand()) + " IS NULL)";
             case Expression.Comparison comparison ->
@@ -120,6 +125,40 @@ final class ExpressionPrinter {
         return printKey(printExpression(expression), expression.type());
     }
 
+    /** Prints the condition of a filter or a join. There DuckDB skips the later operands of AND and OR by itself. */
+    String printCondition(Expression condition) {
+        return switch (condition) {
+            case Expression.And(List<Expression> operands)
+            when !operands.isEmpty() ->
+                operands.stream().map(this::printCondition).collect(Collectors.joining(" AND ", "(", ")"));
+            case Expression.Or(List<Expression> operands)
+            when !operands.isEmpty() ->
+                operands.stream().map(this::printCondition).collect(Collectors.joining(" OR ", "(", ")"));
+            default -> printExpression(condition);
+        };
+    }
+
+    /** Prints AND or OR as a value. An operand that can fail is evaluated only if the preceding ones leave the result open. */
+    private String printShortCircuit(List<Expression> operands, boolean isConjunction) {
+        String operator = isConjunction ? " AND " : " OR ";
+        String decidingValue = isConjunction ? "FALSE" : "TRUE";
+        StringBuilder sql = new StringBuilder();
+        boolean isRepeatable = true;
+        for (Expression operand : operands) {
+            String operandSql = printExpression(operand);
+            if (sql.isEmpty()) {
+                sql.append(operandSql);
+            } else if (isRepeatable && sql.length() <= MAX_GUARD_LENGTH && Expressions.mayRejectInput(operand)) {
+                sql.append(
+                        "%s(CASE WHEN (%s) IS NOT %s THEN %s END)".formatted(operator, sql, decidingValue, operandSql));
+            } else {
+                sql.append(operator).append(operandSql);
+            }
+            isRepeatable &= Expressions.isRepeatable(operand);
+        }
+        return sql.isEmpty() ? "(NOT " + decidingValue + ")" : "(" + sql + ")";
+    }
+
     private String printKeyList(List<Expression> expressions) {
         return expressions.stream().map(this::printKey).collect(Collectors.joining(", "));
     }
@@ -132,7 +171,7 @@ final class ExpressionPrinter {
         if (conditional.whens().isEmpty()) {
             return printExpression(conditional.otherwise());
         }
-        StringBuilder sql = new StringBuilder("(CASE");
+        StringBuilder sql = new StringBuilder(mayReduceToNullString(conditional) ? "greatest(CASE" : "(CASE");
         for (Expression.When when : conditional.whens()) {
             sql.append(" WHEN ")
                     .append(printExpression(when.condition()))
@@ -143,6 +182,12 @@ final class ExpressionPrinter {
                 .append(printExpression(conditional.otherwise()))
                 .append(" END)")
                 .toString();
+    }
+
+    /** DuckDB 2.0.0 fails to plan a comparison with a CASE that statistics reduce to a NULL string, unless a call hides it. */
+    private static boolean mayReduceToNullString(Expression.Case conditional) {
+        return conditional.type().getVectorKind() == VectorKind.BYTES
+                && Expressions.getOperands(conditional).contains(new Expression.Constant(conditional.type(), null));
     }
 
     private String printSubqueryComparison(Expression.SubqueryComparison comparison) {

@@ -84,7 +84,7 @@ public final class PlanPrinter {
             case Plan.Values values -> createBlock(printValues(values), values.outputs());
             case Plan.TableFunction function -> printTableFunction(function);
             case Plan.Filter filter ->
-                printBlock(filter.input()).addClause(Clause.WHERE, expressions.printExpression(filter.condition()));
+                printBlock(filter.input()).addClause(Clause.WHERE, expressions.printCondition(filter.condition()));
             case Plan.Project project ->
                 printBlock(project.input()).addClause(Clause.SELECT, printAssignments(project.assignments()));
             case Plan.Join join -> printJoin(join);
@@ -228,7 +228,7 @@ public final class PlanPrinter {
                 : left.addJoin(
                         join.kind() + " JOIN",
                         printBlock(join.right()),
-                        " ON " + expressions.printExpression(join.condition()));
+                        " ON " + expressions.printCondition(join.condition()));
     }
 
     private static SelectBlock printSort(SelectBlock input, List<SortKey> keys) {

@@ -16,6 +16,7 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.Engine;
 import io.wharf.engine.EngineOptions;
+import io.wharf.executor.ExecutorSwitch;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
@@ -62,8 +63,9 @@ public record ComputeNode(
                 connection.getTransport(),
                 address,
                 configuration.compute().distributedScanRows()));
-        QueryExecutor executor = runtime.addService(new LocalExecutor(
+        LocalExecutor localExecutor = runtime.addService(new LocalExecutor(
                 scans.getExecutor(), tableStorage.getFileCache(), LocalExecutor.Settings.createDefault()));
+        QueryExecutor executor = new ExecutorSwitch(localExecutor, scans.getExecutor());
 
         Catalog catalog = new Catalog(connection.getStore());
         StoreConnection.retryUntilAvailable(catalog::readTopology);

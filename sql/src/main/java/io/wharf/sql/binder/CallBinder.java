@@ -11,6 +11,7 @@ import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -191,13 +192,26 @@ final class CallBinder {
         if (modifiers.distinct() || modifiers.withinGroup()) {
             orderBy = SortExpression.mapAll(orderBy, key -> coerced.get(arguments.lastIndexOf(key)));
         }
+        Expression filter = bindFilter(modifiers, binder.withClause(Clause.of("FILTER")));
         return clause.aggregation()
                 .addCall(new Aggregation.Call(
                         function,
-                        coerced,
+                        coerced.stream()
+                                .map(argument -> guardArgument(argument, filter))
+                                .toList(),
                         modifiers.distinct(),
-                        bindFilter(modifiers, binder.withClause(Clause.of("FILTER"))),
-                        orderBy));
+                        filter,
+                        SortExpression.mapAll(orderBy, key -> guardArgument(key, filter))));
+    }
+
+    /** Arguments are computed before the aggregation, so one that can fail must skip the rows that FILTER rejects. */
+    private Expression guardArgument(Expression argument, @Nullable Expression filter) {
+        return filter == null || !Expressions.mayRejectInput(argument) || !Expressions.isRepeatable(filter)
+                ? argument
+                : new Expression.Case(
+                        argument.type(),
+                        List.of(new Expression.When(context.repeatExpression(filter), argument)),
+                        Coercions.createNull(argument.type()));
     }
 
     private static AggregateFunction resolveAggregate(
@@ -238,11 +252,14 @@ final class CallBinder {
                             + " in a call of window function " + name);
         }
         AggregateFunction function = resolveAggregate(name, arguments, modifiers);
+        Expression filter = bindFilter(modifiers, argumentBinder);
         return clause.windows()
                 .addCall(
                         function,
-                        coercions.coerceArguments(arguments, function.argumentTypes()),
-                        bindFilter(modifiers, argumentBinder),
+                        coercions.coerceArguments(arguments, function.argumentTypes()).stream()
+                                .map(argument -> guardArgument(argument, filter))
+                                .toList(),
+                        filter,
                         window,
                         argumentBinder);
     }

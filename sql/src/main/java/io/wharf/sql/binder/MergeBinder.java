@@ -77,10 +77,7 @@ final class MergeBinder {
                 .sorted(Comparator.comparing(action -> !action.name().equals("INSERT")))
                 .toList();
         List<Expression> newRow = IntStream.range(0, oldRow.size())
-                .mapToObj(index -> selectByAction(
-                        rowActions,
-                        action -> action.row().get(index),
-                        Coercions.createNull(oldRow.get(index).type())))
+                .mapToObj(index -> selectNewValue(rowActions, rowActions.size() < actions.size(), index))
                 .toList();
         Expression insertsRow = selectByAction(
                 actions,
@@ -216,15 +213,29 @@ final class MergeBinder {
         return new Action(condition, "DELETE", oldRow);
     }
 
+    /** If {@code hasOtherRows}, some rows belong to none of {@code actions}, and must not evaluate a value that can fail. */
+    private Expression selectNewValue(List<Action> actions, boolean hasOtherRows, int columnIndex) {
+        Expression nullValue = Coercions.createNull(oldRow.get(columnIndex).type());
+        Function<Action, Expression> value = action -> action.row().get(columnIndex);
+        boolean needsGuard =
+                hasOtherRows && !actions.isEmpty() && !(value.apply(actions.getLast()) instanceof Expression.Column);
+        return needsGuard
+                ? WriteTarget.selectValue(createWhens(actions, value), nullValue)
+                : selectByAction(actions, value, nullValue);
+    }
+
+    private static List<Expression.When> createWhens(List<Action> actions, Function<Action, Expression> value) {
+        return actions.stream()
+                .map(action -> new Expression.When(action.condition(), value.apply(action)))
+                .toList();
+    }
+
     private static Expression selectByAction(
             List<Action> actions, Function<Action, Expression> value, Expression valueWithoutActions) {
         return actions.isEmpty()
                 ? valueWithoutActions
                 : WriteTarget.selectValue(
-                        actions.subList(0, actions.size() - 1).stream()
-                                .map(action -> new Expression.When(action.condition(), value.apply(action)))
-                                .toList(),
-                        value.apply(actions.getLast()));
+                        createWhens(actions.subList(0, actions.size() - 1), value), value.apply(actions.getLast()));
     }
 
     /** Returns the source expressions that {@code condition} equates with the key columns; null unless all have one. */

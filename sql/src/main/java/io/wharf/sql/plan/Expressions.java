@@ -1,6 +1,7 @@
 package io.wharf.sql.plan;
 
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.sql.function.Volatility;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,6 +17,23 @@ import org.jspecify.annotations.Nullable;
 public final class Expressions {
     public static final Expression TRUE = new Expression.Constant(SqlType.BOOLEAN, true);
     public static final Expression FALSE = new Expression.Constant(SqlType.BOOLEAN, false);
+
+    private static final Set<String> PARTIAL_FUNCTIONS = Set.of(
+            "/",
+            "%",
+            "mod",
+            "div",
+            "sqrt",
+            "ln",
+            "log",
+            "log10",
+            "to_date",
+            "to_timestamp",
+            "to_number",
+            "jsonb_array_length",
+            "json_array_length");
+    private static final Set<TypeKind> PARSED_KINDS =
+            Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.JSON, TypeKind.JSONB);
 
     private Expressions() {}
 
@@ -133,6 +151,29 @@ public final class Expressions {
             }
         }
         return false;
+    }
+
+    /**
+     * Returns whether {@code expression} has a division or a conversion that rejects ordinary values, which users guard
+     * with a preceding condition. Overflow does not count.
+     */
+    public static boolean mayRejectInput(Expression expression) {
+        return anyMatch(expression, node -> switch (node) {
+            case Expression.Call call ->
+                PARTIAL_FUNCTIONS.contains(call.function().name())
+                        && !(call.arguments().getLast() instanceof Expression.Constant(var _, Number divisor)
+                                && divisor.doubleValue() != 0);
+            case Expression.Cast cast ->
+                PARSED_KINDS.contains(cast.operand().type().kind())
+                        && !PARSED_KINDS.contains(cast.type().kind());
+            default -> false;
+        });
+    }
+
+    /** Returns whether evaluating {@code expression} twice is cheap and yields the same value. */
+    public static boolean isRepeatable(Expression expression) {
+        return getVolatility(expression) != Volatility.VOLATILE
+                && !anyMatch(expression, node -> getSubquery(node) != null);
     }
 
     /** Visits every node top-down. It sees subquery nodes, but not their plans. */

@@ -1,0 +1,94 @@
+package io.wharf.cluster.differential;
+
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Runs steps in a new database on each of the two servers, and reports where the outcomes differ. */
+final class Comparison {
+    private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+    private static final Outcome REFUSAL = new Outcome(List.of("error 0A000"), "documented as refused");
+
+    @FunctionalInterface
+    interface Server {
+        Connection openConnection(String databaseName, Properties properties) throws SQLException;
+    }
+
+    /** {@code errorMessage} is empty after a success. It is reported, but not compared. */
+    private record Outcome(List<String> lines, String errorMessage) {
+        String describeLine(int index) {
+            return (index < lines.size() ? lines.get(index) : "no line") + " " + errorMessage + " (" + lines.size()
+                    + " lines)";
+        }
+    }
+
+    private final Server postgres;
+    private final Server wharf;
+
+    Comparison(Server postgres, Server wharf) {
+        this.postgres = postgres;
+        this.wharf = wharf;
+    }
+
+    List<String> findDifferences(List<Step> steps, Variant variant) throws SQLException, IOException {
+        String databaseName = "differential_" + ProcessHandle.current().pid() + "_" + DATABASE_COUNT.incrementAndGet();
+        try (Connection postgresAdministrator = postgres.openConnection("postgres", new Properties());
+                Connection wharfAdministrator = wharf.openConnection("wharf", new Properties())) {
+            TestCluster.executeSql(
+                    postgresAdministrator,
+                    "CREATE DATABASE " + databaseName
+                            + " TEMPLATE template0 LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8'");
+            TestCluster.executeSql(wharfAdministrator, "CREATE DATABASE " + databaseName);
+        }
+        Properties properties = new Properties();
+        properties.putAll(variant.getDriverProperties());
+        try (Connection expected = postgres.openConnection(databaseName, properties);
+                Connection actual = wharf.openConnection(databaseName, properties)) {
+            TestCluster.executeSql(expected, "SET TimeZone = 'UTC'");
+            TestCluster.executeSql(
+                    actual, "SET TimeZone = 'UTC'; SET enable_local_executor = " + variant.usesLocalExecutor());
+            List<String> differences = new ArrayList<>();
+            for (Step step : steps) {
+                compareStep(step, expected, actual).ifPresent(differences::add);
+            }
+            return differences;
+        }
+    }
+
+    /** Repeats a successful query, because the second run uses cached plans and summaries, and the binary format. */
+    private static Optional<String> compareStep(Step step, Connection postgres, Connection wharf) throws IOException {
+        int runCount = step.text().startsWith("SELECT") ? 2 : 1;
+        for (int run = 0; run < runCount; run++) {
+            Outcome expected = step.isRefused() ? REFUSAL : observeOutcome(step, postgres);
+            Outcome actual = observeOutcome(step, wharf);
+            int index =
+                    Arrays.mismatch(expected.lines().toArray(), actual.lines().toArray());
+            if (index >= 0) {
+                return Optional.of("%s%n  PostgreSQL, line %d: %s%n       Wharf, line %d: %s"
+                        .formatted(
+                                step.text(), index, expected.describeLine(index), index, actual.describeLine(index)));
+            }
+            if (!expected.errorMessage().isEmpty()) {
+                break;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Outcome observeOutcome(Step step, Connection connection) throws IOException {
+        try {
+            return new Outcome(step.probe().observe(connection), "");
+        } catch (SQLException error) {
+            return new Outcome(
+                    List.of("error " + error.getSQLState()),
+                    String.valueOf(error.getMessage()).lines().findFirst().orElse("no message"));
+        }
+    }
+}

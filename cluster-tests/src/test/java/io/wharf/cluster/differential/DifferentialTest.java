@@ -1,0 +1,163 @@
+package io.wharf.cluster.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.bench.harness.PostgresServer;
+import io.wharf.cluster.harness.Programs;
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the same statements on Wharf and on PostgreSQL, and compares rows, column names, types, row counts and SQLSTATEs. */
+class DifferentialTest {
+    private static final String NODE = "ingest-0";
+    private static final int GENERATED_STATEMENT_COUNT = 300;
+
+    private static TestCluster cluster;
+    private static PostgresServer postgres;
+    private static Comparison comparison;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws IOException {
+        postgres = PostgresServer.start(
+                Path.of(Programs.getPostgresProgram("postgres")).getParent(), Map.of("fsync", "off", "jit", "off"));
+        cluster = TestCluster.start(directory, "ingest");
+        comparison = new Comparison(
+                (databaseName, properties) -> DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:%d/%s?user=%s&password=%s"
+                                .formatted(
+                                        postgres.getPort(), databaseName, PostgresServer.USER, postgres.getPassword()),
+                        properties),
+                (databaseName, properties) -> cluster.openConnection(NODE, databaseName, properties));
+    }
+
+    @AfterAll
+    static void stopServers() throws IOException {
+        postgres.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "queries",
+                "writes",
+                "schema_changes",
+                "parameters",
+                "types",
+                "dialect",
+                "guards",
+                "analytics",
+                "etl",
+                "transactions",
+                "copy"
+            })
+    void scriptMatchesPostgres(String scriptName) throws Exception {
+        compareVariants(Script.readLines(scriptName));
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("wharf.differential.seeds", 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void generatedStatementsMatchPostgres(long seed) throws Exception {
+        compareVariants(StatementGenerator.generateScript(seed, GENERATED_STATEMENT_COUNT));
+    }
+
+    @Test
+    void jdbcMetadataMatchesPostgres() throws IOException, SQLException {
+        List<Step> steps = new ArrayList<>(Script.parseSteps(
+                List.of(
+                        "CREATE TABLE t (a int, b text DEFAULT 'x', c numeric(8,2), d varchar(5)[], e timestamptz NOT NULL, PRIMARY KEY (c, a))",
+                        "CREATE VIEW v AS SELECT a, c, c * 2 AS doubled FROM t"),
+                Variant.TAIL_LOCAL));
+        steps.addAll(List.of(
+                new Step(
+                        "getSchemas",
+                        connection -> Probes.readRows(connection.getMetaData().getSchemas(), true)),
+                new Step(
+                        "getTables",
+                        connection ->
+                                Probes.readRows(connection.getMetaData().getTables(null, "public", "%", null), true)),
+                new Step(
+                        "getColumns",
+                        connection ->
+                                Probes.readRows(connection.getMetaData().getColumns(null, "public", "%", "%"), true)),
+                new Step(
+                        "getPrimaryKeys",
+                        connection ->
+                                Probes.readRows(connection.getMetaData().getPrimaryKeys(null, "public", "t"), true)),
+                new Step(
+                        "getImportedKeys",
+                        connection ->
+                                Probes.readRows(connection.getMetaData().getImportedKeys(null, "public", "t"), true)),
+                new Step(
+                        "getBestRowIdentifier",
+                        connection -> Probes.readRows(
+                                connection.getMetaData().getBestRowIdentifier(null, "public", "t", 0, false), true))));
+        assertThat(comparison.findDifferences(steps, Variant.TAIL_LOCAL)).isEmpty();
+    }
+
+    @Test
+    void psqlDescribesObjects() {
+        String output = cluster.runPsql(NODE, """
+                CREATE TABLE described (id bigint PRIMARY KEY, label varchar(8) DEFAULT 'none');
+                \\l wharf
+                \\dn
+                \\du
+                \\dt
+                \\pset tuples_only off
+                \\d described
+                """);
+        assertThat(output)
+                .contains(
+                        "wharf|admin|UTF8|",
+                        "public|admin\n",
+                        "admin|Superuser",
+                        "public|described|table|admin",
+                        "id|bigint||not null|",
+                        "label|character varying(8)|||'none'::character varying",
+                        "\"described_pkey\" PRIMARY KEY, btree (id)");
+    }
+
+    /** Runs, in parallel, the variants that make a difference to the script. */
+    private static void compareVariants(List<String> lines) throws InterruptedException, ExecutionException {
+        boolean writesFiles = lines.stream().anyMatch(line -> line.contains(Script.BULK_ROWS));
+        Map<Variant, Future<List<String>>> runs = new LinkedHashMap<>();
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (Variant variant : Variant.values()) {
+                if (writesFiles || !variant.usesFiles()) {
+                    runs.put(
+                            variant,
+                            threads.submit(
+                                    () -> comparison.findDifferences(Script.parseSteps(lines, variant), variant)));
+                }
+            }
+        }
+        List<String> differences = new ArrayList<>();
+        for (Map.Entry<Variant, Future<List<String>>> run : runs.entrySet()) {
+            run.getValue().get().forEach(difference -> differences.add(run.getKey() + ": " + difference + "\n"));
+        }
+        assertThat(differences).isEmpty();
+    }
+}
