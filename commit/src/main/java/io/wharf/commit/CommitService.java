@@ -78,7 +78,7 @@ public final class CommitService implements AutoCloseable {
                 owners,
                 executor,
                 new AtomicLong(new SecureRandom().nextLong()));
-        this.leaseTransfers = new LeaseTransfers(membership, peers, replicas, owners);
+        this.leaseTransfers = new LeaseTransfers(membership, peers, replicas, owners, environment);
         this.tasks = new NodeTasks(catalog, node);
         FailureDetector failureDetector = new FailureDetector(catalog, membership, peers, environment);
         peers.addListener(subscriptions);

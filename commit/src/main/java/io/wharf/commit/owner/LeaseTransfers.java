@@ -3,6 +3,7 @@ package io.wharf.commit.owner;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
+import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.Peers;
 import io.wharf.commit.replica.Replicas;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Moves leases to this node when no failure is involved: on request, and back to the preferred group. */
+/** Moves leases to this node when no failure is involved: on request, back to the preferred group, and for balance. */
 public final class LeaseTransfers {
     public static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(30);
 
@@ -19,8 +20,11 @@ public final class LeaseTransfers {
     private final Peers peers;
     private final Replicas replicas;
     private final Owners owners;
+    private final LeaseBalancer balancer;
 
-    public LeaseTransfers(Membership membership, Peers peers, Replicas replicas, Owners owners) {
+    public LeaseTransfers(
+            Membership membership, Peers peers, Replicas replicas, Owners owners, CommitEnvironment environment) {
+        this.balancer = new LeaseBalancer(environment);
         this.membership = membership;
         this.peers = peers;
         this.replicas = replicas;
@@ -39,6 +43,9 @@ public final class LeaseTransfers {
                                 && topology.chooseNode(self.getGroupName(), database.id())
                                         .equals(Optional.of(self))))
                 .toList());
+        if (stable) {
+            takeLeases(balancer.chooseDatabases(membership.getTopology(), self));
+        }
     }
 
     /** Takes a database that prefers this node's group, and waits until it accepts writes or the takeover times out. */
