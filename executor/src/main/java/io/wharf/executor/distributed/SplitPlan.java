@@ -8,8 +8,10 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,24 +66,42 @@ record SplitPlan(Plan partialPlan, Plan finalPlan, String description) {
                     replaceNode(plan, aggregate, splitter.createFinalPlan(createInput(partial))),
                     "partial aggregation"));
         }
-        if (returnsComputedNumeric(fragment)) {
+        Plan rows = projectUsedOutputs(plan, fragment);
+        if (returnsComputedNumeric(rows)) {
             return Optional.empty();
         }
-        Plan finalPlan = replaceNode(plan, fragment, createInput(fragment));
-        Long count = parent instanceof Plan.Sort ? findRowLimit(ancestors.subList(1, ancestors.size())) : null;
-        if (count != null) {
-            return Optional.of(new SplitPlan(
-                    new Plan.Limit(
-                            ancestors.getFirst(),
-                            new Expression.Constant(SqlType.BIGINT, count),
-                            new Expression.Constant(SqlType.BIGINT, null)),
-                    finalPlan,
-                    "top-N"));
+        Plan finalPlan = replaceNode(plan, fragment, createInput(rows));
+        if (parent instanceof Plan.Sort sort) {
+            Long count = findRowLimit(ancestors.subList(1, ancestors.size()));
+            if (count != null) {
+                Plan topRows = new Plan.Limit(
+                        new Plan.Sort(rows, sort.keys()),
+                        new Expression.Constant(SqlType.BIGINT, count),
+                        new Expression.Constant(SqlType.BIGINT, null));
+                return Optional.of(new SplitPlan(topRows, finalPlan, "top-N"));
+            }
         }
         // Under a LIMIT without ORDER BY, one node stops early, whereas each part would run to its end.
         return !(parent instanceof Plan.Limit) && listNodes(fragment).stream().anyMatch(Plan.Filter.class::isInstance)
-                ? Optional.of(new SplitPlan(fragment, finalPlan, "filter"))
+                ? Optional.of(new SplitPlan(rows, finalPlan, "filter"))
                 : Optional.empty();
+    }
+
+    /** Drops the outputs of {@code fragment} that the rest of {@code plan} does not read, so that no node scans them. */
+    private static Plan projectUsedOutputs(Plan plan, Plan fragment) {
+        Set<Symbol> usedSymbols = new HashSet<>(plan.outputs());
+        for (Plan node : listNodes(replaceNode(plan, fragment, createInput(fragment)))) {
+            usedSymbols.addAll(Plans.getReferencedSymbols(node));
+            if (node instanceof Plan.With with) {
+                with.tables().forEach(table -> usedSymbols.addAll(table.query().outputs()));
+            }
+        }
+        return new Plan.Project(
+                fragment,
+                fragment.outputs().stream()
+                        .filter(usedSymbols::contains)
+                        .map(symbol -> new Plan.Assignment(symbol, new Expression.Column(symbol)))
+                        .toList());
     }
 
     /** Returns the number of leading rows of a sort that its {@code ancestors} need, or null if it is not bounded. */

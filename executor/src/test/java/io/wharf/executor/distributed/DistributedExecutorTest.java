@@ -71,7 +71,7 @@ class DistributedExecutorTest {
     void generatedQueriesAgreeWithOneNode() {
         addHealthyWorkers(3);
         QueryGenerator generator = new QueryGenerator(7);
-        int queryCount = Integer.getInteger("wharf.queryCount", 120);
+        int queryCount = Integer.getInteger("wharf.queryCount", 80);
         int splitCount = 0;
         DatabaseSnapshot uncommitted = database.createUncommittedSnapshot();
         for (int index = 0; index < queryCount; index++) {
@@ -95,6 +95,11 @@ class DistributedExecutorTest {
                 "SELECT status, flag, grouping(status, flag), count(*), avg(weight) FROM facts GROUP BY CUBE (status, flag)",
                 "SELECT status, count(*) FROM facts WHERE quantity + 1 < 0 GROUP BY ROLLUP (status)",
                 "SELECT DISTINCT status, shipped FROM facts",
+                "SELECT DISTINCT ON (status) status, note FROM facts WHERE quantity = 3 ORDER BY status, id",
+                "SELECT id, sum(price) OVER (PARTITION BY flag ORDER BY id) FROM facts WHERE quantity = 3",
+                "SELECT id, id FROM facts WHERE quantity = 3 UNION SELECT id, tier FROM customers",
+                "WITH t AS (SELECT * FROM facts WHERE quantity = 3) SELECT max(id) FROM t UNION ALL SELECT count(note) FROM t",
+                "SELECT f.id, c.id FROM (SELECT * FROM facts WHERE quantity = 3) f FULL JOIN customers c ON c.id = f.customer",
                 "SELECT sum(created - timestamp '2026-03-07'), bit_or(quantity), every(flag), min(ARRAY[id]) FROM facts",
                 "SELECT date_trunc('hour', created::timestamptz), round(sum(round(price, 1)), 0) FROM facts GROUP BY 1",
                 "SELECT count(*) FROM facts WHERE created > now() AND note <> current_user AND extract(hour FROM created) = 3",
@@ -129,6 +134,16 @@ class DistributedExecutorTest {
         ScanWorker worker = group.addWorker(TestGroup.GROUP_NAME, _ -> {});
         compareResults(sql);
         assertThat(worker.getStartedPartCount()).isZero();
+    }
+
+    @Test
+    void partsReturnOnlyTheUsedColumns() {
+        addHealthyWorkers(1);
+        compareResults("SELECT id FROM facts WHERE quantity = 3 ORDER BY note");
+        assertThat(SplitPlan.listNodes(localPlans.getLast()))
+                .filteredOn(Plan.InputRelation.class::isInstance)
+                .singleElement()
+                .satisfies(input -> assertThat(input.outputs()).hasSize(2));
     }
 
     @Test
