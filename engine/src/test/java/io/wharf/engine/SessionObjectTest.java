@@ -54,4 +54,23 @@ class SessionObjectTest extends EngineTestBase {
         assertThat(local.query("SELECT relname FROM pg_class WHERE relname IN ('scratch', 'permanent')"))
                 .containsExactly("permanent");
     }
+
+    @Test
+    void dropsOnCommitOnlyTheTablesThatAskedForIt() {
+        String listTables = "SELECT relname FROM pg_class WHERE relpersistence = 't' ORDER BY 1";
+        remote.execute("CREATE TEMP TABLE kept (a int); CREATE TEMP TABLE gone (a int) ON COMMIT DROP");
+        remote.execute("CREATE TEMP TABLE gone (a int) ON COMMIT DROP");
+        remote.execute("BEGIN; CREATE TEMP TABLE IF NOT EXISTS kept (a int) ON COMMIT DROP");
+        remote.execute("SAVEPOINT start; CREATE TEMP TABLE reused (a int) ON COMMIT DROP; ROLLBACK TO start");
+        remote.execute("CREATE TEMP TABLE reused (a int)");
+        remote.execute("CREATE TEMP TABLE stage ON COMMIT DROP AS SELECT g AS id FROM generate_series(2, 600000) g");
+        remote.execute("ALTER TABLE stage RENAME TO \"Stage 2\"; CREATE TEMP VIEW ids AS TABLE \"Stage 2\"");
+        remote.execute("DELETE FROM accounts USING ids WHERE accounts.id = ids.id");
+        local.execute("UPDATE accounts SET balance = 5 WHERE id = 1");
+        assertThat(remote.execute("COMMIT").tag()).isEqualTo("COMMIT");
+
+        assertThat(remote.query(listTables)).containsExactly("kept", "reused");
+        assertThat(remote.query("SELECT id, balance FROM accounts")).containsExactly("1|5");
+        remote.expectError("CREATE TABLE permanent (a int) ON COMMIT DROP", "42P16");
+    }
 }

@@ -43,13 +43,13 @@ class LoadCommandTest {
         Path csvFile = Files.writeString(
                 directory.resolve("orders.csv"), "\uFEFFID;due date;Cost\r\n1;31.01.2024;1.234,5\r\n;;\r\n2;;\r\n\r\n");
         Path parquetFile = directory.resolve("orders [1].parquet");
-        List<SqlType> types = List.of(SqlType.BIGINT, SqlType.DATE, SqlType.BYTEA, SqlType.TEXT);
+        List<SqlType> types = List.of(SqlType.BIGINT, SqlType.TEXT, SqlType.DATE, SqlType.BYTEA, SqlType.TEXT);
         try (DuckDbInstance duckDb = ComputeNode.openFileCodec(directory)) {
-            RowBatch rows = RowBatch.of(types, List.of(List.of(3L, 1L, new byte[] {0, 'a'}, "a\tb")));
+            RowBatch rows = RowBatch.of(types, List.of(List.of(3L, "skipped", 1L, new byte[] {0, 'a'}, "a\tb")));
             new ParquetFiles(duckDb)
                     .writeFile(
                             parquetFile,
-                            List.of("id", "due_date", "photo", "note"),
+                            List.of("id", "source", "due_date", "photo", "note"),
                             types,
                             RowStream.of(List.of(rows)));
         }
@@ -57,6 +57,7 @@ class LoadCommandTest {
         assertThat(cluster.runWharf(
                         "load",
                         "--table=orders",
+                        "--skip-column=source",
                         "--date-order=dmy",
                         "--decimal-mark=comma",
                         csvFile.toString(),

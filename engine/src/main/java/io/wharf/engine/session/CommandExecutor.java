@@ -174,7 +174,11 @@ final class CommandExecutor {
         try (CopyInput copyInput =
                 plan.getCommand() instanceof Command.CopyFrom ? receiveCopy(run, reservation) : null) {
             statement = new WriteStatement(plan, run, copyInput, reservation, session.services.executor());
-            transaction.stageStatement(statement, endsTransaction);
+            if (run.getStatement().createsTableUntilCommit()) {
+                session.commitDrops.trackCreation(() -> transaction.stageStatement(statement, false));
+            } else {
+                transaction.stageStatement(statement, endsTransaction);
+            }
         }
         if (endsTransaction) {
             session.transactions.commitTransaction();

@@ -39,6 +39,7 @@ final class SessionState implements TransactionManager.Listener {
     final ActiveStatement activeStatement;
     final SessionAccess access;
     final Cursors cursors;
+    final CommitDrops commitDrops = new CommitDrops(this);
     final NamedStatements namedStatements = new NamedStatements();
     final long startMicros = TransactionManager.readClockMicros();
     /** It joins the search path on first use only, since sessions with different paths cannot share plans. */
@@ -61,7 +62,7 @@ final class SessionState implements TransactionManager.Listener {
                 userName,
                 Securable.createForDatabase(database.getDatabase().getId(), getDatabaseName()),
                 services.groupName(),
-                schemaName -> schemaName.equals(temporarySchemaName));
+                this::isOwnTemporarySchema);
         this.cursors = new Cursors(services.admission());
         Map<String, String> serverValues = Map.of(
                 Settings.SESSION_AUTHORIZATION, userName,
@@ -91,6 +92,10 @@ final class SessionState implements TransactionManager.Listener {
                 ? values.getSearchPath()
                 : Stream.concat(Stream.of(temporarySchemaName), values.getSearchPath().stream())
                         .toList();
+    }
+
+    boolean isOwnTemporarySchema(String schemaName) {
+        return schemaName.equals(temporarySchemaName);
     }
 
     void enableTemporarySchema() {
@@ -153,11 +158,13 @@ final class SessionState implements TransactionManager.Listener {
     @Override
     public void prepareCommit() {
         cursors.prepareCommit();
+        commitDrops.dropTables();
     }
 
     @Override
     public void finishTransaction(boolean committed) {
         cursors.finishTransaction(committed);
+        commitDrops.forgetTables();
         if (!access.hasSchemaChanges()) {
             return;
         }

@@ -37,12 +37,13 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
     }
 
     public boolean createsTemporaryRelation() {
-        return switch (syntax.syntax()) {
-            case SchemaSyntax.CreateTable create -> isTemporary(create.relation());
-            case SchemaSyntax.CreateTableAs create -> isTemporary(create.relation());
-            case SchemaSyntax.CreateView create -> isTemporary(create.relation());
-            default -> false;
-        };
+        SchemaSyntax.NewRelation relation = findNewRelation();
+        return relation != null && relation.isInTemporarySchema();
+    }
+
+    public boolean createsTableUntilCommit() {
+        SchemaSyntax.NewRelation relation = findNewRelation();
+        return relation != null && relation.dropOnCommit();
     }
 
     /** Returns the plan for {@code environment}. Of the sessions that miss at once, one binds and the rest wait. */
@@ -60,8 +61,13 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         }
     }
 
-    private static boolean isTemporary(SchemaSyntax.NewRelation relation) {
-        return relation.temporary() || "pg_temp".equals(relation.name().getQualifier());
+    private SchemaSyntax.@Nullable NewRelation findNewRelation() {
+        return switch (syntax.syntax()) {
+            case SchemaSyntax.CreateTable create -> create.relation();
+            case SchemaSyntax.CreateTableAs create -> create.relation();
+            case SchemaSyntax.CreateView create -> create.relation();
+            default -> null;
+        };
     }
 
     private @Nullable BoundPlan findPlan(BindEnvironment environment, List<SqlType> declaredTypes) {

@@ -25,6 +25,10 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         this.resultColumns = plan.getQueries().getResultColumns();
     }
 
+    public boolean createsTableUntilCommit() {
+        return statement.createsTableUntilCommit();
+    }
+
     public String getText() {
         return statement.getText();
     }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -57,6 +58,9 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--table", required = true, description = "The table. The files' column names select its columns.")
     private String table = "";
 
+    @Option(names = "--skip-column", paramLabel = "NAME", description = "A column of the files to ignore. Repeatable.")
+    private List<String> skippedColumns = new ArrayList<>();
+
     @Option(names = "--encoding", description = "The encoding of CSV files. Default: ${DEFAULT-VALUE}.")
     private Charset encoding = StandardCharsets.UTF_8;
 
@@ -79,7 +83,8 @@ final class LoadCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (Connection connection = openConnection()) {
             connection.setAutoCommit(false);
-            FileLoader loader = new FileLoader(connection, table, new CsvDialect(encoding, dateOrder, decimalMark));
+            FileLoader loader =
+                    new FileLoader(connection, table, skippedColumns, new CsvDialect(encoding, dateOrder, decimalMark));
             long rowCount = 0;
             for (Path file : files) {
                 try {

@@ -43,7 +43,7 @@ final class CsvFile implements InputFile {
     private final long sizeBytes;
     private final CountingInputStream input;
     private final Header header;
-    private final List<ResultColumn> columns;
+    private final Map<Integer, ResultColumn> columnsByFieldIndex;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     /** The line number minus the row number, at each row where that difference changes. */
@@ -60,7 +60,7 @@ final class CsvFile implements InputFile {
                 new InputStreamReader(input, dialect.encoding().newDecoder()));
         try {
             header = readHeader(reader, table);
-            columns = table.matchColumns(header.names);
+            columnsByFieldIndex = table.matchColumns(header.names);
         } catch (CharacterCodingException exception) {
             throw createEncodingError(exception);
         }
@@ -78,7 +78,7 @@ final class CsvFile implements InputFile {
 
     @Override
     public List<ResultColumn> getColumns() {
-        return columns;
+        return List.copyOf(columnsByFieldIndex.values());
     }
 
     @Override
@@ -104,7 +104,7 @@ final class CsvFile implements InputFile {
                 }
             }
         }
-        return rows.isEmpty() ? null : RowBatch.of(Collections.nCopies(columns.size(), SqlType.TEXT), rows);
+        return rows.isEmpty() ? null : RowBatch.of(Collections.nCopies(columnsByFieldIndex.size(), SqlType.TEXT), rows);
     }
 
     @Override
@@ -129,14 +129,15 @@ final class CsvFile implements InputFile {
     }
 
     private List<@Nullable String> convertRecord(CSVRecord record) {
-        if (record.size() < columns.size()
-                || !record.stream().skip(columns.size()).allMatch(CsvFile::isBlank)) {
+        int fieldCount = header.names.size();
+        if (record.size() < fieldCount || !record.stream().skip(fieldCount).allMatch(CsvFile::isBlank)) {
             throw new UsageException("line " + lineNumber + ": there are " + record.size()
-                    + " fields, but the header has " + columns.size());
+                    + " fields, but the header has " + fieldCount);
         }
-        List<@Nullable String> row = new ArrayList<>(columns.size());
-        for (ResultColumn column : columns) {
-            String field = record.get(row.size());
+        List<@Nullable String> row = new ArrayList<>(fieldCount);
+        for (Map.Entry<Integer, ResultColumn> entry : columnsByFieldIndex.entrySet()) {
+            ResultColumn column = entry.getValue();
+            String field = record.get(entry.getKey());
             try {
                 row.add(field == null ? null : dialect.convertField(field, column.type(), header.delimiter));
             } catch (UsageException exception) {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -34,9 +35,10 @@ public final class FileLoader {
     private final TargetTable table;
     private final CsvDialect dialect;
 
-    public FileLoader(Connection connection, String tableName, CsvDialect dialect) throws SQLException {
+    public FileLoader(Connection connection, String tableName, List<String> skippedFieldNames, CsvDialect dialect)
+            throws SQLException {
         this.connection = connection.unwrap(PGConnection.class);
-        this.table = TargetTable.readTable(connection, tableName);
+        this.table = TargetTable.readTable(connection, tableName, skippedFieldNames);
         this.dialect = dialect;
     }
 

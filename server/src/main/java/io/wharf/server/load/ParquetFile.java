@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -43,15 +44,15 @@ final class ParquetFile implements InputFile {
                 " FROM read_parquet(" + DuckDbTypes.quoteString(file.toString().replaceAll("[*?\\[]", "[$0]"))
                         + ", hive_partitioning = false)";
         List<String> names = queryTexts("SELECT column_name FROM (DESCRIBE" + source + ")");
-        columns = table.matchColumns(names);
+        Map<Integer, ResultColumn> columnsByIndex = table.matchColumns(names);
+        columns = List.copyOf(columnsByIndex.values());
         totalRowCount =
                 Long.parseLong(queryTexts("SELECT count(*)::VARCHAR" + source).getFirst());
-        String selectList = IntStream.range(0, names.size())
-                .mapToObj(
-                        index -> (columns.get(index).type().equals(SqlType.BYTEA) ? "'\\x' || hex(%s)" : "%s::VARCHAR")
-                                .formatted(DuckDbTypes.quoteIdentifier(names.get(index))))
+        String selectList = columnsByIndex.entrySet().stream()
+                .map(entry -> (entry.getValue().type().equals(SqlType.BYTEA) ? "'\\x' || hex(%s)" : "%s::VARCHAR")
+                        .formatted(DuckDbTypes.quoteIdentifier(names.get(entry.getKey()))))
                 .collect(Collectors.joining(", "));
-        rows = connection.query("SELECT " + selectList + source, Collections.nCopies(names.size(), SqlType.TEXT));
+        rows = connection.query("SELECT " + selectList + source, Collections.nCopies(columns.size(), SqlType.TEXT));
     }
 
     @Override

@@ -12,7 +12,9 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
@@ -20,12 +22,14 @@ import java.util.regex.Pattern;
  *
  * @param name SQL text: one or two identifiers, optionally quoted
  * @param columns each with the type that stands for its family: timestamp, bigint, numeric, bytea, or text for all others
+ * @param skippedFieldNames the columns of files that are not loaded
  */
-record TargetTable(String name, List<ResultColumn> columns) {
+record TargetTable(String name, List<ResultColumn> columns, List<String> skippedFieldNames) {
     private static final Pattern QUALIFIED_NAME =
             Pattern.compile("#(\\.#)?".replace("#", "([\\p{L}_][\\p{L}\\d_$]*|(\"[^\"]+\")+)"));
 
-    static TargetTable readTable(Connection connection, String name) throws SQLException {
+    static TargetTable readTable(Connection connection, String name, List<String> skippedFieldNames)
+            throws SQLException {
         if (!QUALIFIED_NAME.matcher(name).matches()) {
             throw new UsageException("--table must be a name such as shipments or sales.\"Orders\", but was " + name);
         }
@@ -43,7 +47,7 @@ record TargetTable(String name, List<ResultColumn> columns) {
                 };
                 columns.add(new ResultColumn(metadata.getColumnName(number), type));
             }
-            return new TargetTable(name, columns);
+            return new TargetTable(name, columns, skippedFieldNames);
         }
     }
 
@@ -57,12 +61,26 @@ record TargetTable(String name, List<ResultColumn> columns) {
                         .findFirst());
     }
 
-    List<ResultColumn> matchColumns(List<String> fieldNames) {
-        return fieldNames.stream()
-                .map(fieldName -> findColumn(fieldName)
-                        .orElseThrow(() -> new UsageException(
-                                "the file has a column \"" + fieldName + "\", but " + describeColumns())))
-                .toList();
+    /** Returns the table's column for each index of {@code fieldNames} that is not skipped, in the order of the file. */
+    Map<Integer, ResultColumn> matchColumns(List<String> fieldNames) {
+        Map<Integer, ResultColumn> columnsByIndex = new TreeMap<>();
+        for (int index = 0; index < fieldNames.size(); index++) {
+            String fieldName = fieldNames.get(index);
+            if (skippedFieldNames.stream()
+                    .map(TargetTable::normalizeName)
+                    .noneMatch(normalizeName(fieldName)::equals)) {
+                columnsByIndex.put(
+                        index,
+                        findColumn(fieldName)
+                                .orElseThrow(() -> new UsageException(
+                                        "the file has a column \"%1$s\", but %2$s; to ignore it, add --skip-column \"%1$s\""
+                                                .formatted(fieldName, describeColumns()))));
+            }
+        }
+        if (columnsByIndex.isEmpty()) {
+            throw new UsageException("--skip-column excludes all of the file's columns " + fieldNames);
+        }
+        return columnsByIndex;
     }
 
     String describeColumns() {

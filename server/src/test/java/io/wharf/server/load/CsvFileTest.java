@@ -24,7 +24,8 @@ class CsvFileTest {
                     new ResultColumn("city_name", SqlType.TEXT),
                     new ResultColumn("cost", SqlType.NUMERIC),
                     new ResultColumn("day", SqlType.TIMESTAMP),
-                    new ResultColumn("count", SqlType.BIGINT)));
+                    new ResultColumn("count", SqlType.BIGINT)),
+            List.of("internal remarks"));
     private static final CsvDialect UNSTATED = new CsvDialect(StandardCharsets.UTF_8, null, null);
 
     @TempDir
@@ -35,6 +36,7 @@ class CsvFileTest {
             strings = {
                 "city_name, cost\n Köln, 1.5\n \"a\nb\", \n\"\", 2",
                 "city_name,cost\nKöln,1.5\n\"a\nb\",\n\"\",2",
+                "city_name,Internal_Remarks,cost\nKöln,x,1.5\n\"a\nb\",y,\n\"\",,2",
                 "\uFEFFCITY_NAME;Cost\r\nKöln;1.5\r\n\"a\nb\";\r\n\"\";2\r\n\r\n\r\n",
                 "Cost report, \"final\n\n\"City Name\"\t cost \t\nKöln\t 1.5 \t\n\t\t\n\"a\nb\"\t\"\"\t\n\"\"\t2\t\n",
                 "sep=|\rcity_name|cost\rKöln|1.5\r\"a\nb\"|\r\"\"|2\r"
@@ -64,7 +66,8 @@ class CsvFileTest {
 
     @Test
     void errorsNameTheirCause() {
-        assertThatThrownBy(() -> readRows("cost,town\n", UNSTATED)).hasMessageContaining("a column \"town\"");
+        assertThatThrownBy(() -> readRows("cost,town\n", UNSTATED))
+                .hasMessageContainingAll("a column \"town\"", "--skip-column");
         assertThatThrownBy(() -> readRows("1,2\n", UNSTATED)).hasMessageContaining("header");
         assertThatThrownBy(() -> readRows("city_name\n\"a\nb\"\nc,d\n", UNSTATED))
                 .hasMessageContaining("line 4: there are 2 fields");

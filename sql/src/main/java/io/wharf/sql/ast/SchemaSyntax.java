@@ -28,7 +28,15 @@ public sealed interface SchemaSyntax extends StatementSyntax {
 
     record LikeElement(QualifiedName source, boolean withDefaults, boolean withPrimaryKey) implements TableElement {}
 
-    record NewRelation(QualifiedName name, boolean temporary, boolean ifNotExists) {}
+    record NewRelation(QualifiedName name, boolean temporary, boolean ifNotExists, boolean dropOnCommit) {
+        public NewRelation(QualifiedName name, boolean temporary, boolean ifNotExists) {
+            this(name, temporary, ifNotExists, false);
+        }
+
+        public boolean isInTemporarySchema() {
+            return temporary || "pg_temp".equals(name.getQualifier());
+        }
+    }
 
     record CreateSchema(String name, boolean ifNotExists) implements SchemaSyntax {}
 

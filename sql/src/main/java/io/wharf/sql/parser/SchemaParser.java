@@ -1,5 +1,6 @@
 package io.wharf.sql.parser;
 
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
@@ -106,20 +107,19 @@ final class SchemaParser {
         }
         if (tokens.isAt("(") && !tokens.peek(2).matches(",") && !tokens.peek(2).matches(")")) {
             List<SchemaSyntax.TableElement> tableElements = tokens.parseParenthesizedList(elements::parseElement);
-            parseTableOptions();
-            return new SchemaSyntax.CreateTable(relation, tableElements);
+            return new SchemaSyntax.CreateTable(parseTableOptions(relation), tableElements);
         }
         List<Identifier> columnNames = tokens.parseOptionalColumnNames();
-        parseTableOptions();
+        SchemaSyntax.NewRelation table = parseTableOptions(relation);
         tokens.expect("as");
         tokens.rejectFeature("CREATE TABLE AS EXECUTE", "execute");
         QuerySyntax query = queries.parseQuery();
         return new SchemaSyntax.CreateTableAs(
-                relation, columnNames, query, tokens.accept("with", "data") || !tokens.accept("with", "no", "data"));
+                table, columnNames, query, tokens.accept("with", "data") || !tokens.accept("with", "no", "data"));
     }
 
-    /** Skips the options that only tune PostgreSQL's heap storage, and rejects those that change behavior. */
-    private void parseTableOptions() {
+    /** Applies ON COMMIT DROP, skips the options that only tune PostgreSQL's heap storage, and rejects the others. */
+    private SchemaSyntax.NewRelation parseTableOptions(SchemaSyntax.NewRelation relation) {
         tokens.rejectFeature("table inheritance", "inherits");
         tokens.rejectFeature("table partitioning", "partition");
         tokens.accept("using", "heap");
@@ -133,9 +133,16 @@ final class SchemaParser {
                 return tokens.accept("=") ? tokens.parseOptionValue() : name;
             });
         }
-        tokens.accept("on", "commit", "preserve", "rows");
-        tokens.rejectFeature("ON COMMIT DROP or DELETE ROWS", "on");
+        boolean dropOnCommit =
+                !tokens.accept("on", "commit", "preserve", "rows") && tokens.accept("on", "commit", "drop");
+        if (dropOnCommit && !relation.isInTemporarySchema()) {
+            throw new WharfException(
+                    SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+        }
+        tokens.rejectFeature("ON COMMIT DELETE ROWS", "on");
         tokens.rejectFeature("a tablespace or access method", "tablespace", "using");
+        return new SchemaSyntax.NewRelation(
+                relation.name(), relation.temporary(), relation.ifNotExists(), dropOnCommit);
     }
 
     StatementSyntax parseDrop() {

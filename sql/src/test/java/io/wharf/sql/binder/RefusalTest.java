@@ -45,7 +45,7 @@ class RefusalTest {
             CREATE TABLE u (a numeric(50, 2)) | numeric(50,2)
             CREATE TABLE u (a text COLLATE "en_US") | en_US
             CREATE TABLE u (a int) PARTITION BY RANGE (a) | partitioning
-            CREATE TEMP TABLE u (a int) ON COMMIT DROP | ON COMMIT
+            CREATE TEMP TABLE u (a int) ON COMMIT DELETE ROWS | ON COMMIT
             CREATE UNIQUE INDEX ON t (b) | CREATE UNIQUE INDEX
             CREATE MATERIALIZED VIEW m AS SELECT 1 | MATERIALIZED VIEW
             ALTER TABLE t ADD UNIQUE (b) | UNIQUE
