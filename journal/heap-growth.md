@@ -1,0 +1,30 @@
+# Heap growth
+
+## Problem
+
+The first run of the main job on ten virtual machines had an ingest p99 of 2.4 s and a dashboard p99 of 0.5 s, on mostly idle
+cores. The collector's log showed ZGC safepoints of 100 to 270 ms, and young collections of 3 to 5 s.
+
+Touching a gigabyte of new memory took 5 to 6 s on those machines, and about 1 s if the guest had used it a moment before. The
+hypervisor backs memory on first touch, and takes free pages back. ZGC lets the heap grow to 10%, 20% and 30% of its maximum
+before its first collections, and then as far as the allocation rate allows, so for minutes nearly every allocation was a first
+touch. A thread that is committing a page delays a safepoint, and with it all other threads.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Pre-touch the whole heap | Over a minute of start-up for a 14 GB heap, and all nodes of a local cluster would hold their maximum |
+| Transparent huge pages | 3.5 to 4.6 s a gigabyte, with single faults of 10 to 17 ms. ZGC's shared mappings do not get them by default either |
+| A small maximum heap | Leaves no room for the column cache |
+| Keep the soft limit 1 GB above 1.5 times the old generation's live size | Chosen. The heap grows only as live data does |
+
+The change was not measured by itself on the same machines. On a shared 32-core machine, the next run had p99s of 54 ms and
+10 ms.
+
+## A second cause
+
+The ingest node still spent 40% of its CPU in the collector, and once ran out of memory. The guess was that the cache budgets
+added up to too much. A histogram showed 5.5 million literal nodes instead: the benchmark made its driver prepare every
+statement by name, and the driver closed the one-off 500-row INSERTs only when its own heap was collected. The benchmark now
+sends them unnamed, as the driver does by default.
