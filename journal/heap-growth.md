@@ -28,3 +28,15 @@ The ingest node still spent 40% of its CPU in the collector, and once ran out of
 added up to too much. A histogram showed 5.5 million literal nodes instead: the benchmark made its driver prepare every
 statement by name, and the driver closed the one-off 500-row INSERTs only when its own heap was collected. The benchmark now
 sends them unnamed, as the driver does by default.
+
+## Deoptimization
+
+Latency also spiked when a MERGE committed, although no query waited for a load. The guess was that branches which had never
+run, such as subtracting deleted rows from a summary, made the JIT compiler discard the hot paths. With
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` it compiles untaken branches too. At 4x load on 4 million rows and a quiet
+machine, the worse p99 of three alternating runs fell from 103, 81 and 74 ms to 35, 57 and 50 ms, and total CPU time by 6%. The
+low-pause nodes now use both options.
+
+In those six runs the checker could not decide 109 to 308 answers each, because the benchmark had been given 40 insert
+connections, more than its search for a snapshot allows. It decided no answer to be wrong, among those that it printed, and the
+reconciliations were exact. The benchmark is back at 20.

@@ -29,7 +29,10 @@ final class NodeLauncher {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final int QUOTED_LOG_LINE_COUNT = 15;
     private static final long INITIAL_HEAP_MB = 256;
-    private static final List<String> LOW_PAUSE_OPTIONS = List.of("-XX:+UseZGC", "-XX:-ZUncommit");
+    /** Without the trap limits, the first MERGE or flush deoptimizes the hot paths. See journal/heap-growth.md. */
+    private static final List<String> LOW_PAUSE_OPTIONS =
+            List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+
     private static final List<String> THROUGHPUT_OPTIONS = List.of("-XX:+UseG1GC");
 
     private final ClusterDirectory directory;
