@@ -46,14 +46,20 @@ which delays a deletion and never hastens one.
 The first idea used only the key's version: keep a file while any old pin is at or above it. That is safe, but with
 overlapping long scans some such pin always exists, and old files would never go.
 
-The price is a listing of the database's objects in each round. It is acceptable for thousands of files and is the first
-thing to replace for a million: the log entries already say which files each commit removed.
+The price was a listing of all the database's objects in each round, or 2,000 requests for a million files. Keys sort by
+lease, so a round now lists from the oldest lease that was valid in the previous round, and adds the files that the previous
+round saw referenced. Only an upload that finished after its revocation escapes both, and an hourly full listing finds it.
+Reading the removed files from the log would also save the walk over the state, but costs a request for each entry.
 
 ### Pins per node, not per query or per database
 
 A node writes one object for all its databases, at most every 2 s. It publishes a standing pin before it first reads a log,
 and the collector fixes its version before it reads the pins. So either the collector sees the pin, or the node starts at
 a version that the collector has not passed. A query only changes a counter in memory.
+
+The first version wrote pins with a plain put. The simulation showed a put that had timed out taking effect after a later
+one: the node believed that its new pins were stored and did not write them again for 30 s, so the collector revoked the
+lease of a running transaction (72000), or kept garbage. The write is now conditional.
 
 Pins turn out not to be needed for correct answers. Object names are never reused, so a reader whose pin lapsed finds a
 file missing and fails with 72000. That is why their expiry may depend on a clock (10 minutes, on the collector's).
@@ -74,5 +80,5 @@ bytes are read.
 ### Retention of 2 minutes
 
 At the reference ingest rate the log grows by several MB/s, three times over in the replicated store, so a retention of
-hours is not affordable on local disks. Readers do not depend on it, because they have pins. Its only visible effect is how
-long a transaction id can be looked up.
+hours is not affordable on local disks. Readers do not depend on it, because they have pins. Its only visible effect was how
+long a transaction id could be looked up, so the few outcomes that were reported as unknown are now stored separately.

@@ -52,7 +52,25 @@ the delayed original arrives afterwards, the client has been told "not applied" 
 
 Instead an id names its epoch and start version, and a writer never resends an attempt. It obtains a barrier, which is the
 next fence or the owner's answer to an abort, and searches the log up to it. A commit pays 9 bytes for its nonce. The price
-is that a lookup works only while the log is retained.
+is that the log is retained for only 2 minutes, so the node that reports 40003 goes on deciding that attempt and stores the
+outcome as an object of its own.
+
+### Do not send a write to the successor of a silent owner
+
+"Writes without an owner are refused promptly" cannot hold for a write that a paused owner has already received: until the
+fence, that owner may wake and commit it. Answering 40003 after a second would be prompt, but would turn every failover
+into lookups for the client. Asking the owner whether it is alive before each write would add a round trip and only narrow
+the window. So such a write waits for the fence. The first version then sent it to the successor, which is a silent queue
+of 3 to 5 s; now it gets 57P03.
+
+### A placeholder decides a batch that full storage refused
+
+Two replicas that refuse a put for lack of space do not prove that the third did not accept it, so the owner cannot just
+answer 53100. It used to repeat the put until it was evicted, and its successor could not write a fence either. Now it
+competes with its own put: a placeholder of a few bytes, for which the store keeps a reserve, goes into the same slot, and
+whichever is there decides the batch. This is the only case in which one owner writes two contents to a slot, so either
+could refill the slot after a trim. The owner therefore checks the floor on this path, and so does a lookup that finds its
+transaction.
 
 ### Failure detection needs more than a heartbeat
 
@@ -111,15 +129,59 @@ of 600 entries each, alternating runs at a load average of about 45 gave:
 | Checkpoint every 1,000 entries | 1.9 s | 2.6 s | 1.6 s |
 | Early checkpoints | 0.4 s | 1.9 s | 0.4 s |
 
-## Do the tests catch bugs?
+Three later runs of the kill -9 test, on 16 cores at a load average of 45 to 50, took 0.66, 0.56 and 0.83 s. The eviction came
+after 0.34 to 0.43 s, because one check sends the ping that is refused and only the next acts on it. The 2.3 s did not
+recur, so nothing was changed.
 
-Each of these changes was made to the source by itself, and failed the named tests. `RandomFaultTest` passed 200 seeds on
-the unchanged source. Its seed fixes the faults but not the thread interleaving, so it is not a deterministic simulation.
+## Deterministic simulation
+
+The first random fault test ran real threads, so its seed fixed the faults but not the interleaving. It is replaced by a
+simulation of the production classes. The code blocks and uses threads, which left three ways to control it:
+
+| Option | Why not |
+|---|---|
+| Rewrite it as state machines | A rewrite of working code, and harder to read |
+| Inject a clock, executors, timed waits and random numbers | Hooks in four modules, and a switch is possible only where a thread blocks |
+| **Rewrite the bytecode in a test class loader** | Chosen |
+
+The loader redirects about twenty library methods and replaces the RPC and Parquet classes. All threads are virtual threads
+on one seeded scheduler, which needs a private JDK constructor. Every instance method of the commit and collection code
+starts with a preemption point, which may suspend the thread or pause its process for up to 12 s. The commit path is
+unchanged.
+
+What broke determinism or would have:
+
+- The JVM wakes a virtual thread that waits for a monitor from a thread of its own. So no thread is preempted while a frame
+  may hold one, and Caffeine's loader, which holds one during a storage read, is replaced. That was not enough in about one
+  seed of a thousand, apparently because a thread inside a monitor waited for the lock of a preempted one. Methods that take a
+  lock are now exempt too.
+- A `HashMap` keyed by a record that contains an enum iterates by identity hash.
+- The nonce counter was static and survived from one run to the next. The test that repeats a seed in a new class loader
+  found it.
+
+The first 220 seeds had five failures, all of which went away when the write of pins became conditional (see
+[garbage collection](garbage-collection.md)). Seeds 0 to 9,999 then had two:
+
+- A deposed owner received a commit from a writer that had already read the successor's log but not the new topology. The
+  table's change count happened to be equal in both histories, so validation was skipped and applying the commit failed with
+  an internal error. Nothing could become durable behind the fence. An owner now refuses a writer that is ahead of it.
+- A node forgot the replica of a dropped database just before a session pinned it, so that pin was never published and
+  the scan got 72000. The session now checks the topology after it has pinned.
+
+No seed lost a commit or returned a wrong snapshot.
+
+The simulation's own test plants four bugs by changing what a storage request does, and requires that the failing seed
+passes without the bug. In 30 seeds each, an overwritten fence was found 12 times, an acknowledgement before durability 9
+times, ignored pins 30 times, and trimmed fences twice.
+
+## Do the directed tests catch bugs?
+
+Each of these changes was made to the source by itself, and failed the named tests.
 
 | Planted bug | Caught by |
 |---|---|
-| The owner overwrites an occupied slot (no fence) | `FencingTest`, `RandomFaultTest` |
-| Acknowledgement before the put | `FencingTest`, `RandomFaultTest` |
+| The owner overwrites an occupied slot (no fence) | `FencingTest` |
+| Acknowledgement before the put | `FencingTest` |
 | Trimming deletes fences | `FencingTest` |
 | Readers ignore the floor | `FencingTest` |
 | The owner forgets aborts | `UnknownOutcomeTest` |
@@ -137,8 +199,11 @@ the unchanged source. Its seed fixes the faults but not the thread interleaving,
 | AWS SDK for Java 6580, Hudi 14373 | A conditional put meets its own earlier write | `UnknownOutcomeTest.recognizesItsOwnWrites...` |
 | ClickHouse 112081, Iceberg 2328 | A commit's response is lost | `UnknownOutcomeTest.appliesACommitOnce...`, `findsACommit...` |
 | Iceberg 3717 | A commit arrives after the check for it | `UnknownOutcomeTest.refusesADelayedRequest...`, `looksUpATransaction...` |
-| arrow-rs-object-store 852 | A put fails with nothing written | `UnknownOutcomeTest.repeatsAPut...` |
-| MinIO 21603, SeaweedFS 8800, BookKeeper 2614 | Conditional writes without a quorum, through different nodes, or across a restart | These are properties of the store; see [storage](../docs/storage.md) |
+| arrow-rs-object-store 852 | A put fails with nothing written | `UnknownOutcomeTest.repeatsAPut...`, `S3ObjectStoreTest.repeatsWriteAfterConflict` |
+| MinIO 21603 | A conditional put or read without a quorum is an error, never "absent" | `StorageFaultTest.failsWithoutAQuorum...`, `StoreSimulationTest` |
+| SeaweedFS 8800, RustFS 1659 | Creates of one key race through different nodes | `ObjectStoreContract.choosesOneWinner...`, `StoreSimulationTest`. Storage nodes do not forward requests, so the racers are clients |
+| BookKeeper 2614 | A fence misses one replica, and the old write arrives late | `StoreSimulationTest`: a fence is a put-if-absent, and each key stays linearizable under lost and late messages. `CommitSimulationTest` delivers old puts after fences |
+| BookKeeper 6a94e45c6b | A storage node forgets a fence at a restart | `StorageFaultTest.keepsASlotOccupied...`, `StoreSimulationTest` |
 | Neon 5878, 4326 | A delete is held across a failover; a collector stops before deleting | `GarbageCollectionTest.reclaimsFilesThatACrashedCollectorLeft...` |
 | GreptimeDB 3633, Doris 39018 | Failover during compaction; a slow result returns after a newer one | `GarbageCollectionTest.discardsACompaction...` |
 | CockroachDB 81100 | The owner hangs with open sockets | `FailoverTest.replacesAPausedOwner...` |
@@ -147,3 +212,18 @@ the unchanged source. Its seed fixes the faults but not the thread interleaving,
 | CockroachDB advisory 131639 | Many transfers to a node with a slow disk | `FailoverTest.transfersOwnershipManyTimes...` |
 | Doris 40431 | Compaction under constant upserts | `GarbageCollectionTest.levelsOff...` |
 | client-go 1155, 1289 | A node that lost its lease competes again; release hands over | `FailoverTest.replacesAPausedOwner...`, `handsOverAtShutdown...` |
+
+The table covers 21 reported scenarios; the rows of Neon and of GreptimeDB and Doris hold two each.
+
+## Further scenarios
+
+| Scenario | Test |
+|---|---|
+| An owner that is paused across a takeover, commits and a trim with zero retention acknowledges nothing that is lost | `FencingTest.ownerThatWakes...`, `CommitSimulationTest` |
+| A DELETE of a transaction that was open across compaction and expiry is applied or aborted | `GarbageCollectionTest.appliesADeleteThatWasStaged...`, `abortsADeleteOfAReplacedRow...` |
+| A slow upload commits whole or is refused | `GarbageCollectionTest.keepsTheFilesOfASlowUpload`, `refusesAnUpload...` |
+| A failed or partial listing deletes no live object | `GarbageCollectionTest.deletesNothingLive...` |
+| Two bulk writers that insert the same absent key leave one row | `CommitOrderTest.leavesOneRowWhen...`; through MERGE, `IsolationTest.leavesOneRowWhenTwoMerges...` |
+| Compaction finishes under constant upserts and resurrects nothing | `GarbageCollectionTest.levelsOff...`, `CommitSimulationTest` |
+| A paused owner of a dropped and recreated database commits nothing | `FencingTest.pausedOwnerOfADropped...` |
+| With one storage node dead for good, the other two restart in turn | `StorageFaultTest.restartsTwoNodesInTurnWhileThirdIsDead` |

@@ -69,7 +69,7 @@ final class Committer {
                 if (reservationToken == 0) {
                     announceFiles(changes);
                 }
-                OwnerResponse response = submitChanges(changes, false);
+                OwnerResponse response = submitChanges(changes);
                 if (response.getStatus() == Status.OK) {
                     return response.getVersion();
                 }
@@ -95,7 +95,7 @@ final class Committer {
 
     long commitMaintenance(TransactionChanges changes) {
         announceFiles(changes);
-        OwnerResponse response = submitChanges(changes, true);
+        OwnerResponse response = submitChanges(changes);
         if (response.getStatus() != Status.OK) {
             throw createConflict(response);
         }
@@ -146,10 +146,9 @@ final class Committer {
     }
 
     /** Returns a response with status OK or STALE. A transaction is sent again only once it is known not to commit. */
-    private OwnerResponse submitChanges(TransactionChanges changes, boolean maintenance) {
+    private OwnerResponse submitChanges(TransactionChanges changes) {
         OwnerRequest.Commit.Builder commit = OwnerRequest.Commit.newBuilder()
                 .setChanges(changes.toByteString())
-                .setMaintenance(maintenance)
                 .setReservationToken(reservationToken);
         reservationToken = 0;
         for (int sendCount = 0; sendCount < MAX_SEND_COUNT; sendCount++) {

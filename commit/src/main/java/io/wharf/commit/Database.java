@@ -26,7 +26,7 @@ public final class Database {
         this.node = node;
         this.ownerClient = new OwnerClient(record, node);
         this.resolver = new OutcomeResolver(ownerClient, node.membership());
-        this.archive = new OutcomeArchive(record.id(), resolver, node);
+        this.archive = new OutcomeArchive(record.id(), ownerClient, resolver, node);
     }
 
     public String getId() {
@@ -60,7 +60,13 @@ public final class Database {
                     SqlState.DATA_CORRUPTED,
                     "the log of database \"%s\" ends before version %d".formatted(record.name(), minVersion));
         }
-        return new PinnedSnapshot(replica);
+        PinnedSnapshot snapshot = new PinnedSnapshot(replica);
+        // A dropped database's replica is forgotten as soon as it has no snapshot, and then no later pin is published.
+        if (ownerClient.isDropped()) {
+            snapshot.close();
+            throw ownerClient.createDropped();
+        }
+        return snapshot;
     }
 
     /**

@@ -2,7 +2,6 @@ package io.wharf.commit;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.JsonObjects;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.TransactionId;
@@ -21,13 +20,15 @@ final class OutcomeArchive {
     private static final Logger LOG = LoggerFactory.getLogger(OutcomeArchive.class);
 
     private final String databaseId;
+    private final OwnerClient ownerClient;
     private final OutcomeResolver resolver;
     private final NodeServices node;
     private final JsonObjects objects;
     private final String keyPrefix;
     private final Executor executor;
 
-    OutcomeArchive(String databaseId, OutcomeResolver resolver, NodeServices node) {
+    OutcomeArchive(String databaseId, OwnerClient ownerClient, OutcomeResolver resolver, NodeServices node) {
+        this.ownerClient = ownerClient;
         this.databaseId = databaseId;
         this.resolver = resolver;
         this.node = node;
@@ -59,8 +60,7 @@ final class OutcomeArchive {
     }
 
     private boolean isServing() {
-        DatabaseRecord database = node.membership().getTopology().databases().get(databaseId);
-        return database != null && !database.dropped() && !node.executor().isShutdown();
+        return !ownerClient.isDropped() && !node.executor().isShutdown();
     }
 
     private boolean tryArchive(TransactionId id) {

@@ -16,6 +16,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -113,6 +114,16 @@ final class OwnerClient {
                 .withHint("The transaction was not applied. Retry it.");
     }
 
+    /** Returns whether the cached topology shows the database as dropped. */
+    boolean isDropped() {
+        return isDropped(node.membership().getTopology());
+    }
+
+    private boolean isDropped(Topology topology) {
+        DatabaseRecord current = topology.databases().get(database.id());
+        return current == null || current.dropped();
+    }
+
     WharfException createDropped() {
         return new WharfException(
                 SqlState.DATABASE_DROPPED, "database \"%s\" has been dropped".formatted(database.name()));
@@ -129,11 +140,10 @@ final class OwnerClient {
     }
 
     private Lease getLease(Topology topology) {
-        DatabaseRecord current = topology.databases().get(database.id());
-        if (current == null || current.dropped()) {
+        if (isDropped(topology)) {
             throw createDropped();
         }
-        return current.lease();
+        return Objects.requireNonNull(topology.databases().get(database.id())).lease();
     }
 
     private OwnerRequest addressRequest(OwnerRequest.Builder request, long epoch) {

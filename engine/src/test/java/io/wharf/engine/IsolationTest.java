@@ -40,6 +40,16 @@ class IsolationTest extends EngineTestBase {
     }
 
     @Test
+    void leavesOneRowWhenTwoMergesInsertTheSameAbsentKey() {
+        String merge =
+                "MERGE INTO accounts a USING (VALUES (3, %d)) s (id, amount) ON a.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (s.id, amount)";
+        remote.execute("BEGIN; " + merge.formatted(1));
+        local.execute(merge.formatted(2));
+        remote.expectError("COMMIT", "40001");
+        assertThat(readAccounts()).contains("3|2").hasSize(3);
+    }
+
+    @Test
     void allowsWriteSkewUnderSnapshotIsolation() {
         startWriteSkew("REPEATABLE READ");
         remote.execute("COMMIT");

@@ -62,7 +62,7 @@ final class ObjectTransfers {
     private static ObjectReference describeFile(String key, Path path) {
         CRC32C checksum = new CRC32C();
         try (FileChannel channel = FileChannel.open(path)) {
-            ByteBuffer buffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
+            ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(channel.size(), 1, READ_BUFFER_BYTES));
             while (channel.read(buffer.clear()) >= 0) {
                 checksum.update(buffer.flip());
             }

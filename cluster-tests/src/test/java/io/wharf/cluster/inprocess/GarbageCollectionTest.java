@@ -1,6 +1,7 @@
 package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
@@ -8,6 +9,7 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.Changes;
@@ -134,6 +136,20 @@ class GarbageCollectionTest extends InProcessCluster {
             atEtl.commitWorkspace(delete);
         }
         assertThat(readFromStorage(DATABASE)).hasSize(10).doesNotContainKey(5L);
+    }
+
+    @Test
+    void abortsADeleteOfAReplacedRowAfterItsPinHasLapsed() {
+        try (PinnedSnapshot snapshot = atEtl.database.acquireSnapshot(0, true)) {
+            Workspace delete = CounterTable.stageDelete(snapshot, 5);
+            expirePinsOfEtl();
+            assertThatThrownBy(() -> atEtl.commitWorkspace(delete))
+                    .isInstanceOfSatisfying(
+                            WharfException.class,
+                            e -> assertThat(e.getSqlState())
+                                    .isIn(SqlState.SERIALIZATION_FAILURE, SqlState.SNAPSHOT_TOO_OLD));
+        }
+        assertThat(readFromStorage(DATABASE)).containsEntry(5L, 2L);
     }
 
     @Test

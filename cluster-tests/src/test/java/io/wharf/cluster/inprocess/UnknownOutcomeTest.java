@@ -170,6 +170,26 @@ class UnknownOutcomeTest extends InProcessCluster {
     }
 
     @Test
+    void deposedOwnerDoesNotJudgeChangesFromItsSuccessorsState() {
+        InProcessNode owner = startNode("ingest-0");
+        owner.createCounters(DATABASE).putCounter(1, 1);
+        InProcessNode etl = startNode("etl-0");
+        CounterTable atEtl = etl.openCounters(DATABASE);
+        InProcessNode dev = startNode("dev-0");
+        CounterTable atDev = dev.openCounters(DATABASE);
+        owner.store.injectAlways(Operation.READ, "catalog/topology", FaultyStore.LOSE_REQUEST);
+        dev.store.injectAlways(Operation.READ, "catalog/topology", FaultyStore.LOSE_REQUEST);
+        evictNode(owner, etl);
+        waitUntil(() -> etl.ownsDatabase(atEtl));
+        atEtl.putCounter(1, 2);
+        assertThat(atDev.readCounters()).isEqualTo(Map.of(1L, 2L));
+        assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> atDev.putCounter(1, 3));
+        dev.store.clearFaults();
+        waitUntilAsserted(() -> atDev.putCounter(1, 3));
+        assertThat(readFromStorage(DATABASE)).isEqualTo(Map.of(1L, 3L));
+    }
+
+    @Test
     void refusesACommitForWhichStorageHasNoSpaceAndKeepsTheLease() {
         InProcessNode owner = startNode("ingest-0");
         CounterTable counters = owner.createCounters(DATABASE);

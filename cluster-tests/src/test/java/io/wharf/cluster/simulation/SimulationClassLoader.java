@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.objectweb.asm.ClassReader;
@@ -41,7 +42,7 @@ final class SimulationClassLoader extends ClassLoader implements Predicate<Stack
             .map(method -> method.getName() + Type.getMethodDescriptor(method))
             .collect(Collectors.toSet());
 
-    /** The methods that enter a monitor, as internal class name, a period, and method name. */
+    /** The methods that enter a monitor or take a lock, as internal class name, a period, and method name. */
     private final Set<String> monitorMethods = ConcurrentHashMap.newKeySet();
 
     SimulationClassLoader() {
@@ -136,6 +137,10 @@ final class SimulationClassLoader extends ClassLoader implements Predicate<Stack
 
         @Override
         public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
+            // A thread that waits for this lock may hold a monitor.
+            if (owner.equals(Type.getInternalName(ReentrantLock.class)) && name.equals("lock")) {
+                monitorMethods.add(qualifiedName);
+            }
             String staticDescriptor =
                     opcode == Opcodes.INVOKESTATIC ? descriptor : "(L" + owner + ";" + descriptor.substring(1);
             if (REPLACED_SIGNATURES.contains(name + staticDescriptor)) {

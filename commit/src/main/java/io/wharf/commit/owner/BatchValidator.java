@@ -98,6 +98,11 @@ final class BatchValidator {
         private OwnerResponse decideCommit(PendingRequest pending) {
             OwnerRequest.Commit commit = pending.request().getCommit();
             String groupName = pending.request().getGroupName();
+            if (commit.getStartVersion() >= entry.getVersion()) {
+                // The writer has seen a successor's fence, so its changes may rest on a state that this owner never
+                // had.
+                return Responses.NOT_OWNER;
+            }
             if (isOutsideWindow(commit.getStartVersion()) || abortedTransactions.containsKey(commit.getNonce())) {
                 return Responses.createResponse(Status.EXPIRED, "");
             }
@@ -109,7 +114,8 @@ final class BatchValidator {
                             Status.UPLOAD_REVOKED, "the upload lease of %s has expired".formatted(upload.getKey()));
                 }
             }
-            boolean growsTail = !commit.getMaintenance() && pending.uploads().isEmpty();
+            boolean growsTail =
+                    pending.changes().getWritesCount() > 0 && pending.uploads().isEmpty();
             if (growsTail && tailLimit.refusesGroup(groupName, tailBytes)) {
                 return Responses.createResponse(
                         Status.OVERLOADED, "%d bytes of rows wait to be flushed".formatted(tailBytes));

@@ -255,6 +255,33 @@ class StorageFaultTest {
     }
 
     @Test
+    void failsWithoutAQuorumInsteadOfReportingAbsence() {
+        cluster.stopNode(0);
+        putObject("slot", 40);
+        cluster.stopNode(1);
+        cluster.stopNode(2);
+        cluster.startNode(cluster.getConfig(0));
+        ObjectStore shortTimeoutStore = cluster.createClient(Duration.ofMillis(200));
+        assertThatThrownBy(() -> shortTimeoutStore.putObjectIfAbsent("slot", createRandomContent(40)))
+                .isInstanceOf(StoreUnavailableException.class);
+        assertThatThrownBy(() -> shortTimeoutStore.getObject("slot")).isInstanceOf(StoreUnavailableException.class);
+    }
+
+    @Test
+    void keepsASlotOccupiedAcrossARestartOfAllNodes() {
+        String logKey = "log/%020d".formatted(2);
+        putObject("log/%020d".formatted(1), 40);
+        expectedObjects.put(logKey, createRandomContent(40));
+        assertThat(cluster.createClient(Duration.ofSeconds(30)).putObjectIfAbsent(logKey, expectedObjects.get(logKey)))
+                .isPresent();
+        IntStream.range(0, 3).forEach(cluster::stopNode);
+        IntStream.range(0, 3).forEach(node -> cluster.startNode(cluster.getConfig(node)));
+        IntStream.range(0, 3).forEach(cluster::awaitUp);
+        assertThat(store.putObjectIfAbsent(logKey, createRandomContent(100))).isEmpty();
+        verifyObjects();
+    }
+
+    @Test
     void acceptsMetadataAndSmallLogEntriesInTheReserve() throws IOException {
         long usableBytes = Files.getFileStore(cluster.getConfig(0).directory()).getUsableSpace();
         for (int node = 0; node < 3; node++) {
