@@ -116,7 +116,7 @@ final class ClusterCommand {
         nodes.stream()
                 .filter(node -> !node.isStorage())
                 .findFirst()
-                .ifPresent(node -> System.out.printf(
+                .ifPresent(node -> output.printf(
                         "The web console, with the same login: http://%s:%d/%n", node.host(), node.httpPort()));
     }
 

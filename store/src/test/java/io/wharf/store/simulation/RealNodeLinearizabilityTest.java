@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class RealNodeLinearizabilityTest {
     private static final int RESTART_COUNT = Integer.getInteger("wharf.restartCount", 4);
-    private static final int NODE_COUNT = 3;
+    private static final int REPLICA_COUNT = 3;
     private static final int CLIENT_COUNT = 4;
     private static final int KEY_COUNT = 2;
     /** The clients move to new keys after this many clock ticks, which keeps each history short enough to search. */
@@ -40,7 +40,7 @@ class RealNodeLinearizabilityTest {
 
     @Test
     void keepsEachKeyLinearizableAcrossRestarts(@TempDir Path directory) throws Exception {
-        try (LocalStorageCluster cluster = new LocalStorageCluster(directory, NODE_COUNT);
+        try (LocalStorageCluster cluster = new LocalStorageCluster(directory, REPLICA_COUNT);
                 ExecutorService threads = Executors.newFixedThreadPool(CLIENT_COUNT)) {
             List<Future<?>> clients = new ArrayList<>();
             for (int index = 0; index < CLIENT_COUNT; index++) {
@@ -51,7 +51,7 @@ class RealNodeLinearizabilityTest {
             try {
                 for (int restart = 0; restart < RESTART_COUNT; restart++) {
                     Thread.sleep(200);
-                    int node = restart % NODE_COUNT;
+                    int node = restart % REPLICA_COUNT;
                     cluster.stopNode(node);
                     if (restart % 2 == 1) {
                         MoreFiles.deleteRecursively(
