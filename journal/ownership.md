@@ -168,7 +168,8 @@ The first 220 seeds had five failures, all of which went away when the write of 
 - A node forgot the replica of a dropped database just before a session pinned it, so that pin was never published and
   the scan got 72000. The session now checks the topology after it has pinned.
 
-No seed lost a commit or returned a wrong snapshot.
+No seed lost a commit or returned a wrong snapshot. With both fixes, seeds 0 to 9,999 passed, in about 7 minutes on 8
+shared cores.
 
 The simulation's own test plants four bugs by changing what a storage request does, and requires that the failing seed
 passes without the bug. In 30 seeds each, an overwritten fence was found 12 times, an acknowledgement before durability 9

@@ -1,9 +1,7 @@
 package io.wharf.cluster.simulation;
 
-import com.google.common.collect.Queues;
 import java.lang.reflect.Constructor;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -13,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
@@ -221,18 +220,26 @@ final class Scheduler {
             for (Thread.State state = thread.getState();
                     state != Thread.State.WAITING && state != Thread.State.TERMINATED;
                     state = thread.getState()) {
-                List<Runnable> continuations = new ArrayList<>();
-                if (state == Thread.State.TIMED_WAITING
-                        || Queues.drainUninterruptibly(immediateContinuations, continuations, 1, MONITOR_TIMEOUT)
-                                == 0) {
+                Runnable next = state == Thread.State.TIMED_WAITING ? null : awaitContinuation();
+                if (next == null) {
                     Throwable cause = new IllegalStateException("SimulatedJdk does not replace this wait: " + state);
                     cause.setStackTrace(thread.getStackTrace());
                     reportFailure(cause);
                     break;
                 }
-                continuations.getFirst().run();
+                next.run();
             }
             runningThread = null;
+        }
+
+        /** It uses only JDK classes: loading one from a jar needs the cleaner's monitor, which may be promised to the thread. */
+        private Runnable awaitContinuation() {
+            try {
+                return immediateContinuations.poll(MONITOR_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                return null;
+            }
         }
     }
 }
