@@ -2,6 +2,7 @@ package io.wharf.commit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.TransactionId;
 import io.wharf.commit.proto.OwnerRequest;
 import io.wharf.commit.proto.OwnerResponse;
@@ -17,6 +18,7 @@ import io.wharf.table.proto.TransactionChanges;
 public final class Database {
     private final DatabaseRecord record;
     private final NodeServices node;
+    private final Counters counters;
     private final OwnerClient ownerClient;
     private final OutcomeResolver resolver;
     private final OutcomeArchive archive;
@@ -24,6 +26,9 @@ public final class Database {
     Database(DatabaseRecord record, NodeServices node) {
         this.record = record;
         this.node = node;
+        this.counters = new Counters(
+                node.environment().store(),
+                new ManifestLog(node.environment().store(), record.id()).getCounterPrefix());
         this.ownerClient = new OwnerClient(record, node);
         this.resolver = new OutcomeResolver(ownerClient, node.membership());
         this.archive = new OutcomeArchive(record.id(), ownerClient, resolver, node);
@@ -107,6 +112,11 @@ public final class Database {
             throw ownerClient.createUnavailable("its owner answered a revocation with " + response.getStatus());
         }
         return response.getVersion();
+    }
+
+    /** Returns a number that the counter yields to no other call on any node. It needs storage, but no owner. */
+    public long takeCounterNumber(long counterId) {
+        return counters.takeNumber(counterId);
     }
 
     private Committer createCommitter() {

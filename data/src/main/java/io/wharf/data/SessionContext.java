@@ -38,4 +38,9 @@ public interface SessionContext {
     default String findTransactionStatus(String transactionId) {
         throw WharfException.createUnsupported("wharf_transaction_status outside a session");
     }
+
+    /** Returns a number, from 0, that the database's counter {@code counterId} yields to no other call. */
+    default long takeCounterNumber(long counterId) {
+        throw WharfException.createUnsupported("generating an identity value outside a session");
+    }
 }

@@ -1,6 +1,7 @@
 package io.wharf.data;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A table's schema.
@@ -14,8 +15,29 @@ public record TableDefinition(
         String name,
         List<ColumnDefinition> columns,
         List<Integer> primaryKey,
-        int nextColumnId)
+        int nextColumnId,
+        List<CheckConstraint> checks,
+        List<Identity> identities)
         implements RelationDefinition {
+    public TableDefinition(
+            long id,
+            String schemaName,
+            String name,
+            List<ColumnDefinition> columns,
+            List<Integer> primaryKey,
+            int nextColumnId) {
+        this(id, schemaName, name, columns, primaryKey, nextColumnId, List.of(), List.of());
+    }
+
+    public Optional<Identity> findIdentity(ColumnDefinition column) {
+        for (Identity identity : identities) {
+            if (identity.columnId() == column.id()) {
+                return Optional.of(identity);
+            }
+        }
+        return Optional.empty();
+    }
+
     /** Returns the name of the primary key's constraint and index. */
     public String getPrimaryKeyName() {
         return name + "_pkey";

@@ -68,7 +68,8 @@ class DifferentialTest {
                 "analytics",
                 "etl",
                 "transactions",
-                "copy"
+                "copy",
+                "constraints"
             })
     void scriptMatchesPostgres(String scriptName) throws Exception {
         compareVariants(Script.readLines(scriptName));

@@ -50,6 +50,10 @@ public final class ManifestLog {
         return databasePrefix;
     }
 
+    public String getCounterPrefix() {
+        return databasePrefix + "counters/";
+    }
+
     public String getDataPrefix() {
         return databasePrefix + "data/";
     }

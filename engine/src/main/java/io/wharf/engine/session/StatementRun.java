@@ -14,6 +14,7 @@ import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.engine.write.StatementScope;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.system.SystemRows;
+import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseSnapshot;
 import java.time.ZoneId;
 import java.util.List;
@@ -164,6 +165,15 @@ final class StatementRun implements StatementScope, SessionContext {
     @Override
     public synchronized boolean cancelBackend(int processId, boolean disconnect) {
         return session.services.sessions().cancelStatement(processId, disconnect, session.access.getPrincipal());
+    }
+
+    @Override
+    public long takeCounterNumber(long counterId) {
+        try {
+            return session.database.getDatabase().takeCounterNumber(counterId);
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        }
     }
 
     @Override

@@ -44,6 +44,7 @@ final class DroppedDatabaseCollector implements Collector {
         deleter.deleteObjects(deleter.listKeys(log.getDataPrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCheckpointPrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getOutcomePrefix()));
+        deleter.deleteObjects(deleter.listKeys(log.getCounterPrefix()));
         new Catalog(environment.store()).updateTopology(topology -> topology.removeDatabase(databaseId));
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.sql.ast;
 
+import io.wharf.data.Identity;
 import io.wharf.data.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +23,25 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             SqlType type,
             boolean notNull,
             boolean primaryKey,
-            @Nullable DefaultClause defaultClause) implements TableElement {}
+            @Nullable DefaultClause defaultClause,
+            @Nullable IdentityClause identity,
+            List<CheckElement> checks)
+            implements TableElement {}
+
+    record IdentityClause(Identity.Kind kind, long start, long increment) {}
+
+    /** A CHECK constraint with the source text of its condition. */
+    record CheckElement(@Nullable String name, ExpressionSyntax condition, String sql) implements TableElement {}
 
     record PrimaryKeyElement(List<Identifier> columnNames, int offset) implements TableElement, Alteration {}
 
-    record LikeElement(QualifiedName source, boolean withDefaults, boolean withPrimaryKey) implements TableElement {}
+    record LikeElement(
+            QualifiedName source,
+            boolean withDefaults,
+            boolean withPrimaryKey,
+            boolean withChecks,
+            boolean withIdentities)
+            implements TableElement {}
 
     record NewRelation(QualifiedName name, boolean temporary, boolean ifNotExists, boolean dropOnCommit) {
         public NewRelation(QualifiedName name, boolean temporary, boolean ifNotExists) {
@@ -55,7 +70,7 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
             implements SchemaSyntax {}
 
-    record Truncate(List<QualifiedName> names) implements SchemaSyntax {}
+    record Truncate(List<QualifiedName> names, boolean restartsIdentities) implements SchemaSyntax {}
 
     record Alter(ObjectKind kind, QualifiedName name, boolean ifExists, List<Alteration> alterations)
             implements SchemaSyntax {}
@@ -76,6 +91,9 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     record SetDefault(String columnName, @Nullable DefaultClause defaultClause) implements Alteration {}
 
     record SetNotNull(String columnName, boolean notNull) implements Alteration {}
+
+    /** RESTART of an identity column, at its start value if {@code value} is null. */
+    record RestartIdentity(String columnName, @Nullable Long value) implements Alteration {}
 
     record DropConstraint(String constraintName, boolean ifExists) implements Alteration {}
 }

@@ -15,8 +15,10 @@ public record WriteSyntax(
     /** {@code source} is null for DEFAULT VALUES. */
     public record Insert(
             List<Identifier> columnNames,
+            boolean overridesIdentity,
             @Nullable QuerySyntax source,
-            @Nullable OnConflict onConflict) implements Operation {}
+            @Nullable OnConflict onConflict)
+            implements Operation {}
 
     /** {@code assignments} is empty for DO NOTHING. */
     public record OnConflict(

@@ -72,7 +72,14 @@ final class AlterBinder {
         return switch (relation) {
             case TableDefinition table ->
                 new TableDefinition(
-                        table.id(), schemaName, name, table.columns(), table.primaryKey(), table.nextColumnId());
+                        table.id(),
+                        schemaName,
+                        name,
+                        table.columns(),
+                        table.primaryKey(),
+                        table.nextColumnId(),
+                        table.checks(),
+                        table.identities());
             case ViewDefinition view ->
                 new ViewDefinition(view.id(), schemaName, name, view.columns(), view.querySql(), view.dependencies());
         };
@@ -89,6 +96,8 @@ final class AlterBinder {
                 case SchemaSyntax.DropColumn drop -> dropColumn(table, builder, drop);
                 case SchemaSyntax.RenameColumn rename -> builder.renameColumn(rename.columnName(), rename.newName());
                 case SchemaSyntax.SetDefault set -> builder.setDefault(set.columnName(), set.defaultClause());
+                case SchemaSyntax.RestartIdentity restart ->
+                    builder.restartIdentity(restart.columnName(), restart.value());
                 case SchemaSyntax.SetNotNull set -> builder.setNotNull(set.columnName(), set.notNull());
                 case SchemaSyntax.PrimaryKeyElement key -> builder.setPrimaryKey(key.columnNames(), key.offset());
                 case SchemaSyntax.DropConstraint drop -> dropConstraint(table, builder, drop);
@@ -104,6 +113,10 @@ final class AlterBinder {
         if (add.ifNotExists() && builder.findColumn(name).isPresent()) {
             notices.add(builder.describeColumn(name) + " already exists, skipping");
             return;
+        }
+        if (add.column().identity() != null || !add.column().checks().isEmpty()) {
+            throw WharfException.createUnsupported(
+                    "adding a serial or identity column, or one with a CHECK constraint,");
         }
         builder.addColumn(add.column());
         SchemaSyntax.DefaultClause clause = add.column().defaultClause();
@@ -164,6 +177,9 @@ final class AlterBinder {
     }
 
     private void dropConstraint(TableDefinition table, TableBuilder builder, SchemaSyntax.DropConstraint drop) {
+        if (builder.dropCheck(drop.constraintName())) {
+            return;
+        }
         if (builder.hasPrimaryKey() && drop.constraintName().equals(table.getPrimaryKeyName())) {
             builder.dropPrimaryKey();
             return;

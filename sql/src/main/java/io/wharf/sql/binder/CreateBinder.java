@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Identity;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -14,6 +15,7 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.SystemCatalog;
 import java.security.SecureRandom;
@@ -121,13 +123,19 @@ final class CreateBinder {
     Command bindCreateTable(SchemaSyntax.CreateTable create) {
         TableBuilder builder = startTable(create.relation());
         List<SchemaSyntax.PrimaryKeyElement> keys = new ArrayList<>();
+        List<SchemaSyntax.CheckElement> checks = new ArrayList<>();
         for (SchemaSyntax.TableElement element : create.elements()) {
             switch (element) {
-                case SchemaSyntax.ColumnElement column -> builder.addColumn(column);
+                case SchemaSyntax.ColumnElement column -> {
+                    builder.addColumn(column);
+                    checks.addAll(column.checks());
+                }
+                case SchemaSyntax.CheckElement check -> checks.add(check);
                 case SchemaSyntax.LikeElement like -> copyColumns(like, builder);
                 case SchemaSyntax.PrimaryKeyElement key -> keys.add(key);
             }
         }
+        checks.forEach(builder::addCheck);
         keys.forEach(key -> builder.setPrimaryKey(key.columnNames(), key.offset()));
         return createRelation("CREATE TABLE", builder.build(), create.relation().ifNotExists());
     }
@@ -140,9 +148,29 @@ final class CreateBinder {
                         column.type(),
                         column.notNull(),
                         like.withDefaults() ? column.defaultSql() : null));
-        if (like.withPrimaryKey()
-                && source instanceof TableDefinition table
-                && !table.primaryKey().isEmpty()) {
+        if (source instanceof TableDefinition table) {
+            copyConstraints(like, table, builder);
+        }
+    }
+
+    private void copyConstraints(SchemaSyntax.LikeElement like, TableDefinition table, TableBuilder builder) {
+        for (ColumnDefinition column : table.columns()) {
+            table.findIdentity(column).ifPresent(identity -> {
+                if (identity.kind() == Identity.Kind.SERIAL && like.withDefaults()) {
+                    builder.shareIdentity(column.name(), identity);
+                } else if (identity.kind() != Identity.Kind.SERIAL && like.withIdentities()) {
+                    builder.addIdentity(
+                            column.name(),
+                            new SchemaSyntax.IdentityClause(identity.kind(), identity.start(), identity.increment()));
+                }
+            });
+        }
+        if (like.withChecks()) {
+            table.checks()
+                    .forEach(check -> builder.addCheck(new SchemaSyntax.CheckElement(
+                            check.name(), Parser.parseExpression(check.sql()), check.sql())));
+        }
+        if (like.withPrimaryKey() && !table.primaryKey().isEmpty()) {
             int offset = like.source().offset();
             builder.setPrimaryKey(
                     table.primaryKey().stream()

@@ -137,11 +137,19 @@ final class DropBinder {
                 .distinct()
                 .toList();
         tables.forEach(table -> checkKind(table, ObjectKind.TABLE));
-        return new Command.ChangeSchema(
-                "TRUNCATE TABLE",
-                tables.stream()
-                        .<SchemaChange>map(table -> new SchemaChange.TruncateTable(table.id()))
-                        .toList(),
-                List.of());
+        List<SchemaChange> changes = new ArrayList<>();
+        for (RelationDefinition relation : tables) {
+            changes.add(new SchemaChange.TruncateTable(relation.id()));
+            if (truncate.restartsIdentities()
+                    && relation instanceof TableDefinition table
+                    && !table.identities().isEmpty()) {
+                TableBuilder builder = new TableBuilder(context, table);
+                table.columns().stream()
+                        .filter(column -> table.findIdentity(column).isPresent())
+                        .forEach(column -> builder.restartIdentity(column.name(), null));
+                changes.add(new SchemaChange.AlterRelation(builder.build()));
+            }
+        }
+        return new Command.ChangeSchema("TRUNCATE TABLE", changes, List.of());
     }
 }

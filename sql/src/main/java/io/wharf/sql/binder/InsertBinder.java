@@ -62,22 +62,27 @@ final class InsertBinder {
     private BoundQuery bindRows(WriteSyntax.Insert insert) {
         QuerySyntax source = insert.source();
         if (source == null) {
-            return bindValues(List.of(), List.of(List.of()));
+            return bindValues(insert, List.of(List.of()));
         }
         if (source.isBare() && source.body() instanceof QuerySyntax.ValuesList values) {
-            return bindValues(insert.columnNames(), values.rows());
+            return bindValues(insert, values.rows());
         }
-        return completeRows(insert.columnNames(), QueryBinder.bindQuery(context, source, outer));
+        BoundQuery query = QueryBinder.bindQuery(context, source, outer);
+        if (!insert.overridesIdentity()) {
+            target.resolveInsertColumns(insert.columnNames(), query.outputs().size())
+                    .forEach(target::checkAssignable);
+        }
+        return completeRows(insert.columnNames(), query);
     }
 
-    private BoundQuery bindValues(List<Identifier> columnNames, List<List<ExpressionSyntax>> syntaxRows) {
+    private BoundQuery bindValues(WriteSyntax.Insert insert, List<List<ExpressionSyntax>> syntaxRows) {
         ExpressionBinder binder = new ExpressionBinder(context, outer, Clause.of("VALUES"));
-        List<Integer> indexes =
-                target.resolveInsertColumns(columnNames, syntaxRows.getFirst().size());
+        List<Integer> indexes = target.resolveInsertColumns(
+                insert.columnNames(), syntaxRows.getFirst().size());
         List<List<Expression>> rows = new ArrayList<>(syntaxRows.size());
         for (List<ExpressionSyntax> row : syntaxRows) {
             QueryBinder.checkRowLength(context, row, indexes.size());
-            rows.add(target.bindRow(indexes, row, binder));
+            rows.add(target.bindRow(indexes, row, insert.overridesIdentity(), binder));
         }
         return BoundQuery.of(new Plan.Values(context.createSymbols(table.getColumnTypes()), rows), List.of());
     }
@@ -134,6 +139,8 @@ final class InsertBinder {
                 .toList());
         Plan join = new Plan.Join(Plan.JoinKind.LEFT, source, scan, keyEquality, false);
         Expression isNew = new Expression.IsNull(WriteTarget.getAddress(scan));
+        // PostgreSQL checks a proposed row even if it conflicts. The test is true unless it raises an error.
+        Expression failsCheck = new Expression.Not(Checks.createTest(context, table, proposedRow));
         // PostgreSQL checks NOT NULL before it looks for a conflict, so a NULL in such a column always reaches the
         // writer.
         Map<Integer, Expression> violations = new LinkedHashMap<>();
@@ -141,8 +148,10 @@ final class InsertBinder {
                 .filter(index -> table.columns().get(index).notNull()
                         && !table.primaryKey().contains(index))
                 .forEach(index -> violations.put(index, new Expression.IsNull(proposedRow.get(index))));
-        List<Expression> mustInsert =
-                Stream.concat(Stream.of(isNew), violations.values().stream()).toList();
+        List<Expression> mustInsert = Stream.concat(
+                        table.checks().isEmpty() ? Stream.of(isNew) : Stream.of(isNew, failsCheck),
+                        violations.values().stream())
+                .toList();
         KeyRestriction restriction = new KeyRestriction(source, KeyRestriction.selectKey(table, proposedRow));
         if (onConflict.assignments().isEmpty()) {
             RowChange change = new RowChange(
@@ -174,6 +183,10 @@ final class InsertBinder {
                                                 .toList(),
                                         updatedRow.get(index)))
                 .toList();
+        if (!table.checks().isEmpty()) {
+            condition = new Expression.Case(
+                    SqlType.BOOLEAN, List.of(new Expression.When(failsCheck, Expressions.FALSE)), condition);
+        }
         Plan rows = SelectBinder.createFilter(
                 join,
                 WriteTarget.selectValue(

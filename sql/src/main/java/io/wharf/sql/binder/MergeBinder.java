@@ -208,6 +208,7 @@ final class MergeBinder {
                     target.bindRow(
                             target.resolveInsertColumns(insert.columnNames(), values.size()),
                             values,
+                            insert.overridesIdentity(),
                             createBinder(clause.matchKind(), "VALUES")));
         }
         return new Action(condition, "DELETE", oldRow);

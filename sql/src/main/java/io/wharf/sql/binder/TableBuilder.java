@@ -2,7 +2,9 @@ package io.wharf.sql.binder;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Identity;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
@@ -24,6 +26,8 @@ final class TableBuilder {
     private final BindContext context;
     private final TableDefinition original;
     private final List<ColumnDefinition> columns;
+    private final List<CheckConstraint> checks;
+    private final List<Identity> identities;
     private List<Integer> keyColumnIds;
     private int nextColumnId;
 
@@ -31,6 +35,8 @@ final class TableBuilder {
         this.context = context;
         this.original = original;
         this.columns = new ArrayList<>(original.columns());
+        this.checks = new ArrayList<>(original.checks());
+        this.identities = new ArrayList<>(original.identities());
         this.keyColumnIds = original.primaryKey().stream()
                 .map(index -> original.columns().get(index).id())
                 .toList();
@@ -48,7 +54,9 @@ final class TableBuilder {
                 original.name(),
                 List.copyOf(columns),
                 keyColumnIds.stream().map(columnIds::indexOf).toList(),
-                nextColumnId);
+                nextColumnId,
+                List.copyOf(checks),
+                List.copyOf(identities));
     }
 
     Optional<ColumnDefinition> findColumn(String name) {
@@ -87,14 +95,63 @@ final class TableBuilder {
     void addColumn(SchemaSyntax.ColumnElement element) {
         addColumn(element.name().name(), element.type(), element.notNull(), null);
         setDefault(element.name().name(), element.defaultClause());
+        if (element.identity() != null) {
+            addIdentity(element.name().name(), element.identity());
+        }
         if (element.primaryKey()) {
             setPrimaryKey(List.of(element.name()), element.name().offset());
+        }
+    }
+
+    void addIdentity(String columnName, SchemaSyntax.IdentityClause clause) {
+        identities.add(Identities.createIdentity(getColumn(columnName), clause));
+    }
+
+    /** Makes a column take its values from the counter of {@code source}, a column of another table. */
+    void shareIdentity(String columnName, Identity source) {
+        identities.add(new Identity(
+                getColumn(columnName).id(),
+                source.kind(),
+                source.counterId(),
+                source.start(),
+                source.restart(),
+                source.increment()));
+    }
+
+    /** Restarts at {@code value}, or at the start value if it is null. */
+    void restartIdentity(String columnName, @Nullable Long value) {
+        ColumnDefinition column = getColumn(columnName);
+        Identity identity = build().findIdentity(column)
+                .orElseThrow(() -> new WharfException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        describeColumn(columnName) + " is not an identity column"));
+        identities.set(
+                identities.indexOf(identity),
+                Identities.restartIdentity(column, identity, value == null ? identity.start() : value));
+    }
+
+    void addCheck(SchemaSyntax.CheckElement element) {
+        checks.add(Checks.createConstraint(context, build(), element));
+    }
+
+    /** Returns false if there is no CHECK constraint {@code name}. */
+    boolean dropCheck(String name) {
+        return checks.removeIf(check -> check.name().equals(name));
+    }
+
+    private void rejectIdentity(String columnName) {
+        int columnId = getColumn(columnName).id();
+        if (identities.stream()
+                .anyMatch(identity -> identity.columnId() == columnId && identity.kind() != Identity.Kind.SERIAL)) {
+            throw new WharfException(SqlState.SYNTAX_ERROR, describeColumn(columnName) + " is an identity column");
         }
     }
 
     void dropColumn(String name) {
         ColumnDefinition column = getColumn(name);
         columns.remove(column);
+        checks.removeIf(check -> check.columnIds().contains(column.id()));
+        identities.removeIf(identity -> identity.columnId() == column.id());
         if (keyColumnIds.contains(column.id())) {
             dropPrimaryKey();
         }
@@ -108,6 +165,9 @@ final class TableBuilder {
     void renameColumn(String name, String newName) {
         replaceColumn(name, column -> {
             checkNameIsFree(newName);
+            if (checks.stream().anyMatch(check -> check.columnIds().contains(column.id()))) {
+                throw WharfException.createUnsupported("renaming a column that a CHECK constraint reads");
+            }
             return new ColumnDefinition(
                     column.id(),
                     newName,
@@ -119,6 +179,9 @@ final class TableBuilder {
     }
 
     void setNotNull(String name, boolean notNull) {
+        if (!notNull) {
+            rejectIdentity(name);
+        }
         if (!notNull && keyColumnIds.contains(getColumn(name).id())) {
             throw new WharfException(SqlState.INVALID_TABLE_DEFINITION, "column \"" + name + "\" is in a primary key");
         }
@@ -129,6 +192,9 @@ final class TableBuilder {
     }
 
     void setDefault(String name, SchemaSyntax.@Nullable DefaultClause clause) {
+        rejectIdentity(name);
+        int columnId = getColumn(name).id();
+        identities.removeIf(identity -> identity.columnId() == columnId);
         if (clause != null) {
             checkDefault(clause, getColumn(name));
         }

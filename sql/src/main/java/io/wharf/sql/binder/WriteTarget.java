@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Identity;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.VectorKind;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -134,7 +136,26 @@ final class WriteTarget {
         return Arrays.asList(row);
     }
 
-    List<Expression> bindRow(List<Integer> indexes, List<ExpressionSyntax> values, ExpressionBinder binder) {
+    /** Throws 428C9 if a statement without OVERRIDING SYSTEM VALUE may not supply a value for the column. */
+    void checkAssignable(int columnIndex) {
+        ColumnDefinition column = table.columns().get(columnIndex);
+        if (table.findIdentity(column)
+                .filter(identity -> identity.kind() == Identity.Kind.ALWAYS)
+                .isPresent()) {
+            throw new WharfException(
+                            SqlState.GENERATED_ALWAYS,
+                            "column \"" + column.name() + "\" is GENERATED ALWAYS, and accepts only DEFAULT")
+                    .withHint("An INSERT can use OVERRIDING SYSTEM VALUE.");
+        }
+    }
+
+    List<Expression> bindRow(
+            List<Integer> indexes, List<ExpressionSyntax> values, boolean overridesIdentity, ExpressionBinder binder) {
+        if (!overridesIdentity && !table.identities().isEmpty()) {
+            IntStream.range(0, indexes.size())
+                    .filter(position -> !(values.get(position) instanceof ExpressionSyntax.Default))
+                    .forEach(position -> checkAssignable(indexes.get(position)));
+        }
         return completeRow(indexes, position -> bindValue(values.get(position), indexes.get(position), binder));
     }
 
@@ -151,6 +172,9 @@ final class WriteTarget {
                                 + assignment.column().name() + "\"");
             }
             assigned.set(index);
+            if (!(assignment.value() instanceof ExpressionSyntax.Default)) {
+                checkAssignable(index);
+            }
             row.set(index, bindValue(assignment.value(), index, binder));
         }
         return row;
@@ -164,6 +188,10 @@ final class WriteTarget {
 
     private Expression bindDefault(int columnIndex) {
         ColumnDefinition column = table.columns().get(columnIndex);
+        Optional<Identity> identity = table.findIdentity(column);
+        if (identity.isPresent()) {
+            return Identities.createNextValue(column, identity.get());
+        }
         String sql = column.defaultSql();
         if (sql == null) {
             return Coercions.createNull(column.type());
@@ -179,11 +207,12 @@ final class WriteTarget {
 
     /** Returns the query whose outputs are those of {@link Write#changes}, and whose names are those of RETURNING. */
     BoundQuery projectChange(
-            RowChange change,
+            RowChange uncheckedChange,
             List<QuerySyntax.SelectItem> returning,
             Scope outer,
             UnaryOperator<Namespace> addSources,
             @Nullable Expression mergeAction) {
+        RowChange change = addChecks(uncheckedChange);
         List<Expression> outputs = new ArrayList<>(List.of(change.deletedAddress(), change.insertsRow()));
         if (returning.isEmpty()) {
             outputs.addAll(change.newRow());
@@ -210,6 +239,19 @@ final class WriteTarget {
         fields.forEach(field -> outputs.add(field.value()));
         return new BoundQuery(
                 projection.build(), fields.stream().map(Field::name).toList(), outputs);
+    }
+
+    /** Makes the flag of each inserted row depend on the table's CHECK constraints. */
+    private RowChange addChecks(RowChange change) {
+        if (table.checks().isEmpty() || change.insertsRow().equals(Expressions.FALSE)) {
+            return change;
+        }
+        Projection projection = Projection.extendInput(context, change.input());
+        List<Expression> row = Field.referenceSymbols(projection.addAll(change.newRow()));
+        Expression insertsRow = selectValue(
+                List.of(new Expression.When(change.insertsRow(), Checks.createTest(context, table, row))),
+                Expressions.FALSE);
+        return new RowChange(projection.build(), change.deletedAddress(), insertsRow, change.oldRow(), row);
     }
 
     /** Returns the CASE of {@code whens}, without the branches that make no difference. */

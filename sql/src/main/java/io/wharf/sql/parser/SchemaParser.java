@@ -186,11 +186,9 @@ final class SchemaParser {
     StatementSyntax parseTruncate() {
         tokens.accept("table");
         List<QualifiedName> names = tokens.parseList(queries.getFromParser()::parseTableName);
-        // No table has sequences or foreign keys, so these options have no effect.
-        if (tokens.acceptAny("restart", "continue")) {
-            tokens.expect("identity");
-        }
+        boolean restartsIdentities = !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
+        // No table has foreign keys, so CASCADE has no effect.
         elements.parseCascade();
-        return new SchemaSyntax.Truncate(names);
+        return new SchemaSyntax.Truncate(names, restartsIdentities);
     }
 }

@@ -2,18 +2,24 @@ package io.wharf.sql.parser;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.Identity;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the columns and constraints of CREATE TABLE and the actions of ALTER TABLE. */
 final class TableElementParser {
     private static final Set<String> CONSTRAINT_KEYWORDS =
             Set.of("constraint", "primary", "unique", "check", "foreign");
+
+    private static final Set<String> LIKE_PROPERTIES = Set.of("defaults", "indexes", "constraints", "identity");
 
     private final TokenStream tokens;
     private final ExpressionParser expressions;
@@ -38,26 +44,41 @@ final class TableElementParser {
 
     private SchemaSyntax.LikeElement parseLike() {
         QualifiedName source = tokens.parseQualifiedName();
-        boolean withDefaults = false;
-        boolean withPrimaryKey = false;
+        Set<String> included = new HashSet<>();
         while (tokens.isAt("including") || tokens.isAt("excluding")) {
             boolean including = tokens.next().matches("including");
             String property = tokens.parseLabel();
-            withDefaults = (property.equals("all") || property.equals("defaults")) ? including : withDefaults;
-            withPrimaryKey = (property.equals("all") || property.equals("indexes")) ? including : withPrimaryKey;
+            Set<String> properties = property.equals("all") ? LIKE_PROPERTIES : Set.of(property);
+            if (including) {
+                included.addAll(properties);
+            } else {
+                included.removeAll(properties);
+            }
         }
-        return new SchemaSyntax.LikeElement(source, withDefaults, withPrimaryKey);
+        return new SchemaSyntax.LikeElement(
+                source,
+                included.contains("defaults"),
+                included.contains("indexes"),
+                included.contains("constraints"),
+                included.contains("identity"));
     }
 
-    private void parseConstraintPrefix() {
-        if (tokens.accept("constraint")) {
-            tokens.parseName();
-        }
+    /** Returns the constraint's name, or null if it has none. */
+    private @Nullable String parseConstraintPrefix() {
+        String name = tokens.accept("constraint") ? tokens.parseName() : null;
         tokens.rejectFeature("a UNIQUE constraint", "unique");
-        tokens.rejectFeature("a CHECK constraint", "check");
         tokens.rejectFeature("a FOREIGN KEY constraint", "foreign", "references");
         tokens.rejectFeature("an exclusion constraint", "exclude");
-        tokens.rejectFeature("a generated or identity column", "generated");
+        return name;
+    }
+
+    private SchemaSyntax.CheckElement parseCheck(@Nullable String name) {
+        tokens.expect("(");
+        int offset = tokens.getOffset();
+        SchemaSyntax.CheckElement check =
+                new SchemaSyntax.CheckElement(name, expressions.parseExpression(), tokens.getTextSince(offset));
+        tokens.expect(")");
+        return check;
     }
 
     private void parseConstraintSuffix() {
@@ -67,9 +88,12 @@ final class TableElementParser {
         tokens.rejectFeature("an index parameter of a primary key", "include", "with", "using");
     }
 
-    private SchemaSyntax.PrimaryKeyElement parseTableConstraint() {
+    private SchemaSyntax.TableElement parseTableConstraint() {
         int offset = tokens.getOffset();
-        parseConstraintPrefix();
+        String name = parseConstraintPrefix();
+        if (tokens.accept("check")) {
+            return parseCheck(name);
+        }
         tokens.rejectFeature("NOT NULL as a table constraint", "not");
         tokens.expect("primary", "key");
         tokens.rejectFeature("PRIMARY KEY USING INDEX", "using");
@@ -80,7 +104,11 @@ final class TableElementParser {
 
     private SchemaSyntax.ColumnElement parseColumn() {
         Identifier name = tokens.parseIdentifier();
-        SqlType type = new TypeParser(tokens).parseType();
+        SqlType serialType = new IdentityParser(tokens).parseSerialType();
+        SqlType type = serialType != null ? serialType : new TypeParser(tokens).parseType();
+        SchemaSyntax.IdentityClause identity =
+                serialType != null ? new SchemaSyntax.IdentityClause(Identity.Kind.SERIAL, 1, 1) : null;
+        List<SchemaSyntax.CheckElement> checks = new ArrayList<>();
         tokens.rejectFeature("a storage option of a column", "storage", "compression");
         boolean notNull = false;
         boolean nullable = false;
@@ -88,8 +116,12 @@ final class TableElementParser {
         SchemaSyntax.DefaultClause defaultClause = null;
         while (!tokens.isAt(",") && !tokens.isAt(")") && !tokens.isAtStatementEnd()) {
             int offset = tokens.getOffset();
-            parseConstraintPrefix();
-            if (tokens.accept("not", "null")) {
+            String constraintName = parseConstraintPrefix();
+            if (tokens.accept("check")) {
+                checks.add(parseCheck(constraintName));
+            } else if (identity == null && tokens.accept("generated")) {
+                identity = new IdentityParser(tokens).parseIdentityClause();
+            } else if (tokens.accept("not", "null")) {
                 notNull = true;
             } else if (tokens.accept("null")) {
                 nullable = true;
@@ -108,14 +140,21 @@ final class TableElementParser {
                 parseConstraintSuffix();
                 primaryKey = true;
             }
-            if (nullable && notNull) {
+            if (nullable && (notNull || identity != null)) {
                 throw tokens.createError(
                         SqlState.SYNTAX_ERROR,
                         "conflicting NULL/NOT NULL declarations for column \"" + name.name() + "\"",
                         offset);
             }
         }
-        return new SchemaSyntax.ColumnElement(name, type, notNull, primaryKey, defaultClause);
+        if (identity != null && defaultClause != null) {
+            throw tokens.createError(
+                    SqlState.SYNTAX_ERROR,
+                    "both default and identity specified for column \"" + name.name() + "\"",
+                    name.offset());
+        }
+        return new SchemaSyntax.ColumnElement(
+                name, type, notNull || identity != null, primaryKey, defaultClause, identity, checks);
     }
 
     private SchemaSyntax.DefaultClause parseDefault() {
@@ -143,7 +182,10 @@ final class TableElementParser {
     private SchemaSyntax.Alteration parseAlteration() {
         if (tokens.accept("add")) {
             if (!tokens.accept("column") && isAtTableConstraint()) {
-                return parseTableConstraint();
+                if (parseTableConstraint() instanceof SchemaSyntax.Alteration constraint) {
+                    return constraint;
+                }
+                throw tokens.createUnsupported("adding a CHECK constraint to an existing table");
             }
             boolean ifNotExists = tokens.accept("if", "not", "exists");
             return new SchemaSyntax.AddColumn(parseColumn(), ifNotExists);
@@ -162,7 +204,9 @@ final class TableElementParser {
         }
         tokens.accept("column");
         String columnName = tokens.parseName();
-        if (tokens.accept("set", "default")) {
+        if (tokens.accept("restart")) {
+            return new SchemaSyntax.RestartIdentity(columnName, new IdentityParser(tokens).parseRestartValue());
+        } else if (tokens.accept("set", "default")) {
             return new SchemaSyntax.SetDefault(columnName, parseDefault());
         } else if (tokens.accept("drop", "default")) {
             return new SchemaSyntax.SetDefault(columnName, null);

@@ -74,14 +74,16 @@ final class WriteParser {
     }
 
     private List<Identifier> parseInsertColumns() {
-        List<Identifier> columnNames = tokens.isAt("(") && !queries.isAtParenthesizedQuery()
+        return tokens.isAt("(") && !queries.isAtParenthesizedQuery()
                 ? tokens.parseParenthesizedList(this::parseTargetColumn)
                 : List.of();
-        // OVERRIDING concerns only identity columns, which no table has.
-        if (!tokens.accept("overriding", "system", "value")) {
-            tokens.accept("overriding", "user", "value");
+    }
+
+    private boolean parseOverriding() {
+        if (tokens.isAt("overriding", "user")) {
+            throw tokens.createUnsupported("OVERRIDING USER VALUE");
         }
-        return columnNames;
+        return tokens.accept("overriding", "system", "value");
     }
 
     private Identifier parseTargetColumn() {
@@ -99,8 +101,10 @@ final class WriteParser {
 
     private WriteSyntax.Insert parseInsert() {
         List<Identifier> columnNames = parseInsertColumns();
+        boolean overridesIdentity = parseOverriding();
         QuerySyntax source = columnNames.isEmpty() && tokens.accept("default", "values") ? null : queries.parseQuery();
-        return new WriteSyntax.Insert(columnNames, source, tokens.isAt("on") ? parseOnConflict() : null);
+        return new WriteSyntax.Insert(
+                columnNames, overridesIdentity, source, tokens.isAt("on") ? parseOnConflict() : null);
     }
 
     private WriteSyntax.OnConflict parseOnConflict() {
@@ -196,12 +200,16 @@ final class WriteParser {
         if (matchKind == MatchKind.NOT_MATCHED_BY_TARGET) {
             tokens.expect("insert");
             List<Identifier> columnNames = parseInsertColumns();
+            boolean overridesIdentity = parseOverriding();
             if (columnNames.isEmpty() && tokens.accept("default", "values")) {
-                return new WriteSyntax.Insert(columnNames, null, null);
+                return new WriteSyntax.Insert(columnNames, overridesIdentity, null, null);
             }
             tokens.expect("values");
             return new WriteSyntax.Insert(
-                    columnNames, QuerySyntax.of(new QuerySyntax.ValuesList(List.of(queries.parseValuesRow()))), null);
+                    columnNames,
+                    overridesIdentity,
+                    QuerySyntax.of(new QuerySyntax.ValuesList(List.of(queries.parseValuesRow()))),
+                    null);
         }
         if (tokens.accept("delete")) {
             return new WriteSyntax.Delete(List.of(), null);

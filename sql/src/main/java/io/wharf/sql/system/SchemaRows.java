@@ -1,6 +1,8 @@
 package io.wharf.sql.system;
 
+import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Identity;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that describe schemas, relations, columns and constraints. A primary key appears as an index. */
 final class SchemaRows {
@@ -91,7 +94,15 @@ final class SchemaRows {
                                 visible ? Keywords.quoteIdentifier(name) : qualifyName(relation, name)))
                 .putAll(objectValues);
         for (int index = 0; index < columns.size(); index++) {
-            addAttribute(oid, index + 1, columns.get(index));
+            addAttribute(
+                    oid,
+                    index + 1,
+                    columns.get(index),
+                    relation instanceof TableDefinition table && oid == oids.getRelationOid(table)
+                            ? table.findIdentity(columns.get(index))
+                                    .map(Identity::kind)
+                                    .orElse(null)
+                            : null);
         }
         Map<String, Object> row = addRow(
                 "pg_class",
@@ -109,7 +120,8 @@ final class SchemaRows {
         return cluster.getRelationOwnership(relation).addColumns(row, "relowner", "relacl");
     }
 
-    private void addAttribute(long relationOid, int number, ColumnDefinition column) {
+    private void addAttribute(
+            long relationOid, int number, ColumnDefinition column, Identity.@Nullable Kind identityKind) {
         SqlType type = column.type();
         int length = type.kind().getStorageLength();
         addRow(
@@ -124,7 +136,11 @@ final class SchemaRows {
                                 "attnotnull",
                                 column.notNull(),
                                 "atthasdef",
-                                column.defaultSql() != null,
+                                column.defaultSql() != null || identityKind == Identity.Kind.SERIAL,
+                                "attidentity",
+                                identityKind == Identity.Kind.ALWAYS
+                                        ? "a"
+                                        : identityKind == Identity.Kind.BY_DEFAULT ? "d" : "",
                                 "atthasmissing",
                                 column.missingValueText() != null))
                 .putAll(Map.of(
@@ -159,9 +175,12 @@ final class SchemaRows {
                                 HEAP_METHOD_OID,
                                 "relreplident",
                                 "d",
+                                "relchecks",
+                                table.checks().size(),
                                 "relhasindex",
                                 !table.primaryKey().isEmpty()));
                 IntStream.range(0, table.columns().size()).forEach(index -> addColumnConstraints(table, index));
+                table.checks().forEach(check -> addCheck(table, check));
                 if (!table.primaryKey().isEmpty()) {
                     addPrimaryKey(table);
                 }
@@ -171,7 +190,15 @@ final class SchemaRows {
 
     private void addColumnConstraints(TableDefinition table, int columnIndex) {
         ColumnDefinition column = table.columns().get(columnIndex);
-        String defaultSql = column.defaultSql();
+        boolean isSerial = table.findIdentity(column)
+                .filter(identity -> identity.kind() == Identity.Kind.SERIAL)
+                .isPresent();
+        // Clients recognize a serial column by this spelling of its default.
+        String defaultSql = isSerial
+                ? "nextval('"
+                        + Keywords.quoteIdentifier(table.name() + "_" + column.name() + "_seq")
+                                .replace("'", "''") + "'::regclass)"
+                : column.defaultSql();
         if (defaultSql != null) {
             String typeName =
                     column.type().toString().replaceFirst("\\(.*\\)", "").replaceFirst("^character$", "bpchar");
@@ -211,6 +238,19 @@ final class SchemaRows {
                         ObjectIdentifiers.getSchemaOid(table.schemaName()),
                         "conrelid",
                         oids.getRelationOid(table)));
+    }
+
+    private void addCheck(TableDefinition table, CheckConstraint check) {
+        List<Integer> columnIds =
+                table.columns().stream().map(ColumnDefinition::id).toList();
+        addConstraint(table, "check " + check.name(), check.name(), "CHECK (" + check.sql() + ")")
+                .putAll(Map.of(
+                        "contype",
+                        "c",
+                        "conkey",
+                        check.columnIds().stream()
+                                .map(id -> columnIds.indexOf(id) + 1L)
+                                .toList()));
     }
 
     private void addPrimaryKey(TableDefinition table) {

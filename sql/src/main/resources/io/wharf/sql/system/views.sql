@@ -101,7 +101,9 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
        NULL::varchar AS interval_type, NULL::int AS interval_precision, NULL::name AS character_set_name,
        NULL::name AS collation_name, NULL::name AS domain_schema, NULL::name AS domain_name,
        current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema, typname AS udt_name,
-       'NO'::varchar AS is_identity, NULL::varchar AS identity_generation, 'NEVER'::varchar AS is_generated,
+       (CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END)::varchar AS is_identity,
+       (CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END)::varchar AS identity_generation,
+       'NEVER'::varchar AS is_generated,
        NULL::varchar AS generation_expression, (CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END)::varchar AS is_updatable
 FROM (SELECT *, nullif(atttypmod, -1) - 4 AS modifier FROM pg_attribute) attributes
 JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = atttypid

@@ -36,12 +36,12 @@ class RefusalTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             CREATE TABLE u (a int UNIQUE) | UNIQUE
-            CREATE TABLE u (a int CHECK (a > 0)) | CHECK
+            ALTER TABLE t ADD CHECK (a > 0) | CHECK
             CREATE TABLE u (a int REFERENCES t) | FOREIGN KEY
             CREATE TABLE u (a int, CONSTRAINT c FOREIGN KEY (a) REFERENCES t) | FOREIGN KEY
             CREATE TABLE u (a int PRIMARY KEY DEFERRABLE) | deferrable
-            CREATE TABLE u (a int GENERATED ALWAYS AS IDENTITY) | identity
-            CREATE TABLE u (a serial) | serial
+            CREATE TABLE u (a int GENERATED ALWAYS AS (1) STORED) | generated
+            ALTER TABLE t ADD COLUMN z serial | serial
             CREATE TABLE u (a numeric(50, 2)) | numeric(50,2)
             CREATE TABLE u (a text COLLATE "en_US") | en_US
             CREATE TABLE u (a int) PARTITION BY RANGE (a) | partitioning

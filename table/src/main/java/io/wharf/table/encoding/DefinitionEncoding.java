@@ -2,7 +2,9 @@ package io.wharf.table.encoding;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Identity;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
@@ -55,8 +57,7 @@ public final class DefinitionEncoding {
                 .setName(relation.name());
         relation.columns().forEach(column -> builder.addColumns(encodeColumn(column)));
         switch (relation) {
-            case TableDefinition table ->
-                builder.getTableBuilder().addAllPrimaryKey(table.primaryKey()).setNextColumnId(table.nextColumnId());
+            case TableDefinition table -> encodeTable(table, builder.getTableBuilder());
             case ViewDefinition view ->
                 builder.getViewBuilder()
                         .setQuerySql(view.querySql())
@@ -78,7 +79,14 @@ public final class DefinitionEncoding {
                     relation.getName(),
                     columns,
                     List.copyOf(relation.getTable().getPrimaryKeyList()),
-                    relation.getTable().getNextColumnId());
+                    relation.getTable().getNextColumnId(),
+                    relation.getTable().getChecksList().stream()
+                            .map(check -> new CheckConstraint(
+                                    check.getName(), check.getSql(), List.copyOf(check.getColumnIdsList())))
+                            .toList(),
+                    relation.getTable().getIdentitiesList().stream()
+                            .map(DefinitionEncoding::decodeIdentity)
+                            .toList());
         }
         RelationRecord.View view = relation.getView();
         return new ViewDefinition(
@@ -90,6 +98,33 @@ public final class DefinitionEncoding {
                 view.getDependenciesList().stream()
                         .map(DefinitionEncoding::decodeDependency)
                         .toList());
+    }
+
+    private static void encodeTable(TableDefinition table, RelationRecord.Table.Builder builder) {
+        builder.addAllPrimaryKey(table.primaryKey()).setNextColumnId(table.nextColumnId());
+        table.checks()
+                .forEach(check -> builder.addChecksBuilder()
+                        .setName(check.name())
+                        .setSql(check.sql())
+                        .addAllColumnIds(check.columnIds()));
+        table.identities()
+                .forEach(identity -> builder.addIdentitiesBuilder()
+                        .setColumnId(identity.columnId())
+                        .setKind(identity.kind().name())
+                        .setCounterId(identity.counterId())
+                        .setStart(identity.start())
+                        .setRestart(identity.restart())
+                        .setIncrement(identity.increment()));
+    }
+
+    private static Identity decodeIdentity(RelationRecord.Identity identity) {
+        return new Identity(
+                identity.getColumnId(),
+                Identity.Kind.valueOf(identity.getKind()),
+                identity.getCounterId(),
+                identity.getStart(),
+                identity.getRestart(),
+                identity.getIncrement());
     }
 
     private static RelationRecord.Dependency encodeDependency(ViewDefinition.Dependency dependency) {

@@ -1,0 +1,15 @@
+package io.wharf.data;
+
+/**
+ * The generator of a serial or identity column, whose values are {@code restart + increment * n} for distinct {@code n}.
+ *
+ * @param counterId names the durable counter that yields {@code n}. A restart takes a new one, and so is transactional
+ * @param start the value of {@code restart} at first, and after a restart without a value
+ */
+public record Identity(int columnId, Kind kind, long counterId, long start, long restart, long increment) {
+    public enum Kind {
+        SERIAL,
+        BY_DEFAULT,
+        ALWAYS
+    }
+}

@@ -1,0 +1,86 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Identity;
+import io.wharf.data.TypeKind;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.Expression;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Defines the generators of serial and identity columns, and binds their values. */
+final class Identities {
+    private static final SecureRandom COUNTER_IDS = new SecureRandom();
+    private static final Map<TypeKind, Long> MAX_VALUES = Map.of(
+            TypeKind.SMALLINT,
+            (long) Short.MAX_VALUE,
+            TypeKind.INTEGER,
+            (long) Integer.MAX_VALUE,
+            TypeKind.BIGINT,
+            Long.MAX_VALUE);
+
+    private Identities() {}
+
+    static Identity createIdentity(ColumnDefinition column, SchemaSyntax.IdentityClause clause) {
+        if (!MAX_VALUES.containsKey(column.type().kind())) {
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
+        }
+        if (clause.increment() <= 0) {
+            throw WharfException.createUnsupported("an identity column with INCREMENT " + clause.increment());
+        }
+        return restartIdentity(
+                column,
+                new Identity(column.id(), clause.kind(), 0, clause.start(), clause.start(), clause.increment()),
+                clause.start());
+    }
+
+    /** Returns {@code identity} with a new counter, so that its next value is {@code value}. */
+    static Identity restartIdentity(ColumnDefinition column, Identity identity, long value) {
+        if (value < 1 || value > getMaxValue(column)) {
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "START or RESTART value (" + value + ") must be between 1 and " + getMaxValue(column));
+        }
+        return new Identity(
+                column.id(),
+                identity.kind(),
+                COUNTER_IDS.nextLong(1, Long.MAX_VALUE),
+                identity.start(),
+                value,
+                identity.increment());
+    }
+
+    /** Returns the volatile call that yields the column's next value. SQL cannot name this function. */
+    static Expression createNextValue(ColumnDefinition column, Identity identity) {
+        long maxNumber = (getMaxValue(column) - identity.restart()) / identity.increment();
+        ScalarFunction function = new ScalarFunction(
+                "next value of counter " + identity.counterId(),
+                List.of(),
+                column.type(),
+                Volatility.VOLATILE,
+                false,
+                null,
+                (_, session) -> {
+                    long number = session.takeCounterNumber(identity.counterId());
+                    if (number > maxNumber) {
+                        throw new WharfException(
+                                SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                                "the generator of column \"" + column.name() + "\" reached its maximum value ("
+                                        + getMaxValue(column) + ")");
+                    }
+                    return identity.restart() + identity.increment() * number;
+                });
+        return new Expression.Call(function, List.of());
+    }
+
+    private static long getMaxValue(ColumnDefinition column) {
+        return Objects.requireNonNull(MAX_VALUES.get(column.type().kind()));
+    }
+}
