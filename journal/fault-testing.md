@@ -49,6 +49,12 @@ been replaced and later files have been collected.
   write. The report now takes the read gap from the database that has dedicated readers. The limit still applies to all.
 - Closing a connection to a killed node throws, which at first counted as a failed request.
 
+## Builds that were tested
+
+The code changed while the runs went on: 208 faults ran on `ec2030a`, 200 on `7443184`, and 24 on `e9f2c4b`, the first build in which a
+write to a silent owner is refused after the takeover. The last run on separate machines also used `e9f2c4b`. The 30-minute scan ran
+once, shortly before `36ebd69`.
+
 ## Not covered
 
 - The clients are paced, not open loop, so a gap is exact only to about 0.1 s and the latencies are not comparable with `bench mixed`.
