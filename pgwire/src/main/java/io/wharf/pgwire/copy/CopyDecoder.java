@@ -27,6 +27,9 @@ public final class CopyDecoder implements RowStream {
     private static final int BLOCK_BYTES = 500_000;
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
     private static final long READ_AHEAD_BYTES = (long) BLOCK_BYTES * Math.min(CORE_COUNT, 8);
+    /** Past this size, a COPY has been admitted as a bulk statement, so those that still wait hold no blocks. */
+    private static final long READ_AHEAD_START_BYTES = 6 << 20;
+
     private static final Executor WORKERS = Executors.newFixedThreadPool(
             CORE_COUNT, Thread.ofPlatform().name("copy-decoder-", 0).daemon().factory());
 
@@ -43,6 +46,7 @@ public final class CopyDecoder implements RowStream {
     private final OutputBuffer input = new OutputBuffer(0);
     private final ArrayDeque<PendingBlock> pendingBlocks = new ArrayDeque<>();
     private long pendingBytes;
+    private long consumedBytes;
     private int position;
     private long lineCount;
     private boolean started;
@@ -78,15 +82,13 @@ public final class CopyDecoder implements RowStream {
     }
 
     private RowBatch readBlock() {
-        if (!started) {
+        while (!endOfBlocks
+                && (pendingBlocks.isEmpty() || (consumedBytes >= READ_AHEAD_START_BYTES && pendingBytes < READ_AHEAD_BYTES))) {
             submitBlock();
-        } else {
-            while (!endOfBlocks && pendingBytes < READ_AHEAD_BYTES) {
-                submitBlock();
-            }
         }
         PendingBlock block = pendingBlocks.remove();
         pendingBytes -= block.sizeBytes();
+        consumedBytes += block.sizeBytes();
         BlockDecoder.Result result = block.result().join();
         lineCount += result.lineCount();
         if (result.error() != null) {

@@ -82,7 +82,7 @@ class CopyCodecTest {
 
     @Test
     void laterBlocksKeepLineNumbersLineEndingAndEndMarker() {
-        String textRows = "1\tab\r\n".repeat(300_000);
+        String textRows = "1\tabcdefghijklmnopqrstuvwxyz\r\n".repeat(300_000);
         assertError(
                 textRows + "x\ta\r\n" + textRows + "y\ta\r\n", TEXT, "22P02", "COPY t, line 300001, column id: \"x\"");
         assertError(textRows + "1\ta\n".repeat(300_000), TEXT, "22P04", "COPY t, line 300001");
