@@ -67,7 +67,7 @@ and the last one runs while the owner holds other writers for at most 50 ms.
 - We recompute **every changed key**, not only those that the statement wrote. A row that did not satisfy the `WHERE`
   clause may satisfy it now, and a key that matched nothing may match.
 - A source that the executor cannot look up by key makes every round as slow as the source, so the last round never fits.
-  After one slow round (two for a plain table) the source is evaluated once into memory and indexed by key hash
+  After one slow round, or at once if 1,000 keys changed ([bulk-writes.md](bulk-writes.md)), the source is evaluated once into memory and indexed by key hash
   (`SourceIndex`). If it exceeds the node's write memory, the rounds stay slow and the statement can end in 40001.
 - Reserving after a fixed three rounds could hold ingest for 50 ms while the writer was still far behind. It now reserves
   once a round took under 25 ms, or after ten rounds. This was reasoned, not measured.

@@ -83,7 +83,8 @@ public final class CopyDecoder implements RowStream {
 
     private RowBatch readBlock() {
         while (!endOfBlocks
-                && (pendingBlocks.isEmpty() || (consumedBytes >= READ_AHEAD_START_BYTES && pendingBytes < READ_AHEAD_BYTES))) {
+                && (pendingBlocks.isEmpty()
+                        || (consumedBytes >= READ_AHEAD_START_BYTES && pendingBytes < READ_AHEAD_BYTES))) {
             submitBlock();
         }
         PendingBlock block = pendingBlocks.remove();
