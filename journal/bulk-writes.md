@@ -38,7 +38,8 @@ So the small MERGE takes 1.6 times DuckDB's time, where the goal was half. The s
 row version needs all 12 columns, so the join decodes the whole table. DuckDB reads the key and writes two columns. Encoding
 500,000 rows on 6 cores would take 0.06 s; the decoding is the limit, and only files that hold just the changed columns would
 avoid it. That is a change of format, which we did not make. For 5 million rows, [row-identity.md](row-identity.md) has about
-twice DuckDB's speed on a shared machine.
+twice DuckDB's speed on a shared machine, but we could not repeat that: with 4 shared cores for `etl` and 16 for DuckDB, the
+warm MERGE took 4.69 s against 2.17 s.
 
 Two MERGE statements of 50 million rows into 100 million did not both finish within our limit of 206 s, on 4 shared cores where the
 join runs at idle priority. Memory was bounded: a peak of 6.0 GB resident with a heap of 4.2 GB, and 7 GB spilled.

@@ -10,6 +10,7 @@ one enum, `HeapBudget`, and add up to 72%. The file buffers gave up the most, fr
 heap write smaller files. In three runs of all seven floods, one process still ran out of memory: the `dev` node, with a heap of
 1 GB, under 20 concurrent COPY statements. Each COPY that waited for admission held about 10 MB of decoded blocks that no budget
 counted, which is our best explanation. A COPY now reads ahead only once it is past the size at which it must be admitted.
+One run of the scan and COPY floods on that node has since passed, but the other floods had not filled its heap first.
 A session's prepared statements are still limited only by count.
 
 ## Cold reads
@@ -26,9 +27,9 @@ comes after parsing, planning and up to 5 ms in the local executor, all at norma
 `SCHED_IDLE`. So we think that the refusals took the cores.
 
 A connection's next refusal now waits until the hint of its previous one has elapsed (`RefusalPacer`). That caps this flood at 200
-refusals a second and delays no client that follows the hints. **We could not show that it restores goodput:** the only run since
+refusals a second and delays no client that follows the hints. **We could not show that it restores goodput:** one run since
 was on a shared machine, where other processes also starve idle-priority threads, and it finished no scan either (314 and 708
-refusals in 10 s for scans and joins). If an idle machine agrees, a full queue should refuse a recurring statement before it is planned.
+refusals in 10 s for scans and joins). Another, with unpinned cores, finished 3.4 scans a second. If an idle machine agrees, a full queue should refuse a recurring statement before it is planned.
 
 ## Floods in the owner's group and in the smallest group
 
