@@ -40,3 +40,10 @@ low-pause nodes now use both options.
 In those six runs the checker could not decide 109 to 308 answers each, because the benchmark had been given 40 insert
 connections, more than its search for a snapshot allows. It decided no answer to be wrong, among those that it printed, and the
 reconciliations were exact. The benchmark is back at 20.
+
+## The initial heap
+
+Live data still grows under load, and each new page is committed by a thread that serves a client. At 8x load, which saturates
+the ingest node, three alternating runs had dashboard p99s of 336, 100 and 93 ms with an initial heap of 256 MB, and 22, 15 and
+42 ms with 5 GB. The first of each was disturbed by the host. The cluster started in 7 to 9 s either way, so the low-pause nodes of
+a local cluster now start with a third of their heap.

@@ -35,6 +35,9 @@ final class NodeLauncher {
 
     private static final List<String> THROUGHPUT_OPTIONS = List.of("-XX:+UseG1GC");
 
+    private static final long INITIAL_HEAP_DIVISOR = 3;
+    private static final long MAX_INITIAL_HEAP_MB = 5 << 10;
+
     private final ClusterDirectory directory;
     private final ClusterLayout layout;
     private final Configuration configuration;
@@ -119,8 +122,13 @@ final class NodeLauncher {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx" + heapMb + "m",
-                // ZGC commits its initial heap before the program starts, at about 1 s for each GiB.
-                "-Xms" + Math.min(INITIAL_HEAP_MB, heapMb) + "m",
+                // ZGC commits its initial heap at about 1 s for each GiB before the program starts, and not under load.
+                "-Xms"
+                        + Math.clamp(
+                                group.lowPause() ? heapMb / INITIAL_HEAP_DIVISOR : 0,
+                                Math.min(INITIAL_HEAP_MB, heapMb),
+                                MAX_INITIAL_HEAP_MB)
+                        + "m",
                 // The memory-mapped statistics file can stall a safepoint while the disk is busy.
                 "-XX:+PerfDisableSharedMem",
                 "-XX:ErrorFile=" + directory.getLogFile(node) + ".crash",
