@@ -91,24 +91,17 @@ final class ClientConnection implements SessionClient {
 
     @Override
     public RowStream receiveCopy(String tableName, List<ResultColumn> columns, CopyOptions options) {
-        return new CopyProtocol(
-                        reader,
-                        writer,
-                        columns,
-                        options,
-                        getHandler().getSession().getTimeZone())
-                .receiveRows(tableName);
+        return createCopyProtocol(columns, options).receiveRows(tableName);
     }
 
     @Override
     public long sendCopy(List<ResultColumn> columns, CopyOptions options, RowStream rows) {
+        return createCopyProtocol(columns, options).sendRows(rows);
+    }
+
+    private CopyProtocol createCopyProtocol(List<ResultColumn> columns, CopyOptions options) {
         return new CopyProtocol(
-                        reader,
-                        writer,
-                        columns,
-                        options,
-                        getHandler().getSession().getTimeZone())
-                .sendRows(rows);
+                reader, writer, columns, options, getHandler().getSession().getTimeZone());
     }
 
     @Override

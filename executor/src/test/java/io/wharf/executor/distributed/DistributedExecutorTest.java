@@ -8,10 +8,10 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.FixedSession;
 import io.wharf.executor.local.MutatingDatabase;
 import io.wharf.executor.local.QueryGenerator;
 import io.wharf.executor.local.TestQueries;
-import io.wharf.executor.local.TestSession;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
 import java.nio.file.Path;
@@ -242,7 +242,7 @@ class DistributedExecutorTest {
         DatabaseSnapshot snapshot = database.getSnapshot();
         group.createCoordinator(settings, localPlans)
                 .prepareQuery(TestQueries.bindQuery(new QueryGenerator.Query(sql, List.of(), false), snapshot))
-                .execute(new ExecutionContext(snapshot, List.of(), _ -> List.of(), TestSession.INSTANCE, cancellation))
+                .execute(new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, cancellation))
                 .readAllBatches();
     }
 
@@ -253,7 +253,7 @@ class DistributedExecutorTest {
     private void compareResults(QueryGenerator.Query query, DatabaseSnapshot snapshot) {
         Plan plan = TestQueries.bindQuery(query, snapshot);
         ExecutionContext context = new ExecutionContext(
-                snapshot, query.parameters(), _ -> List.of(), TestSession.INSTANCE, new Cancellation());
+                snapshot, query.parameters(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation());
         localPlans.clear();
         assertThat(TestQueries.readRows(
                         group.createCoordinator(settings, localPlans).prepareQuery(plan), context, query.ordered()))

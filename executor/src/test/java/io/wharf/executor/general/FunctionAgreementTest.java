@@ -13,6 +13,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.FixedSession;
 import io.wharf.sql.function.CastFunctions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;

@@ -13,6 +13,7 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.FixedSession;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.Binder;

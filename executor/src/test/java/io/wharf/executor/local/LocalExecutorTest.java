@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.Cancellation;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.FixedSession;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
@@ -74,7 +75,7 @@ class LocalExecutorTest {
                 .<Object>map(value -> (Long) value + parameterShift)
                 .toList();
         ExecutionContext context =
-                new ExecutionContext(snapshot, parameters, _ -> List.of(), TestSession.INSTANCE, new Cancellation());
+                new ExecutionContext(snapshot, parameters, _ -> List.of(), FixedSession.NEW_YORK, new Cancellation());
         assertThat(TestQueries.readRows(
                         checked.local(), context, checked.query().ordered()))
                 .as("%s with %s at version %d", checked.query().sql(), parameters, snapshot.getVersion())

@@ -2,6 +2,7 @@ package io.wharf.executor.local;
 
 import io.wharf.data.SqlType;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.FixedSession;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.Binder;
@@ -20,7 +21,7 @@ public final class TestQueries {
 
     public static Plan bindQuery(QueryGenerator.Query query, DatabaseSnapshot snapshot) {
         BindEnvironment environment = new BindEnvironment(
-                snapshot.getCatalog(), "wharf", List.of("public"), TestSession.INSTANCE.getTimeZone());
+                snapshot.getCatalog(), "wharf", List.of("public"), FixedSession.NEW_YORK.getTimeZone());
         return ((Command.Query) Binder.bindStatement(
                                 Parser.parseStatements(query.sql()).getFirst(),
                                 environment,

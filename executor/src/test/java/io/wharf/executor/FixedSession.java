@@ -1,11 +1,14 @@
-package io.wharf.executor.general;
+package io.wharf.executor;
 
 import io.wharf.data.SessionContext;
 import java.time.ZoneId;
 import java.util.List;
 
 /** A session with a chosen time zone, whose clock stands at 1970. */
-record FixedSession(ZoneId getTimeZone) implements SessionContext {
+public record FixedSession(ZoneId getTimeZone) implements SessionContext {
+    /** A session in a time zone that changes to daylight saving time during the generated data. */
+    public static final FixedSession NEW_YORK = new FixedSession(ZoneId.of("America/New_York"));
+
     @Override
     public long getTransactionStartMicros() {
         return 0;
