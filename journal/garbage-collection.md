@@ -13,11 +13,11 @@ From their documentation and issue trackers; nothing here was reproduced.
 - StarRocks keeps old versions for 30 minutes (formerly 5) and lets longer queries fail. Age alone is a guess about
   the longest query.
 - SlateDB guarded old manifests with a minimum age. A stalled writer could recreate a deleted slot and acknowledge a
-  write that nobody reads (issues 352 and 1622). Its fix is a boundary that rises before deletion, and fences that are
-  kept. Its readers' checkpoints were manifest writes, which left about 28,000 manifests per database (issue 1892).
+  write that nobody reads. Its fix is a boundary that rises before deletion, and fences that are
+  kept. Its readers' checkpoints were manifest writes, which left about 28,000 manifests per database.
 - Neon delays each delete until the control plane confirms the deleter's generation, and never reuses an object name.
-- Iceberg and ClickHouse have both deleted the files of a commit whose outcome was unknown and which had succeeded
-  (Iceberg pull request 2328, ClickHouse issue 112081). So a writer here never deletes anything.
+- Iceberg and ClickHouse have both deleted the files of a commit whose outcome was unknown and which had succeeded.
+  So a writer here never deletes anything.
 
 ## Decisions
 
