@@ -64,12 +64,14 @@ tokens; a bare scan of 1,000 rows took 0.35 ms, so a lexer over parallel arrays 
 DuckDB's own `pg_catalog` ran 3 of the 30 client queries. Ours is three SQL resources: tables whose rows Java computes
 from the statement's snapshot, views over them, and functions such as `pg_get_indexdef` that the binder expands into
 subqueries. The executors therefore know nothing about catalogs. OIDs are hashes of relation ids, so nodes agree on them
-without coordination. `regclass` is an `oid` that the binder turns into a name where the syntax asks for text; a real type
-would have needed the catalog in every codec. The cost is that a `regclass` from a subquery prints as a number.
+without coordination. `regclass` is an `oid` that the binder turns into a name where text is expected; a real type
+would have needed the catalog in every codec. A type modifier carries the alias through subqueries, and the uses that
+would still print a number are refused.
 
 ## What the differential test found
 
 Of the first 284 statements, two gave another outcome than PostgreSQL, from one cause: it checks NOT NULL on a proposed
 row before it looks for a conflict, and our join discarded that row. The next 55 showed the result type of NULLIF on
 `real` and `varchar`, the parameter types of an IN list, a function alias used as a column, and lost `char(n)` padding.
-All but the padding are fixed. Message texts and positions still differ for about 25 errors; only SQLSTATEs are compared.
+All but the padding are fixed, and a statement that would show the lost padding is refused.
+Message texts and positions still differ for about 25 errors; only SQLSTATEs are compared.

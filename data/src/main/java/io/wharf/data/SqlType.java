@@ -75,7 +75,7 @@ public record SqlType(
         if (elementType != null) {
             return elementType.encodeModifiers();
         }
-        if (precision == UNSPECIFIED) {
+        if (precision == UNSPECIFIED || kind == TypeKind.OID) {
             return -1;
         }
         return switch (kind) {
@@ -104,7 +104,7 @@ public record SqlType(
             return elementType + "[]";
         }
         String name = kind.getDisplayName();
-        if (precision == UNSPECIFIED) {
+        if (precision == UNSPECIFIED || kind == TypeKind.OID) {
             return name;
         }
         String modifier = scale == UNSPECIFIED ? "(" + precision + ")" : "(" + precision + "," + scale + ")";

@@ -2,12 +2,14 @@ package io.wharf.data;
 
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's schema.
  *
  * @param primaryKey the indexes in {@code columns} of the key columns; empty if the table has no primary key
  * @param nextColumnId the id that the next added column gets
+ * @param declaredKeyName the name that a CONSTRAINT clause gave the primary key, or null
  */
 public record TableDefinition(
         long id,
@@ -17,7 +19,8 @@ public record TableDefinition(
         List<Integer> primaryKey,
         int nextColumnId,
         List<CheckConstraint> checks,
-        List<Identity> identities)
+        List<Identity> identities,
+        @Nullable String declaredKeyName)
         implements RelationDefinition {
     public TableDefinition(
             long id,
@@ -26,7 +29,7 @@ public record TableDefinition(
             List<ColumnDefinition> columns,
             List<Integer> primaryKey,
             int nextColumnId) {
-        this(id, schemaName, name, columns, primaryKey, nextColumnId, List.of(), List.of());
+        this(id, schemaName, name, columns, primaryKey, nextColumnId, List.of(), List.of(), null);
     }
 
     public Optional<Identity> findIdentity(ColumnDefinition column) {
@@ -40,7 +43,7 @@ public record TableDefinition(
 
     /** Returns the name of the primary key's constraint and index. */
     public String getPrimaryKeyName() {
-        return name + "_pkey";
+        return declaredKeyName == null ? name + "_pkey" : declaredKeyName;
     }
 
     public List<SqlType> getColumnTypes() {

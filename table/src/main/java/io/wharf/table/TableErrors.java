@@ -51,8 +51,8 @@ final class TableErrors {
     static WharfException createUniqueViolation(TableState table, RowBatch keys, int keyIndex) {
         return new WharfException(
                         SqlState.UNIQUE_VIOLATION,
-                        "duplicate key value violates unique constraint \"%s_pkey\""
-                                .formatted(table.getDefinition().name()))
+                        "duplicate key value violates unique constraint \"%s\""
+                                .formatted(table.getDefinition().getPrimaryKeyName()))
                 .withSubject(describePrimaryKey(table.getDefinition()))
                 .withDetail(describeKey(table, keys, keyIndex) + " already exists.");
     }
@@ -60,8 +60,8 @@ final class TableErrors {
     static WharfException createExistingDuplicateError(TableState table, long rowAddress) {
         return new WharfException(
                         SqlState.UNIQUE_VIOLATION,
-                        "could not create unique index \"%s_pkey\""
-                                .formatted(table.getDefinition().name()))
+                        "could not create unique index \"%s\""
+                                .formatted(table.getDefinition().getPrimaryKeyName()))
                 .withDetail(describeKey(table, readKey(table, rowAddress), 0) + " is duplicated.");
     }
 

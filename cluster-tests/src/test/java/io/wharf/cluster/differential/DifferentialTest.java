@@ -69,7 +69,8 @@ class DifferentialTest {
                 "etl",
                 "transactions",
                 "copy",
-                "constraints"
+                "constraints",
+                "exactness"
             })
     void scriptMatchesPostgres(String scriptName) throws Exception {
         compareVariants(Script.readLines(scriptName));
@@ -139,6 +140,15 @@ class DifferentialTest {
                         "id|bigint||not null|",
                         "label|character varying(8)|||'none'::character varying",
                         "\"described_pkey\" PRIMARY KEY, btree (id)");
+    }
+
+    @Test
+    void regclassFromSubqueryPrintsAsName() {
+        String output = cluster.runPsql(NODE, """
+                CREATE TABLE identified (id int);
+                SELECT r, (SELECT 23::regtype) FROM (SELECT DISTINCT oid::regclass AS r FROM pg_class WHERE relname = 'identified') s;
+                """);
+        assertThat(output).contains("identified|integer");
     }
 
     /** Runs, in parallel, the variants that make a difference to the script. */

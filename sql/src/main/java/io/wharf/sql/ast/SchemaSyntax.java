@@ -22,7 +22,7 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             Identifier name,
             SqlType type,
             boolean notNull,
-            boolean primaryKey,
+            @Nullable PrimaryKeyElement primaryKey,
             @Nullable DefaultClause defaultClause,
             @Nullable IdentityClause identity,
             List<CheckElement> checks)
@@ -33,7 +33,8 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     /** A CHECK constraint with the source text of its condition. */
     record CheckElement(@Nullable String name, ExpressionSyntax condition, String sql) implements TableElement {}
 
-    record PrimaryKeyElement(List<Identifier> columnNames, int offset) implements TableElement, Alteration {}
+    record PrimaryKeyElement(@Nullable String name, List<Identifier> columnNames, int offset)
+            implements TableElement, Alteration {}
 
     record LikeElement(
             QualifiedName source,

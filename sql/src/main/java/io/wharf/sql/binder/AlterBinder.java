@@ -79,7 +79,8 @@ final class AlterBinder {
                         table.primaryKey(),
                         table.nextColumnId(),
                         table.checks(),
-                        table.identities());
+                        table.identities(),
+                        table.declaredKeyName());
             case ViewDefinition view ->
                 new ViewDefinition(view.id(), schemaName, name, view.columns(), view.querySql(), view.dependencies());
         };
@@ -99,7 +100,7 @@ final class AlterBinder {
                 case SchemaSyntax.RestartIdentity restart ->
                     builder.restartIdentity(restart.columnName(), restart.value());
                 case SchemaSyntax.SetNotNull set -> builder.setNotNull(set.columnName(), set.notNull());
-                case SchemaSyntax.PrimaryKeyElement key -> builder.setPrimaryKey(key.columnNames(), key.offset());
+                case SchemaSyntax.PrimaryKeyElement key -> builder.setPrimaryKey(key);
                 case SchemaSyntax.DropConstraint drop -> dropConstraint(table, builder, drop);
                 case SchemaSyntax.RenameRelation _, SchemaSyntax.SetSchema _ ->
                     throw new IllegalArgumentException(alteration + " cannot follow another action");
@@ -187,8 +188,7 @@ final class AlterBinder {
         String message =
                 "constraint \"" + drop.constraintName() + "\" of relation \"" + table.name() + "\" does not exist";
         if (!drop.ifExists()) {
-            throw new WharfException(SqlState.UNDEFINED_OBJECT, message)
-                    .withHint("A primary key is always named " + table.getPrimaryKeyName() + ".");
+            throw new WharfException(SqlState.UNDEFINED_OBJECT, message);
         }
         notices.add(message + ", skipping");
     }

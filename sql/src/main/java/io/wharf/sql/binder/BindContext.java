@@ -28,6 +28,7 @@ final class BindContext {
     private final ParameterTypes parameters;
     private final RelationResolver relations;
     private final Coercions coercions = new Coercions(this);
+    private final TextForms textForms = new TextForms();
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final List<Long> scannedTableIds = new ArrayList<>();
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
@@ -59,6 +60,10 @@ final class BindContext {
 
     Coercions getCoercions() {
         return coercions;
+    }
+
+    TextForms getTextForms() {
+        return textForms;
     }
 
     Symbol createSymbol(SqlType type) {

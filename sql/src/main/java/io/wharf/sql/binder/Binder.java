@@ -58,8 +58,14 @@ public final class Binder {
         };
     }
 
-    private static Command.Query bindQuery(BindContext context, QuerySyntax query) {
-        return QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY)
-                .toCommand(context);
+    /** Binds a query whose rows are sent to the client. */
+    static Command.Query bindQuery(BindContext context, QuerySyntax query) {
+        BoundQuery bound = QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY);
+        if (!query.orderBy().isEmpty()) {
+            // A name lookup is a subquery, which would not preserve the order.
+            return bound.toCommand(context);
+        }
+        CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));
+        return new BoundQuery(bound.input(), bound.names(), calls.convertToNames(bound.outputs())).toCommand(context);
     }
 }

@@ -29,6 +29,7 @@ record BoundQuery(Plan input, List<String> names, List<Expression> outputs) {
     Command.Query toCommand(BindContext context) {
         Plan plan = toPlan(context);
         List<SqlType> types = plan.getOutputTypes();
+        types.forEach(context.getTextForms()::checkType);
         return new Command.Query(
                 plan,
                 IntStream.range(0, names.size())

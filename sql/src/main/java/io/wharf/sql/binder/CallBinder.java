@@ -115,15 +115,15 @@ final class CallBinder {
                         .orElseThrow(() -> new WharfException(
                                 SqlState.SYNTAX_ERROR,
                                 "MERGE_ACTION() can only be used in the RETURNING list of a MERGE command"));
-            default ->
-                createFunctionCall(
-                        name,
-                        binder.bindAll(
-                                TEXT_FUNCTIONS.contains(name)
-                                        ? call.arguments().stream()
-                                                .map(CatalogCalls::convertToName)
-                                                .toList()
-                                        : call.arguments()));
+            default -> {
+                List<Expression> arguments = binder.bindAll(call.arguments());
+                CatalogCalls catalogCalls = new CatalogCalls(binder);
+                Expression result = createFunctionCall(
+                        name, TEXT_FUNCTIONS.contains(name) ? catalogCalls.convertToNames(arguments) : arguments);
+                yield name.startsWith("to_")
+                        ? catalogCalls.applyAliasType(result, name.substring("to_".length()))
+                        : result;
+            }
         };
     }
 
@@ -154,7 +154,9 @@ final class CallBinder {
     }
 
     private Expression createCall(ScalarFunction function, List<Expression> arguments) {
-        return FunctionCatalog.createCall(function, coercions.coerceArguments(arguments, function.argumentTypes()));
+        List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
+        context.getTextForms().checkArguments(function.name(), function.argumentTypes());
+        return FunctionCatalog.createCall(function, coerced);
     }
 
     private Expression bindAggregateCall(String name, FunctionCall call, CallModifiers modifiers) {
@@ -214,12 +216,12 @@ final class CallBinder {
                         Coercions.createNull(argument.type()));
     }
 
-    private static AggregateFunction resolveAggregate(
-            String name, List<Expression> arguments, CallModifiers modifiers) {
+    private AggregateFunction resolveAggregate(String name, List<Expression> arguments, CallModifiers modifiers) {
         if (name.equals("count") && arguments.isEmpty() && !modifiers.star()) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
         }
+        context.getTextForms().checkArguments(name, Coercions.getTypes(arguments));
         return FunctionCatalog.resolveAggregate(name, Coercions.getTypes(arguments));
     }
 

@@ -1,9 +1,11 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.ImmutableBiMap;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ExpressionSyntax.FunctionCall;
 import io.wharf.sql.ast.ExpressionSyntax.ObjectIdentifierCast;
@@ -17,14 +19,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Binds the functions and casts that read the system catalog. A {@code regclass} or similar value is a plain oid; it
- * becomes a name only where the syntax shows that text is expected.
+ * Binds the functions and casts that read the system catalog. A {@code regclass} or similar value is an oid whose type
+ * modifier is the OID of that alias type; it becomes a name where text is expected.
  */
 final class CatalogCalls {
     private static final Map<String, String> OBJECT_KINDS =
             Map.of("regclass", "relation", "regtype", "type", "regnamespace", "schema", "regrole", "role");
+    private static final ImmutableBiMap<String, SqlType> ALIAS_TYPES = ImmutableBiMap.of(
+            "regclass",
+            SqlType.of(TypeKind.OID, 2205),
+            "regtype",
+            SqlType.of(TypeKind.OID, 2206),
+            "regnamespace",
+            SqlType.of(TypeKind.OID, 4089),
+            "regrole",
+            SqlType.of(TypeKind.OID, 4096));
     private static final List<String> EXPANDED_ARRAY_FIELDS = List.of("x", "n");
 
     private final ExpressionBinder binder;
@@ -35,8 +47,31 @@ final class CatalogCalls {
         this.context = binder.getContext();
     }
 
+    /** Returns the name of {@code type} if it is an OID alias type such as regclass, otherwise null. */
+    static @Nullable String findAliasName(SqlType type) {
+        return ALIAS_TYPES.inverse().get(type);
+    }
+
+    /** Gives {@code oid} the type {@code aliasName}, or returns it unchanged if there is no such OID alias type. */
+    Expression applyAliasType(Expression oid, String aliasName) {
+        SqlType type = ALIAS_TYPES.get(aliasName);
+        return type == null ? oid : context.getCoercions().coerce(oid, type, CastContext.EXPLICIT);
+    }
+
+    /** Returns {@code values} with each value of an OID alias type replaced by the name of its object. */
+    List<Expression> convertToNames(List<Expression> values) {
+        return values.stream()
+                .map(value -> {
+                    String aliasName = findAliasName(value.type());
+                    return aliasName == null
+                            ? value
+                            : new CallBinder(binder).createFunctionCall(aliasName + "out", List.of(value));
+                })
+                .toList();
+    }
+
     /** Returns the expression for the name of the object if {@code syntax} identifies one, otherwise {@code syntax}. */
-    static ExpressionSyntax convertToName(ExpressionSyntax syntax) {
+    private static ExpressionSyntax convertToName(ExpressionSyntax syntax) {
         String typeName = switch (syntax) {
             case ObjectIdentifierCast cast -> cast.typeName();
             case FunctionCall call
@@ -82,7 +117,7 @@ final class CatalogCalls {
                             SqlType.TEXT, Parser.parseName(name).getLastPart())
                     : context.getCoercions().coerce(operand, SqlType.TEXT, CastContext.EXPLICIT);
         }
-        return convertToOid(operand, cast.typeName());
+        return applyAliasType(convertToOid(operand, cast.typeName()), cast.typeName());
     }
 
     private Expression convertToOid(Expression operand, String typeName) {

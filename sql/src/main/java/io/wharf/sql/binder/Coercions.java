@@ -132,6 +132,7 @@ final class Coercions {
     }
 
     Expression coerceToColumn(Expression expression, ColumnDefinition column, int offset) {
+        context.getTextForms().checkAssignment(expression.type(), column.type());
         Expression coerced = findCoercion(expression, column.type(), CastContext.ASSIGNMENT);
         if (coerced == null) {
             throw context.createError(
@@ -159,7 +160,7 @@ final class Coercions {
                 .map(Expression::type)
                 .distinct()
                 .toList();
-        return TypeResolution.findCommonType(types).orElseThrow(() -> {
+        SqlType commonType = TypeResolution.findCommonType(types).orElseThrow(() -> {
             List<SqlType> known = types.stream()
                     .filter(type -> type.kind() != TypeKind.UNKNOWN)
                     .map(Coercions::removeModifiers)
@@ -173,6 +174,23 @@ final class Coercions {
                     SqlState.DATATYPE_MISMATCH,
                     construct + " types " + known.getFirst() + " and " + other + " cannot be matched");
         });
+        SqlType firstType = types.stream()
+                .filter(type -> type.kind() == commonType.kind())
+                .findFirst()
+                .orElse(commonType);
+        boolean keepsModifiers = commonType.kind() == TypeKind.OID
+                || (commonType.kind() == TypeKind.CHAR
+                        && alternatives.stream().allMatch(alternative -> hasLength(alternative, firstType)));
+        return keepsModifiers ? firstType : commonType;
+    }
+
+    /** Returns whether {@code expression} has {@code charType}, or is a literal that is NULL or has its length. */
+    private static boolean hasLength(Expression expression, SqlType charType) {
+        if (isUnknown(expression) && expression instanceof Expression.Constant constant) {
+            return !(constant.value() instanceof String text)
+                    || text.codePointCount(0, text.length()) == charType.precision();
+        }
+        return expression.type().equals(charType);
     }
 
     List<Expression> coerceAll(List<Expression> expressions, SqlType target, CastContext castContext) {
@@ -202,6 +220,7 @@ final class Coercions {
     }
 
     private Expression createCast(Expression operand, SqlType target, CastContext castContext) {
+        context.getTextForms().recordCast(operand.type(), target);
         if (operand instanceof Expression.Constant constant) {
             try {
                 return new Expression.Constant(

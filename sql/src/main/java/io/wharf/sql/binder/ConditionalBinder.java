@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
@@ -103,6 +104,8 @@ final class ConditionalBinder {
                 switch (arguments.getFirst().type().kind()) {
                     case REAL, DATE, TIMESTAMP -> arguments.getFirst();
                     case VARCHAR -> coercions.coerce(equality.left(), SqlType.TEXT, CastContext.IMPLICIT);
+                    case CHAR ->
+                        equality.left().type().kind() == TypeKind.CHAR ? arguments.getFirst() : equality.left();
                     default -> equality.left();
                 });
         if (Expressions.getVolatility(value) == Volatility.VOLATILE) {

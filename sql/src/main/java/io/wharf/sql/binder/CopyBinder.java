@@ -75,8 +75,10 @@ final class CopyBinder {
                 ? derived.query()
                 : QuerySyntax.of(
                         new QuerySyntax.Select(null, items, List.of(copy.source()), null, null, false, null, Map.of()));
-        BoundQuery query = QueryBinder.bindQuery(context, syntax, Scope.EMPTY);
-        return new Command.CopyTo(query.toCommand(context), bindOptions(query.names()));
+        Command.Query query = Binder.bindQuery(context, syntax);
+        return new Command.CopyTo(
+                query,
+                bindOptions(query.columns().stream().map(ResultColumn::name).toList()));
     }
 
     private Command bindCopyFrom(TableDefinition table) {

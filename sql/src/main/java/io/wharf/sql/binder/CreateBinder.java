@@ -136,7 +136,7 @@ final class CreateBinder {
             }
         }
         checks.forEach(builder::addCheck);
-        keys.forEach(key -> builder.setPrimaryKey(key.columnNames(), key.offset()));
+        keys.forEach(builder::setPrimaryKey);
         return createRelation("CREATE TABLE", builder.build(), create.relation().ifNotExists());
     }
 
@@ -172,12 +172,13 @@ final class CreateBinder {
         }
         if (like.withPrimaryKey() && !table.primaryKey().isEmpty()) {
             int offset = like.source().offset();
-            builder.setPrimaryKey(
+            builder.setPrimaryKey(new SchemaSyntax.PrimaryKeyElement(
+                    null,
                     table.primaryKey().stream()
                             .map(index ->
                                     new Identifier(table.columns().get(index).name(), offset))
                             .toList(),
-                    offset);
+                    offset));
         }
     }
 
@@ -197,6 +198,7 @@ final class CreateBinder {
     Command bindCreateTableAs(SchemaSyntax.CreateTableAs create) {
         BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
         Plan plan = query.toPlan(context);
+        plan.getOutputTypes().forEach(context.getTextForms()::checkType);
         TableDefinition table = defineColumns(create.relation(), create.columnNames(), query.names(), plan);
         Command.ChangeSchema change =
                 createRelation("CREATE TABLE AS", table, create.relation().ifNotExists());

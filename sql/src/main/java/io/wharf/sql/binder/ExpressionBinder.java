@@ -188,8 +188,9 @@ final class ExpressionBinder {
             }
         }
         boolean toText = Comparisons.isDirectlyComparable(cast.type(), SqlType.TEXT);
+        Expression operand = bind(cast.operand());
         return coercions.coerce(
-                bind(toText ? CatalogCalls.convertToName(cast.operand()) : cast.operand()),
+                toText ? new CatalogCalls(this).convertToNames(List.of(operand)).getFirst() : operand,
                 cast.type(),
                 CastContext.EXPLICIT);
     }
@@ -237,10 +238,10 @@ final class ExpressionBinder {
             return new CallBinder(this)
                     .createOperatorCall(
                             symbol,
-                            bindAll(Stream.of(left, operator.right())
-                                    .filter(Objects::nonNull)
-                                    .map(CatalogCalls::convertToName)
-                                    .toList()));
+                            new CatalogCalls(this)
+                                    .convertToNames(bindAll(Stream.of(left, operator.right())
+                                            .filter(Objects::nonNull)
+                                            .toList())));
         }
         List<Expression> leftFields = bindFields(left);
         if (left instanceof ExpressionSyntax.Row

@@ -29,6 +29,7 @@ final class TableBuilder {
     private final List<CheckConstraint> checks;
     private final List<Identity> identities;
     private List<Integer> keyColumnIds;
+    private @Nullable String declaredKeyName;
     private int nextColumnId;
 
     TableBuilder(BindContext context, TableDefinition original) {
@@ -40,6 +41,7 @@ final class TableBuilder {
         this.keyColumnIds = original.primaryKey().stream()
                 .map(index -> original.columns().get(index).id())
                 .toList();
+        this.declaredKeyName = original.declaredKeyName();
         this.nextColumnId = original.nextColumnId();
     }
 
@@ -56,7 +58,8 @@ final class TableBuilder {
                 keyColumnIds.stream().map(columnIds::indexOf).toList(),
                 nextColumnId,
                 List.copyOf(checks),
-                List.copyOf(identities));
+                List.copyOf(identities),
+                declaredKeyName);
     }
 
     Optional<ColumnDefinition> findColumn(String name) {
@@ -98,8 +101,8 @@ final class TableBuilder {
         if (element.identity() != null) {
             addIdentity(element.name().name(), element.identity());
         }
-        if (element.primaryKey()) {
-            setPrimaryKey(List.of(element.name()), element.name().offset());
+        if (element.primaryKey() != null) {
+            setPrimaryKey(element.primaryKey());
         }
     }
 
@@ -241,9 +244,11 @@ final class TableBuilder {
 
     void dropPrimaryKey() {
         keyColumnIds = List.of();
+        declaredKeyName = null;
     }
 
-    void setPrimaryKey(List<Identifier> columnNames, int offset) {
+    void setPrimaryKey(SchemaSyntax.PrimaryKeyElement key) {
+        int offset = key.offset();
         if (hasPrimaryKey()) {
             throw context.createError(
                     SqlState.INVALID_TABLE_DEFINITION,
@@ -251,7 +256,7 @@ final class TableBuilder {
                     offset);
         }
         List<Integer> columnIds = new ArrayList<>();
-        for (Identifier name : columnNames) {
+        for (Identifier name : key.columnNames()) {
             ColumnDefinition column = findColumn(name.name())
                     .orElseThrow(() -> context.createError(
                             SqlState.UNDEFINED_COLUMN,
@@ -271,5 +276,6 @@ final class TableBuilder {
             setNotNull(name.name(), true);
         }
         keyColumnIds = columnIds;
+        declaredKeyName = key.name();
     }
 }

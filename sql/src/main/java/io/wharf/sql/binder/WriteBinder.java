@@ -65,6 +65,7 @@ final class WriteBinder {
                 .subList(
                         Write.FIRST_COLUMN_INDEX + table.columns().size(),
                         changes.outputs().size());
+        types.subList(0, names.size()).forEach(context.getTextForms()::checkType);
         List<ResultColumn> returning = IntStream.range(0, names.size())
                 .mapToObj(index -> new ResultColumn(names.get(index), types.get(index)))
                 .toList();

@@ -69,8 +69,9 @@ final class AggregateFunctions {
 
     private static void defineSums(Registry registry) {
         defineNative(registry.define("sum(T) -> int8 for T in int2, int4"), "sum({0})", SqlType.BIGINT);
-        defineSameType(registry.define("sum(T) -> T for T in float4, float8"), "sum({0})");
-        defineNative(registry.define("avg(T) -> float8 for T in float4, float8"), "avg({0})", SqlType.DOUBLE);
+        defineSameType(registry.define("sum(float4) -> float4"), "sum({0})");
+        defineCheckedFloat(registry.define("sum(float8) -> float8"), "sum({0})");
+        defineCheckedFloat(registry.define("avg(T) -> float8 for T in float4, float8"), "avg({0})");
         registry.define("sum(T) -> numeric for T in int8, numeric")
                 .withResultType(site -> NumericTypes.deriveSumType(NumericTypes.findExactType(site.getType(0))))
                 .withParts(site -> createSumParts(site.getType(0)))
@@ -84,6 +85,19 @@ final class AggregateFunctions {
                         call.getDecimal(1)
                                 .setScale(call.getInt(2, call.getDecimal(1).scale()), RoundingMode.HALF_UP),
                         BigDecimal.valueOf(call.getLong(0))));
+    }
+
+    /** Defines a float8 aggregate that fails with 22003 if all of its inputs are finite and its result is not. */
+    private static void defineCheckedFloat(Definition definition, String template) {
+        definition
+                .withParts(_ -> List.of(new Part(template, SqlType.DOUBLE), new Part("max(abs({0}))", SqlType.DOUBLE)))
+                .withSql("{0}", "NOT isfinite({0})")
+                .withJava(call -> {
+                    if (!Double.isFinite(call.getDouble(0)) && Double.isFinite(call.getDouble(1))) {
+                        throw Results.createOverflow(SqlType.DOUBLE);
+                    }
+                    return call.getDouble(0);
+                });
     }
 
     /** DuckDB cannot sum intervals, so this sums their fields. */

@@ -46,6 +46,7 @@ public final class CastFunctions {
             case TEXT, VARCHAR -> findTextTemplate(from, to);
             case DATE, TIMESTAMP, TIMESTAMPTZ ->
                 isDateOrTimestamp(from) && to.precision() == SqlType.UNSPECIFIED ? NATIVE_CAST : null;
+            case OID -> from.kind() == TypeKind.OID ? NATIVE_CAST : null;
             default -> from.kind() == to.kind() && to.equals(SqlType.of(to.kind())) ? NATIVE_CAST : null;
         };
     }

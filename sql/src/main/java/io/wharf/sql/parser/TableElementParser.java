@@ -99,7 +99,7 @@ final class TableElementParser {
         tokens.rejectFeature("PRIMARY KEY USING INDEX", "using");
         List<Identifier> columnNames = tokens.parseParenthesizedList(tokens::parseIdentifier);
         parseConstraintSuffix();
-        return new SchemaSyntax.PrimaryKeyElement(columnNames, offset);
+        return new SchemaSyntax.PrimaryKeyElement(name, columnNames, offset);
     }
 
     private SchemaSyntax.ColumnElement parseColumn() {
@@ -112,7 +112,7 @@ final class TableElementParser {
         tokens.rejectFeature("a storage option of a column", "storage", "compression");
         boolean notNull = false;
         boolean nullable = false;
-        boolean primaryKey = false;
+        SchemaSyntax.PrimaryKeyElement primaryKey = null;
         SchemaSyntax.DefaultClause defaultClause = null;
         while (!tokens.isAt(",") && !tokens.isAt(")") && !tokens.isAtStatementEnd()) {
             int offset = tokens.getOffset();
@@ -138,7 +138,7 @@ final class TableElementParser {
             } else {
                 tokens.expect("primary", "key");
                 parseConstraintSuffix();
-                primaryKey = true;
+                primaryKey = new SchemaSyntax.PrimaryKeyElement(constraintName, List.of(name), name.offset());
             }
             if (nullable && (notNull || identity != null)) {
                 throw tokens.createError(

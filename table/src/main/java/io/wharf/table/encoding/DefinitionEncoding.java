@@ -86,7 +86,10 @@ public final class DefinitionEncoding {
                             .toList(),
                     relation.getTable().getIdentitiesList().stream()
                             .map(DefinitionEncoding::decodeIdentity)
-                            .toList());
+                            .toList(),
+                    relation.getTable().hasDeclaredKeyName()
+                            ? relation.getTable().getDeclaredKeyName()
+                            : null);
         }
         RelationRecord.View view = relation.getView();
         return new ViewDefinition(
@@ -102,6 +105,9 @@ public final class DefinitionEncoding {
 
     private static void encodeTable(TableDefinition table, RelationRecord.Table.Builder builder) {
         builder.addAllPrimaryKey(table.primaryKey()).setNextColumnId(table.nextColumnId());
+        if (table.declaredKeyName() != null) {
+            builder.setDeclaredKeyName(table.declaredKeyName());
+        }
         table.checks()
                 .forEach(check -> builder.addChecksBuilder()
                         .setName(check.name())

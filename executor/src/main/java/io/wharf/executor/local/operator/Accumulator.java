@@ -204,7 +204,7 @@ abstract sealed class Accumulator {
 
         @Override
         Object computeResult(int groupId) {
-            if (Double.isInfinite(sums[groupId])) {
+            if (!Double.isFinite(sums[groupId])) {
                 throw new FallbackException("a floating-point sum may have overflowed");
             }
             return average ? sums[groupId] / counts[groupId] : sums[groupId];

@@ -1,0 +1,61 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Refuses the uses of a value whose text form would differ from PostgreSQL's. A {@code char(n)} value is stored without
+ * padding, so a cast to {@code bpchar} loses it; a {@code regclass} or similar value is stored as a number.
+ */
+final class TextForms {
+    private static final SqlType UNBOUNDED_CHAR = SqlType.of(TypeKind.CHAR);
+    private static final Set<String> FORMATTING_FUNCTIONS =
+            Set.of("format", "concat", "concat_ws", "octet_length", "array_to_string");
+
+    private boolean hasLostPadding;
+
+    void recordCast(SqlType source, SqlType target) {
+        SqlType sourceElement = getScalarType(source);
+        hasLostPadding |= sourceElement.kind() == TypeKind.CHAR
+                && sourceElement.precision() != SqlType.UNSPECIFIED
+                && getScalarType(target).equals(UNBOUNDED_CHAR);
+    }
+
+    /** Throws 0A000 if the function or operator {@code name} reads an inexact text form of an argument. */
+    void checkArguments(String name, List<SqlType> argumentTypes) {
+        if (FORMATTING_FUNCTIONS.contains(name) || name.contains("json") || name.contains("~")) {
+            argumentTypes.forEach(this::checkType);
+        }
+    }
+
+    /** Throws 0A000 if the text form of {@code source} is inexact and a column of type {@code target} stores it. */
+    void checkAssignment(SqlType source, SqlType target) {
+        SqlType targetElement = getScalarType(target);
+        if (targetElement.equals(UNBOUNDED_CHAR)
+                || (source.kind() == TypeKind.OID && Comparisons.isDirectlyComparable(target, SqlType.TEXT))) {
+            checkType(source);
+        }
+    }
+
+    /** Throws 0A000 if a value of {@code type} may have an inexact text form in this statement. */
+    void checkType(SqlType type) {
+        SqlType scalarType = getScalarType(type);
+        if (hasLostPadding && scalarType.equals(UNBOUNDED_CHAR)) {
+            throw WharfException.createUnsupported("the padding of a char(n) value that is mixed with another length")
+                    .withHint("Cast the expression to text or to char(n).");
+        }
+        String aliasName = CatalogCalls.findAliasName(scalarType);
+        if (aliasName != null) {
+            throw WharfException.createUnsupported("this use of a " + aliasName + " value")
+                    .withHint("Cast the value to text or to oid.");
+        }
+    }
+
+    private static SqlType getScalarType(SqlType type) {
+        return Objects.requireNonNullElse(type.elementType(), type);
+    }
+}
