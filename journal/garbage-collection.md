@@ -64,6 +64,11 @@ lease of a running transaction (72000), or kept garbage. The write is now condit
 Pins turn out not to be needed for correct answers. Object names are never reused, so a reader whose pin lapsed finds a
 file missing and fails with 72000. That is why their expiry may depend on a clock (10 minutes, on the collector's).
 
+At first that timeout also applied after `kill -9`, so the standing pin of a killed node stopped collection for 10 minutes.
+`LongScanTest` kills the owner, and passed only when the files that it waits for had been replaced before the kill. An eviction
+for refused connections is now recorded as the state `crashed`, and that node's pins expire after 10 s. They do not expire at
+once, because a firewall can also refuse connections; such a node registers again and keeps its pins.
+
 ### Checkpoints share chunks, so they need a conditional write
 
 A paused ex-owner can finish a checkpoint that reuses chunks of its previous one after the collector has deleted them. A

@@ -11,8 +11,10 @@ public record NodeRecord(NodeAddress address, long incarnation, State state, boo
         UP,
         /** The node shut down gracefully. */
         STOPPED,
-        /** A watcher found the node dead, paused or unreachable. */
-        EVICTED
+        /** A watcher found the node paused or unreachable. Its process may still have open snapshots. */
+        EVICTED,
+        /** A watcher evicted the node because its port refused connections, so its process has probably exited. */
+        CRASHED
     }
 
     public String getNodeId() {

@@ -102,9 +102,16 @@ public record Topology(
 
     /** Evicts {@code node} and gives its leases to {@code watcher}, unless either incarnation is no longer up. */
     public Topology evictNode(NodeRecord node, NodeRecord watcher) {
-        return isUp(node) && isUp(watcher)
-                ? putNode(node.withState(NodeRecord.State.EVICTED)).transferVacantLeases(watcher)
-                : this;
+        return evictNode(node, watcher, NodeRecord.State.EVICTED);
+    }
+
+    /** Evicts {@code node} as {@link #evictNode} does, and records that its port refuses connections. */
+    public Topology evictCrashedNode(NodeRecord node, NodeRecord watcher) {
+        return evictNode(node, watcher, NodeRecord.State.CRASHED);
+    }
+
+    private Topology evictNode(NodeRecord node, NodeRecord watcher, NodeRecord.State newState) {
+        return isUp(node) && isUp(watcher) ? putNode(node.withState(newState)).transferVacantLeases(watcher) : this;
     }
 
     /** Records a graceful shutdown, and gives the node's leases to its first watcher if it has one. */

@@ -26,6 +26,18 @@ public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final ByteString UNREACHABLE = ByteString.copyFromUtf8("unreachable");
 
+    private enum Failure {
+        CONNECTION_REFUSED("it refuses connections"),
+        RENEWAL_TIMEOUT("it has stopped renewing its leases"),
+        UNREACHABLE_FROM_PEERS("its peers cannot reach it");
+
+        final String description;
+
+        Failure(String description) {
+            this.description = description;
+        }
+    }
+
     /** What this node has observed of one incarnation of another. */
     private static final class Watch {
         long heartbeatSequence;
@@ -85,8 +97,10 @@ public final class FailureDetector {
             watches.keySet().retainAll(ranks.keySet());
         }
         ranks.forEach((node, rank) -> findFailure(node, rank).ifPresent(failure -> {
-            LOG.warn("evicting node {}: {}", node.getNodeId(), failure);
-            membership.updateTopology(current -> current.evictNode(node, self));
+            LOG.warn("evicting node {}: {}", node.getNodeId(), failure.description);
+            membership.updateTopology(current -> failure == Failure.CONNECTION_REFUSED
+                    ? current.evictCrashedNode(node, self)
+                    : current.evictNode(node, self));
             peers.notifyTopologyChange(node);
         }));
     }
@@ -102,11 +116,11 @@ public final class FailureDetector {
         return ranks;
     }
 
-    private Optional<String> findFailure(NodeRecord node, int rank) {
+    private Optional<Failure> findFailure(NodeRecord node, int rank) {
         Watch watch = watches.computeIfAbsent(node, _ -> new Watch(ticker.read()));
         long rankDelayNanos = rank * options.heartbeatInterval().toNanos();
         if (watch.refused && ticker.read() - watch.notRefusedAtNanos >= rankDelayNanos) {
-            return Optional.of("it refuses connections");
+            return Optional.of(Failure.CONNECTION_REFUSED);
         }
         sendPing(node, watch);
         if (ticker.read() - watch.readAtNanos >= options.heartbeatInterval().toNanos()) {
@@ -114,11 +128,11 @@ public final class FailureDetector {
         }
         long timeoutNanos = options.failureTimeout().toNanos() + rankDelayNanos;
         if (watch.readAtNanos - watch.renewedAtNanos >= timeoutNanos) {
-            return Optional.of("it has stopped renewing its leases");
+            return Optional.of(Failure.RENEWAL_TIMEOUT);
         }
         if (watch.readAtNanos - watch.reachedAtNanos >= timeoutNanos) {
             if (watch.confirmedUnreachable) {
-                return Optional.of("its peers cannot reach it");
+                return Optional.of(Failure.UNREACHABLE_FROM_PEERS);
             }
             askWitness(node, watch);
         }

@@ -25,7 +25,7 @@ public final class GarbageCollector {
     /** How long replaced files and log entries stay, and so how long the outcome of a transaction can be looked up. */
     public static final Duration DEFAULT_RETENTION = Duration.ofMinutes(2);
 
-    /** How long the pins of a paused or dead node hold. */
+    /** How long the pins of a paused or unreachable node hold. */
     public static final Duration PIN_TIMEOUT = Duration.ofMinutes(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);

@@ -12,7 +12,10 @@ import java.util.Map;
 
 /** Reads every node's pins, and drops those that have stayed unrenewed for too long on this node's clock. */
 final class PinReader {
-    private record Observation(long sequence, long sinceNanos) {}
+    /** A running node that was wrongly recorded as crashed registers again within this time, if it reaches storage. */
+    private static final Duration CRASHED_NODE_PIN_TIMEOUT = Duration.ofSeconds(10);
+
+    private record Observation(long sequence, boolean crashed, long sinceNanos) {}
 
     private final Catalog catalog;
     private final Ticker ticker;
@@ -31,20 +34,26 @@ final class PinReader {
         for (NodeRecord node : catalog.readTopology().nodes().values()) {
             if (node.state() != NodeRecord.State.STOPPED) {
                 long readStartNanos = ticker.read();
+                boolean crashed = node.state() == NodeRecord.State.CRASHED;
+                Duration timeout = crashed ? CRASHED_NODE_PIN_TIMEOUT : pinTimeout;
                 catalog.findPins(node.getNodeId())
                         .filter(pins -> readStartNanos
-                                        - observePins(node.getNodeId(), pins).sinceNanos()
-                                < pinTimeout.toNanos())
+                                        - observePins(node.getNodeId(), pins, crashed)
+                                                .sinceNanos()
+                                < timeout.toNanos())
                         .ifPresent(livePins::add);
             }
         }
         return livePins;
     }
 
-    private Observation observePins(String nodeId, NodePins pins) {
+    private Observation observePins(String nodeId, NodePins pins, boolean crashed) {
         return observations.merge(
                 nodeId,
-                new Observation(pins.sequence(), ticker.read()),
-                (previous, current) -> previous.sequence() == current.sequence() ? previous : current);
+                new Observation(pins.sequence(), crashed, ticker.read()),
+                (previous, current) ->
+                        previous.sequence() == current.sequence() && previous.crashed() == current.crashed()
+                                ? previous
+                                : current);
     }
 }

@@ -1,0 +1,75 @@
+package io.wharf.maintenance.collection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodePins;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.store.InMemoryObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PinReaderTest {
+    private static final NodePins PINS = new NodePins(1, Map.of("id", new NodePins.DatabasePins(5, List.of(3L))));
+
+    private final Catalog catalog = new Catalog(new InMemoryObjectStore());
+    private final NodeRecord node = registerNode("ingest-0");
+    private final NodeRecord watcher = registerNode("ingest-1");
+    private long nowNanos;
+    private final PinReader reader = new PinReader(
+            catalog,
+            new Ticker() {
+                @Override
+                public long read() {
+                    return nowNanos;
+                }
+            },
+            GarbageCollector.PIN_TIMEOUT);
+
+    @BeforeEach
+    void publishPins() {
+        catalog.writePins(node.getNodeId(), PINS);
+        assertThat(reader.readPins()).containsExactly(PINS);
+    }
+
+    @Test
+    void keepsThePinsOfAnEvictedNodeUntilThePinTimeout() {
+        catalog.updateTopology(topology -> topology.evictNode(node, watcher));
+        assertThat(readPinsAfter(GarbageCollector.PIN_TIMEOUT.minusSeconds(1))).containsExactly(PINS);
+        assertThat(readPinsAfter(Duration.ofSeconds(1))).isEmpty();
+    }
+
+    @Test
+    void dropsThePinsOfACrashedNodeTenSecondsAfterObservingTheCrash() {
+        catalog.updateTopology(topology -> topology.evictCrashedNode(node, watcher));
+        assertThat(readPinsAfter(Duration.ofSeconds(20))).containsExactly(PINS);
+        assertThat(readPinsAfter(Duration.ofSeconds(9))).containsExactly(PINS);
+        assertThat(readPinsAfter(Duration.ofSeconds(1))).isEmpty();
+    }
+
+    @Test
+    void keepsThePinsOfANodeThatRegistersAgain() {
+        catalog.updateTopology(topology -> topology.evictCrashedNode(node, watcher));
+        assertThat(reader.readPins()).containsExactly(PINS);
+        catalog.updateTopology(topology -> topology.registerNode(node.address()));
+        assertThat(readPinsAfter(Duration.ofMinutes(1))).containsExactly(PINS);
+    }
+
+    private List<NodePins> readPinsAfter(Duration delay) {
+        nowNanos += delay.toNanos();
+        return reader.readPins();
+    }
+
+    private NodeRecord registerNode(String nodeId) {
+        NodeAddress address = new NodeAddress(nodeId, "ingest", "127.0.0.1", 1, 2);
+        return Objects.requireNonNull(catalog.updateTopology(topology -> topology.registerNode(address))
+                .nodes()
+                .get(nodeId));
+    }
+}
