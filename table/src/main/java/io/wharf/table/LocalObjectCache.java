@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.WriteBack;
 import io.wharf.table.key.KeyIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -116,6 +117,7 @@ final class LocalObjectCache {
                 loader.writeFile(entry.path);
                 accountEntry(entry, Files.size(entry.path));
                 entry.loaded = true;
+                WriteBack.scheduleFile(entry.path);
             }
         } catch (IOException exception) {
             throw createIoError(entry.path, exception);

@@ -1,0 +1,49 @@
+package io.wharf.common;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes new cache files to disk in small steps, in the background. They need no durability, but the kernel would
+ * otherwise write gigabytes of them at once, which stalls the syncs of a storage node on the same disk. See
+ * journal/write-back.md.
+ */
+public final class WriteBack {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteBack.class);
+
+    /** A sync of another file waits for at most one step. */
+    private static final long STEP_BYTES = 1 << 20;
+
+    private static final Executor EXECUTOR = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("write-back").daemon().factory());
+
+    private WriteBack() {}
+
+    /** Queues the complete file at {@code path}. The caller may delete it at any time. */
+    public static void scheduleFile(Path path) {
+        EXECUTOR.execute(() -> writeFile(path));
+    }
+
+    private static void writeFile(Path path) {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                Arena arena = Arena.ofConfined()) {
+            // A mapping is the only way in which Java syncs a part of a file.
+            MemorySegment mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size(), arena);
+            for (long offset = 0; offset < mapping.byteSize(); offset += STEP_BYTES) {
+                mapping.asSlice(offset, Math.min(STEP_BYTES, mapping.byteSize() - offset))
+                        .force();
+            }
+        } catch (IOException | UncheckedIOException exception) {
+            LOGGER.debug("Cannot write back cache file {}", path, exception);
+        }
+    }
+}
