@@ -241,7 +241,10 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g ${wharf.extraTestArguments}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- The slowest packages (simulation, process) come first, so that parallel forks finish together. -->
+          <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
+            <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <wharf.home>${maven.multiModuleProjectDirectory}</wharf.home>
           </systemPropertyVariables>
         </configuration>

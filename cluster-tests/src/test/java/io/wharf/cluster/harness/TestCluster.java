@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.local.ClusterLayout;
 import io.wharf.server.local.LocalNode;
+import io.wharf.store.PortRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

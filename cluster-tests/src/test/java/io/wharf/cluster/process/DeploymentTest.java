@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.wharf.cluster.harness.PortRange;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.server.config.PrivateFiles;
+import io.wharf.store.PortRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;

@@ -3,13 +3,13 @@ package io.wharf.store.node;
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.common.rpc.RpcTransport;
+import io.wharf.store.PortRange;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;
 import io.wharf.store.replica.ReplicaTasks.Settings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +24,7 @@ public final class LocalStorageCluster implements AutoCloseable {
             new Settings(Duration.ofSeconds(2), Duration.ofMillis(300), Duration.ofMillis(300), false);
 
     private final Path directory;
+    private final PortRange ports = PortRange.reservePorts();
     private final RpcTransport transport = new RpcTransport("storage-test", 1, "secret");
     private final List<InetSocketAddress> addresses = new ArrayList<>();
     private final Map<Integer, StorageNode> nodes = new HashMap<>();
@@ -31,14 +32,11 @@ public final class LocalStorageCluster implements AutoCloseable {
 
     public LocalStorageCluster(Path directory, int nodeCount) throws IOException {
         this.directory = directory;
-        List<ServerSocket> sockets = new ArrayList<>();
         for (int node = 0; node < nodeCount; node++) {
-            sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            addresses.add((InetSocketAddress) sockets.getLast().getLocalSocketAddress());
+            addresses.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort() + 1 + node));
         }
         IntStream.range(0, nodeCount).forEach(node -> StorageNode.formatDirectory(getConfig(node)));
         for (int node = 0; node < nodeCount; node++) {
-            sockets.get(node).close();
             startNode(getConfig(node));
         }
         IntStream.range(0, nodeCount).forEach(this::awaitUp);
@@ -80,5 +78,6 @@ public final class LocalStorageCluster implements AutoCloseable {
         clients.forEach(ReplicatedObjectStore::close);
         nodes.values().forEach(StorageNode::close);
         transport.close();
+        ports.close();
     }
 }

@@ -1,18 +1,19 @@
-package io.wharf.cluster.harness;
+package io.wharf.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Optional;
 
 /**
- * Consecutive loopback ports for one cluster. They lie below the ephemeral range, so that no outgoing connection takes
- * the port of a stopped node. Listening on the base port, which no node uses, keeps concurrent test runs apart.
+ * Consecutive loopback ports for one cluster. They lie below the ephemeral range, so that no other socket takes the
+ * port of a stopped node. Listening on the base port, which no node uses, keeps concurrent tests apart.
  */
 public record PortRange(ServerSocket reservation) implements AutoCloseable {
     private static final int FIRST_BASE_PORT = 23_200;
-    private static final int LAST_BASE_PORT = 23_960;
+    private static final int LAST_BASE_PORT = 25_960;
     private static final int PORT_COUNT = 40;
 
     public static PortRange reservePorts() throws IOException {
@@ -33,8 +34,12 @@ public record PortRange(ServerSocket reservation) implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
-        reservation.close();
+    public void close() {
+        try {
+            reservation.close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private static boolean areFree(int firstPort, int endPort) throws IOException {
