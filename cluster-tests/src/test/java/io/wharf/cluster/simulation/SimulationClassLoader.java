@@ -31,11 +31,18 @@ final class SimulationClassLoader extends ClassLoader implements Predicate<Stack
     private static final String JDK_REPLACEMENT = Type.getInternalName(SimulatedJdk.class);
 
     private static final Map<String, String> REPLACED_CLASSES = Map.of(
-            "io/wharf/common/rpc/RpcTransport", Type.getInternalName(SimulatedNetwork.Transport.class),
-            "io/wharf/common/rpc/RpcServer", Type.getInternalName(SimulatedNetwork.Server.class),
-            "io/wharf/common/rpc/RpcClient", Type.getInternalName(SimulatedNetwork.Client.class),
-            "io/wharf/common/rpc/RpcConnection", Type.getInternalName(SimulatedNetwork.Connection.class),
-            "io/wharf/duckdb/ParquetFiles", Type.getInternalName(SimulatedParquetFiles.class));
+            "io/wharf/common/rpc/RpcTransport",
+            Type.getInternalName(SimulatedNetwork.Transport.class),
+            "io/wharf/common/rpc/RpcServer",
+            Type.getInternalName(SimulatedNetwork.Server.class),
+            "io/wharf/common/rpc/RpcClient",
+            Type.getInternalName(SimulatedNetwork.Client.class),
+            "io/wharf/common/rpc/RpcConnection",
+            Type.getInternalName(SimulatedNetwork.Connection.class),
+            "io/wharf/common/WriteBack",
+            Type.getInternalName(SimulatedWriteBack.class),
+            "io/wharf/duckdb/ParquetFiles",
+            Type.getInternalName(SimulatedParquetFiles.class));
 
     private static final Set<String> REPLACED_SIGNATURES = Arrays.stream(SimulatedJdk.class.getDeclaredMethods())
             .filter(method -> Modifier.isPublic(method.getModifiers()))
