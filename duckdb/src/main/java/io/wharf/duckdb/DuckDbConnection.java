@@ -26,6 +26,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,13 +70,7 @@ public final class DuckDbConnection implements AutoCloseable {
      * or closes it before the next statement.
      */
     public RowStream query(String sql, List<SqlType> types, byte[]... blobParameters) {
-        startStatement();
-        QueryResult result = new QueryResult(types, threads);
-        threads.runBlocking(() -> {
-            executePrepared(sql, blobParameters, PENDING_PREPARED_STREAMING, result);
-            result.startReading();
-        });
-        openResult = result;
+        QueryResult result = startQuery(sql, types, blobParameters, QueryResult::fetchBatches);
         return new RowStream() {
             @Override
             public @Nullable RowBatch readBatch() {
@@ -89,10 +84,30 @@ public final class DuckDbConnection implements AutoCloseable {
         };
     }
 
+    /**
+     * Like {@link #query}, for rows that go to a {@link DuckDbRelation} of {@code types} without being copied. Closing the
+     * source closes this connection.
+     */
+    public ChunkSource queryChunks(String sql, List<SqlType> types) {
+        QueryResult result = startQuery(sql, types, new byte[0][], _ -> {});
+        return new ChunkSource() {
+            @Override
+            public boolean fillChunk(OutputChunk chunk) {
+                return result.fetchChunk(chunk::referenceChunk);
+            }
+
+            @Override
+            public void close() {
+                DuckDbConnection.this.close();
+            }
+        };
+    }
+
     /** Appends rows to the table named {@code table}, whose columns are those of {@code rows}. */
     public void appendRows(String table, RowBatch rows) {
         List<SqlType> types = rows.columns().stream().map(ColumnVector::getType).toList();
-        try (DuckDbRelation relation = new DuckDbRelation(types, rows.rowCount(), () -> RowStream.of(List.of(rows)))) {
+        try (DuckDbRelation relation =
+                new DuckDbRelation(types, rows.rowCount(), () -> new BatchSource(RowStream.of(List.of(rows))))) {
             execute("INSERT INTO " + DuckDbTypes.quoteIdentifier(table) + " SELECT * FROM " + relation.getSql());
         }
     }
@@ -142,6 +157,19 @@ public final class DuckDbConnection implements AutoCloseable {
 
     long getHandle() {
         return handle;
+    }
+
+    private QueryResult startQuery(
+            String sql, List<SqlType> types, byte[][] blobParameters, Consumer<QueryResult> prefetch) {
+        startStatement();
+        QueryResult result = new QueryResult(types, threads);
+        threads.runBlocking(() -> {
+            executePrepared(sql, blobParameters, PENDING_PREPARED_STREAMING, result);
+            result.checkColumnTypes();
+            prefetch.accept(result);
+        });
+        openResult = result;
+        return result;
     }
 
     private void startStatement() {

@@ -77,7 +77,7 @@ public final class DuckDbInstance implements AutoCloseable {
     public DuckDbRelation registerRelation(List<SqlType> types, List<RowBatch> batches) {
         List<RowBatch> copy = List.copyOf(batches);
         return new DuckDbRelation(
-                types, copy.stream().mapToLong(RowBatch::rowCount).sum(), () -> RowStream.of(copy));
+                types, copy.stream().mapToLong(RowBatch::rowCount).sum(), () -> new BatchSource(RowStream.of(copy)));
     }
 
     /** Closes the instance. DuckDB frees its memory when the last connection is closed too. */

@@ -5,10 +5,7 @@ import static io.wharf.duckdb.NativeFunction.BIND_GET_PARAMETER;
 import static io.wharf.duckdb.NativeFunction.BIND_SET_BIND_DATA;
 import static io.wharf.duckdb.NativeFunction.BIND_SET_CARDINALITY;
 import static io.wharf.duckdb.NativeFunction.BIND_SET_ERROR;
-import static io.wharf.duckdb.NativeFunction.CHUNK_CAPACITY;
 import static io.wharf.duckdb.NativeFunction.CREATE_TABLE_FUNCTION;
-import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_GET_VECTOR;
-import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_SET_SIZE;
 import static io.wharf.duckdb.NativeFunction.DESTROY_TABLE_FUNCTION;
 import static io.wharf.duckdb.NativeFunction.DESTROY_VALUE;
 import static io.wharf.duckdb.NativeFunction.FUNCTION_GET_INIT_DATA;
@@ -32,63 +29,21 @@ import static io.wharf.duckdb.NativeFunction.isError;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
-import io.wharf.data.vector.RowBatch;
-import io.wharf.data.vector.RowStream;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Rows on the Java heap that queries scan through a table function. Close it after the last such query has ended. */
+/** Rows that queries scan through a table function. Close it after the last such query has ended. */
 public final class DuckDbRelation implements AutoCloseable {
     /** The row count of a stream. */
     static final long UNKNOWN_ROW_COUNT = -1;
 
-    private record Slice(RowBatch batch, int start, int count) {}
-
     /** One scan, which DuckDB's workers share. */
-    private static final class Scan {
-        private final List<SqlType> types;
-        private final long[] columnIndexes;
-        private final RowStream rows;
-        private @Nullable RowBatch batch = new RowBatch(List.of(), 0);
-        private int position;
-
-        Scan(List<SqlType> types, long[] columnIndexes, RowStream rows) {
-            this.types = types;
-            this.columnIndexes = columnIndexes;
-            this.rows = rows;
-        }
-
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Scan(List<SqlType> types, long[] columnIndexes, ChunkSource source) {
         void fillChunk(long chunk) {
-            Slice slice = takeSlice();
-            for (int outputIndex = 0; slice != null && outputIndex < columnIndexes.length; outputIndex++) {
-                long columnIndex = columnIndexes[outputIndex];
-                // A query that needs only the row count may request a column that does not exist.
-                if (columnIndex >= 0 && columnIndex < types.size()) {
-                    VectorWriter.writeVector(
-                            DATA_CHUNK_GET_VECTOR.call(chunk, outputIndex),
-                            types.get((int) columnIndex),
-                            slice.batch().getColumn((int) columnIndex),
-                            slice.start(),
-                            slice.count());
-                }
-            }
-            DATA_CHUNK_SET_SIZE.call(chunk, slice == null ? 0 : slice.count());
-        }
-
-        private synchronized @Nullable Slice takeSlice() {
-            while (batch != null && position == batch.rowCount()) {
-                batch = rows.readBatch();
-                position = 0;
-            }
-            if (batch == null) {
-                return null;
-            }
-            Slice slice = new Slice(batch, position, Math.min(CHUNK_CAPACITY, batch.rowCount() - position));
-            position += slice.count();
-            return slice;
+            source.fillChunk(new OutputChunk(chunk, types, columnIndexes));
         }
     }
 
@@ -97,7 +52,9 @@ public final class DuckDbRelation implements AutoCloseable {
     private static final HandleTable<DuckDbRelation> RELATIONS = new HandleTable<>();
     private static final HandleTable<Scan> SCANS = new HandleTable<>();
     private static final long DESTROY_SCAN_CALLBACK = NativeLibrary.exportCallback((scan, _, _) -> {
+        ChunkSource source = SCANS.getEntry(scan).source;
         SCANS.removeEntry(scan);
+        source.close();
         return 0;
     });
     private static final long BIND_CALLBACK = NativeLibrary.exportCallback(
@@ -112,11 +69,11 @@ public final class DuckDbRelation implements AutoCloseable {
 
     private final List<SqlType> types;
     private final long rowCount;
-    private final Supplier<RowStream> openRows;
+    private final Supplier<ChunkSource> openRows;
     private final long handle;
 
-    /** @param openRows called once for each scan; the relation does not close the streams */
-    DuckDbRelation(List<SqlType> types, long rowCount, Supplier<RowStream> openRows) {
+    /** @param openRows called once for each scan; it returns a thread-safe source, which the end of the scan closes */
+    public DuckDbRelation(List<SqlType> types, long rowCount, Supplier<ChunkSource> openRows) {
         this.types = List.copyOf(types);
         this.rowCount = rowCount;
         this.openRows = openRows;

@@ -50,7 +50,8 @@ public final class ParquetFiles {
     /** Writes {@code rows} in order, and closes the stream. An exception from the stream reaches the caller. */
     public void writeFile(Path file, List<String> columnNames, List<SqlType> types, RowStream rows) {
         try (rows;
-                DuckDbRelation relation = new DuckDbRelation(types, DuckDbRelation.UNKNOWN_ROW_COUNT, () -> rows);
+                DuckDbRelation relation =
+                        new DuckDbRelation(types, DuckDbRelation.UNKNOWN_ROW_COUNT, () -> new BatchSource(rows));
                 DuckDbConnection connection = instance.connect()) {
             String columns = formatColumns(
                     types.size(),

@@ -21,6 +21,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +54,8 @@ final class QueryResult implements RowStream {
         }
     }
 
-    /** Checks the column types, which guards the memory accesses of {@link VectorReader}, and fetches the first rows. */
-    void startReading() {
+    /** Guards the memory accesses of {@link VectorReader}. */
+    void checkColumnTypes() {
         long columnCount = COLUMN_COUNT.call(result.address());
         for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
             SqlType type = types.get(columnIndex);
@@ -67,7 +68,6 @@ final class QueryResult implements RowStream {
                                 + DuckDbTypes.formatType(type));
             }
         }
-        fetchBatches();
     }
 
     @Override
@@ -88,32 +88,36 @@ final class QueryResult implements RowStream {
         return destroyed;
     }
 
-    private void fetchBatches() {
+    void fetchBatches() {
+        long sizeBytes = 0;
+        while (fetched.size() < CHUNKS_PER_FETCH
+                && sizeBytes < BYTES_PER_FETCH
+                && fetchChunk(chunk -> fetched.add(VectorReader.readChunk(chunk, types)))) {
+            sizeBytes += fetched.getLast().getSizeBytes();
+        }
+    }
+
+    /** Passes the next {@code duckdb_data_chunk} to {@code consumer}, or returns false. A failure closes the result. */
+    boolean fetchChunk(LongConsumer consumer) {
         try {
-            long sizeBytes = 0;
-            while (fetched.size() < CHUNKS_PER_FETCH && sizeBytes < BYTES_PER_FETCH && fetchBatch()) {
-                sizeBytes += fetched.getLast().getSizeBytes();
+            long chunk = (long) FETCH_CHUNK.invokeExact(result);
+            if (chunk == 0) {
+                long message = RESULT_ERROR.call(result.address());
+                if (message != 0) {
+                    throw DuckDbErrors.convertError(message);
+                }
+                destroyResult();
+                return false;
+            }
+            try {
+                consumer.accept(chunk);
+                return true;
+            } finally {
+                DESTROY_DATA_CHUNK.destroyHandle(chunk);
             }
         } catch (Throwable failure) {
             close();
             throw NativeLibrary.convertFailure(failure);
-        }
-    }
-
-    private boolean fetchBatch() throws Throwable {
-        long chunk = (long) FETCH_CHUNK.invokeExact(result);
-        if (chunk == 0) {
-            long message = RESULT_ERROR.call(result.address());
-            if (message != 0) {
-                throw DuckDbErrors.convertError(message);
-            }
-            destroyResult();
-            return false;
-        }
-        try {
-            return fetched.add(VectorReader.readChunk(chunk, types));
-        } finally {
-            DESTROY_DATA_CHUNK.destroyHandle(chunk);
         }
     }
 

@@ -4,6 +4,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowStream;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node's bounded local cache of data files. A file that storage no longer has is error 72000. */
 public interface DataFileCache {
@@ -14,6 +15,21 @@ public interface DataFileCache {
         @Override
         void close();
     }
+
+    /** Room for some files, which are not evicted once they are loaded, until this is closed. */
+    interface Reservation extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /**
+     * Reserves room for {@code files}, without downloading them. Returns null if that would raise the size of all reserved
+     * and open files above {@code maxCapacityFraction} of the cache, or if too many bytes are waiting for their download.
+     */
+    @Nullable
+    Reservation tryReserveFiles(List<DataFile> files, double maxCapacityFraction);
+
+    boolean isCached(DataFile file);
 
     /** Returns the local copy, after a download if necessary. */
     LocalFile openFile(DataFile file);

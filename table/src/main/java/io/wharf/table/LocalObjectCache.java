@@ -25,11 +25,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Immutable objects on local disk, by key. Above its capacity the cache evicts unpinned objects in CLOCK order, so that
- * using a mapped key index takes no lock. Pinned objects may exceed the capacity. It starts empty.
+ * using a mapped key index takes no lock. A download counts from before it starts. Only pinned objects can exceed
+ * the capacity. It starts empty.
  */
 final class LocalObjectCache {
     /** Keeps the number of memory mappings well below Linux's default limit of 65,530 for a process. */
     private static final int MAX_ENTRY_COUNT = 30_000;
+
+    /** About a second of downloads. Beyond it, {@link #tryPinObjects} fails, which bounds the queue at the store. */
+    private static final long MAX_PENDING_BYTES = 512 << 20;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalObjectCache.class);
 
@@ -45,6 +49,10 @@ final class LocalObjectCache {
     private final Map<String, Entry> entries = new HashMap<>();
     private final ArrayDeque<Entry> evictionQueue = new ArrayDeque<>();
     private long sizeBytes;
+    private long pinnedBytes;
+    private int pinnedCount;
+    /** The expected size of the pinned objects that are not loaded yet. */
+    private long pendingBytes;
 
     LocalObjectCache(Path directory, long capacityBytes) {
         this.directory = directory;
@@ -61,50 +69,102 @@ final class LocalObjectCache {
      * of the cache and throws 53100.
      */
     Pin openObject(String key, Loader loader) {
-        Pin pin = new Pin(pinEntry(key));
+        return openObject(key, 0, loader);
+    }
+
+    private Pin openObject(String key, long expectedSizeBytes, Loader loader) {
+        Pin pin = pinObject(key, expectedSizeBytes);
         try {
             loadEntry(pin.entry, loader);
             return pin;
         } catch (RuntimeException exception) {
             pin.close();
             if (isDiskFull(exception)) {
-                removeExcessEntries(getSizeBytes() / 2).forEach(LocalObjectCache::deleteFile);
+                evictObjects(getSizeBytes() / 2);
             }
             throw exception;
         }
     }
 
     /** Like {@link #openObject}, for a loader that may run twice. It does if the disk was full. */
-    Pin downloadObject(String key, Loader loader) {
+    Pin downloadObject(String key, long objectSizeBytes, Loader loader) {
         try {
-            return openObject(key, loader);
+            return openObject(key, objectSizeBytes, loader);
         } catch (WharfException exception) {
             if (!isDiskFull(exception)) {
                 throw exception;
             }
-            return openObject(key, loader);
+            return openObject(key, objectSizeBytes, loader);
         }
+    }
+
+    /** Pins objects without loading them. See {@link DataFileCache#tryReserveFiles}. */
+    synchronized @Nullable List<Pin> tryPinObjects(Map<String, Long> sizesByKey, double maxCapacityFraction) {
+        long unpinnedBytes = 0;
+        long absentBytes = 0;
+        int unpinnedCount = 0;
+        for (Map.Entry<String, Long> object : sizesByKey.entrySet()) {
+            Entry entry = entries.get(object.getKey());
+            if (entry == null || entry.pinCount == 0) {
+                unpinnedCount++;
+                unpinnedBytes += object.getValue();
+                absentBytes += entry == null ? object.getValue() : 0;
+            }
+        }
+        boolean exceedsCapacity = (double) (pinnedBytes + unpinnedBytes) > (double) capacityBytes * maxCapacityFraction
+                || pinnedCount + unpinnedCount > MAX_ENTRY_COUNT * maxCapacityFraction;
+        if ((unpinnedCount > 0 && exceedsCapacity)
+                || (absentBytes > 0 && pendingBytes + absentBytes > MAX_PENDING_BYTES)) {
+            return null;
+        }
+        return sizesByKey.entrySet().stream()
+                .map(object -> pinObject(object.getKey(), object.getValue()))
+                .toList();
+    }
+
+    synchronized boolean isLoaded(String key) {
+        Entry entry = entries.get(key);
+        return entry != null && entry.loaded;
     }
 
     synchronized @Nullable Entry findEntry(String key) {
         return entries.get(key);
     }
 
+    /** Returns the size of the loaded objects. */
     synchronized long getSizeBytes() {
-        return sizeBytes;
+        return sizeBytes - pendingBytes;
     }
 
-    private synchronized Entry pinEntry(String key) {
+    private synchronized Pin pinObject(String key, long expectedSizeBytes) {
         Entry entry = entries.get(key);
         if (entry == null) {
             // A new name for each load: an evicted copy is deleted outside the lock, perhaps after the next load.
             entry = new Entry(key, directory.resolve(UUID.randomUUID().toString()));
             entries.put(key, entry);
-            evictionQueue.addLast(entry);
+            entry.sizeBytes = expectedSizeBytes;
+            sizeBytes += expectedSizeBytes;
+            pendingBytes += expectedSizeBytes;
         }
-        entry.pinCount++;
+        if (entry.pinCount++ == 0) {
+            pinnedBytes += entry.sizeBytes;
+            pinnedCount++;
+        }
         entry.referenced = true;
-        return entry;
+        return new Pin(entry);
+    }
+
+    private synchronized void unpinEntry(Entry entry) {
+        if (--entry.pinCount > 0) {
+            return;
+        }
+        pinnedBytes -= entry.sizeBytes;
+        pinnedCount--;
+        if (!entry.loaded) {
+            entries.remove(entry.key);
+            sizeBytes -= entry.sizeBytes;
+            pendingBytes -= entry.sizeBytes;
+        }
     }
 
     private void loadEntry(Entry entry, Loader loader) {
@@ -114,9 +174,9 @@ final class LocalObjectCache {
         entry.lock.lock();
         try {
             if (!entry.loaded) {
+                evictObjects(capacityBytes);
                 loader.writeFile(entry.path);
-                accountEntry(entry, Files.size(entry.path));
-                entry.loaded = true;
+                markLoaded(entry, Files.size(entry.path));
                 WriteBack.scheduleFile(entry.path);
             }
         } catch (IOException exception) {
@@ -129,12 +189,20 @@ final class LocalObjectCache {
             }
             entry.lock.unlock();
         }
-        removeExcessEntries(capacityBytes).forEach(LocalObjectCache::deleteFile);
+        evictObjects(capacityBytes);
     }
 
-    private synchronized void accountEntry(Entry entry, long fileSizeBytes) {
+    private synchronized void markLoaded(Entry entry, long fileSizeBytes) {
+        pendingBytes -= entry.sizeBytes;
+        sizeBytes += fileSizeBytes - entry.sizeBytes;
+        pinnedBytes += fileSizeBytes - entry.sizeBytes;
         entry.sizeBytes = fileSizeBytes;
-        sizeBytes += fileSizeBytes;
+        entry.loaded = true;
+        evictionQueue.addLast(entry);
+    }
+
+    private void evictObjects(long maxSizeBytes) {
+        removeExcessEntries(maxSizeBytes).forEach(LocalObjectCache::deleteFile);
     }
 
     /** Returns the files of the removed entries. */
@@ -245,8 +313,10 @@ final class LocalObjectCache {
         @Override
         public void close() {
             synchronized (LocalObjectCache.this) {
-                entry.pinCount -= closed ? 0 : 1;
-                closed = true;
+                if (!closed) {
+                    closed = true;
+                    unpinEntry(entry);
+                }
             }
         }
     }

@@ -5,7 +5,9 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads data files from a node's object cache. */
@@ -18,6 +20,19 @@ final class ParquetFileCache implements DataFileCache {
 
     static List<String> listColumnNames(List<ColumnDefinition> columns) {
         return columns.stream().map(column -> "c" + column.id()).toList();
+    }
+
+    @Override
+    public @Nullable Reservation tryReserveFiles(List<DataFile> files, double maxCapacityFraction) {
+        Map<String, Long> sizesByKey = new HashMap<>();
+        files.forEach(file -> sizesByKey.put(file.getObjectKey(), file.getSizeBytes()));
+        List<LocalObjectCache.Pin> pins = storage.getObjectCache().tryPinObjects(sizesByKey, maxCapacityFraction);
+        return pins == null ? null : () -> pins.forEach(LocalObjectCache.Pin::close);
+    }
+
+    @Override
+    public boolean isCached(DataFile file) {
+        return storage.getObjectCache().isLoaded(file.getObjectKey());
     }
 
     @Override

@@ -130,7 +130,8 @@ public final class TableStorage implements AutoCloseable {
     }
 
     LocalObjectCache.Pin openObject(ObjectReference object) {
-        return objectCache.downloadObject(object.getKey(), path -> transfers.downloadFile(object, path));
+        return objectCache.downloadObject(
+                object.getKey(), object.getSizeBytes(), path -> transfers.downloadFile(object, path));
     }
 
     /** Creates an object in the cache with {@code loader}, and uploads it. */

@@ -24,7 +24,7 @@ class LocalObjectCacheTest {
     void evictsObjectsWhenTheDiskIsFull() {
         LocalObjectCache cache = new LocalObjectCache(directory, Long.MAX_VALUE);
         for (int index = 0; index < 10; index++) {
-            try (LocalObjectCache.Pin pin = cache.downloadObject("object " + index, this::writeObject)) {
+            try (LocalObjectCache.Pin pin = cache.downloadObject("object " + index, 0, this::writeObject)) {
                 assertThat(pin.getPath()).hasContent("content");
             }
         }
@@ -33,9 +33,9 @@ class LocalObjectCacheTest {
     @Test
     void reportsAFullDiskAndKeepsPinnedObjects() {
         LocalObjectCache cache = new LocalObjectCache(directory, Long.MAX_VALUE);
-        try (LocalObjectCache.Pin first = cache.downloadObject("first", this::writeObject);
-                LocalObjectCache.Pin second = cache.downloadObject("second", this::writeObject)) {
-            assertThatThrownBy(() -> cache.downloadObject("third", this::writeObject))
+        try (LocalObjectCache.Pin first = cache.downloadObject("first", 0, this::writeObject);
+                LocalObjectCache.Pin second = cache.downloadObject("second", 0, this::writeObject)) {
+            assertThatThrownBy(() -> cache.downloadObject("third", 0, this::writeObject))
                     .isInstanceOfSatisfying(
                             WharfException.class,
                             error -> assertThat(error.getSqlState()).isEqualTo(SqlState.DISK_FULL));

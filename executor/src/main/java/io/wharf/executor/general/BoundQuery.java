@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import io.wharf.common.Cancellation;
 import io.wharf.data.SessionContext;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -21,11 +22,14 @@ import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** A plan with its parameters substituted, its input relations read and the segments of its scans selected. */
 final class BoundQuery {
@@ -35,12 +39,17 @@ final class BoundQuery {
     private final SessionContext session;
     private final IdentityHashMap<Plan.TableScan, List<Segment>> segmentsByScan = new IdentityHashMap<>();
     private final Map<String, List<RowBatch>> inputsByName = new HashMap<>();
-    private final List<String> scanDescriptions = new ArrayList<>();
+    private final List<Plan.TableScan> scans = new ArrayList<>();
+    private final Set<Plan.TableScan> streamedScans = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final DatabaseSnapshot snapshot;
+    private final Cancellation cancellation;
     private double rowCount;
     private boolean callsSleep;
 
     BoundQuery(Plan preparedPlan, ExecutionContext context) {
         session = context.session();
+        snapshot = context.snapshot();
+        cancellation = context.cancellation();
         plan = new ConstantFolder(context.parameters(), session).foldPlan(preparedPlan);
         ScanConditions conditions = new ScanConditions(plan);
         Plans.forEachNode(plan, node -> {
@@ -51,7 +60,7 @@ final class BoundQuery {
                                 && call.function().name().equals("pg_sleep"));
             }
             switch (node) {
-                case Plan.TableScan scan -> selectSegments(scan, conditions.getCondition(scan), context.snapshot());
+                case Plan.TableScan scan -> selectSegments(scan, conditions.getCondition(scan));
                 case Plan.InputRelation input ->
                     inputsByName
                             .computeIfAbsent(input.name(), context.inputs())
@@ -86,25 +95,43 @@ final class BoundQuery {
                                 || node instanceof Plan.DistinctOn);
     }
 
-    List<String> describeScans() {
-        return scanDescriptions;
+    /** Reserves the files of as many scans as the cache has room for, smallest first. The other scans are streamed. */
+    void reserveFiles(LocalFiles files) {
+        for (Plan.TableScan scan :
+                scans.stream().sorted(Comparator.comparingLong(this::countRows)).toList()) {
+            List<DataFile> dataFiles = getSegments(scan).stream()
+                    .map(Segment::data)
+                    .filter(DataFile.class::isInstance)
+                    .map(DataFile.class::cast)
+                    .toList();
+            if (!files.tryReserveFiles(dataFiles)) {
+                streamedScans.add(scan);
+            }
+        }
     }
 
-    List<DataFile> listFiles() {
-        return segmentsByScan.values().stream()
-                .flatMap(List::stream)
-                .map(Segment::data)
-                .filter(DataFile.class::isInstance)
-                .map(DataFile.class::cast)
+    boolean hasStreamedScan() {
+        return !streamedScans.isEmpty();
+    }
+
+    List<String> describeScans() {
+        return scans.stream()
+                .map(scan -> "Scan on " + scan.table().name() + ": "
+                        + getSegments(scan).size() + " of "
+                        + snapshot.getTable(scan.table().id()).getSegments().size() + " segments, " + countRows(scan)
+                        + " rows" + (streamedScans.contains(scan) ? ", streamed" : ""))
                 .toList();
     }
 
-    String printSql(QueryResources resources, LocalFiles files) {
+    /** @param fileLane the lane that decodes the files of streamed scans */
+    String printSql(QueryResources resources, LocalFiles files, Lane fileLane) {
         PrintTarget target = new PrintTarget() {
             @Override
             public String printScan(Plan.TableScan scan, List<Symbol> symbols) {
-                return new ScanPrinter(scan, symbols, resources, files::getPath)
-                        .printSegments(Objects.requireNonNull(segmentsByScan.get(scan)));
+                ScanPrinter printer = new ScanPrinter(scan, symbols, resources);
+                return streamedScans.contains(scan)
+                        ? printer.printStreamedSegments(getSegments(scan), files.getCache(), fileLane, cancellation)
+                        : printer.printSegments(getSegments(scan), files::getPath);
             }
 
             @Override
@@ -132,15 +159,20 @@ final class BoundQuery {
         return PlanPrinter.printPlan(plan, target, session.getTimeZone());
     }
 
-    private void selectSegments(Plan.TableScan scan, Expression condition, DatabaseSnapshot snapshot) {
+    private void selectSegments(Plan.TableScan scan, Expression condition) {
         List<Segment> allSegments = snapshot.getTable(scan.table().id()).getSegments();
-        List<Segment> segments = FilePruner.selectSegments(scan, condition, session.getTimeZone(), allSegments);
-        long scanRowCount = segments.stream()
+        segmentsByScan.put(scan, FilePruner.selectSegments(scan, condition, session.getTimeZone(), allSegments));
+        scans.add(scan);
+        rowCount += (double) countRows(scan);
+    }
+
+    private List<Segment> getSegments(Plan.TableScan scan) {
+        return Objects.requireNonNull(segmentsByScan.get(scan));
+    }
+
+    private long countRows(Plan.TableScan scan) {
+        return getSegments(scan).stream()
                 .mapToLong(segment -> segment.data().getRowCount())
                 .sum();
-        segmentsByScan.put(scan, segments);
-        rowCount += (double) scanRowCount;
-        scanDescriptions.add("Scan on " + scan.table().name() + ": " + segments.size() + " of " + allSegments.size()
-                + " segments, " + scanRowCount + " rows");
     }
 }

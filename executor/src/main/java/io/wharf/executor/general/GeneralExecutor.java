@@ -2,6 +2,7 @@ package io.wharf.executor.general;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -93,12 +94,13 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             @Override
             public List<String> explainPlan(ExecutionContext context) {
                 BoundQuery query = new BoundQuery(outputs.getPlan(), context);
-                List<String> lines = new ArrayList<>(
-                        List.of("General executor, " + (isLight(query) ? lightLane : heavyLane).getName() + " lane"));
-                lines.addAll(query.describeScans());
+
                 RowBatch rows = startQuery(query, "EXPLAIN ", EXPLAIN_TYPES, context.cancellation())
                         .readAllBatches()
                         .getFirst();
+                List<String> lines = new ArrayList<>(
+                        List.of("General executor, " + (isLight(query) ? lightLane : heavyLane).getName() + " lane"));
+                lines.addAll(query.describeScans());
                 lines.addAll(
                         String.valueOf(rows.getColumn(1).getValue(0)).lines().toList());
                 return lines;
@@ -109,7 +111,12 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     @Override
     public void warmFiles(TableDefinition table, List<DataFile> files) {
         if (recentTableIds.getIfPresent(table.id()) != null) {
-            new LocalFiles(fileCache, files, new Cancellation()).close();
+            for (List<DataFile> batch : Lists.partition(files, LocalFiles.MAX_CONCURRENT_DOWNLOADS)) {
+                try (LocalFiles localFiles = new LocalFiles(fileCache)) {
+                    localFiles.tryReserveFiles(batch);
+                    localFiles.downloadFiles(new Cancellation());
+                }
+            }
         }
     }
 
@@ -122,13 +129,18 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     }
 
     private boolean isLight(BoundQuery query) {
-        return query.getScannedRowCount() <= settings.maxLightRowCount() && !query.callsSleep();
+        return query.getScannedRowCount() <= settings.maxLightRowCount()
+                && !query.callsSleep()
+                && !query.hasStreamedScan();
     }
 
     private RowStream startQuery(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
-        LocalFiles files = new LocalFiles(fileCache, query.listFiles(), cancellation);
+        LocalFiles files = new LocalFiles(fileCache);
         try {
-            Function<QueryResources, String> printer = resources -> prefix + query.printSql(resources, files);
+            query.reserveFiles(files);
+            files.downloadFiles(cancellation);
+            Function<QueryResources, String> printer =
+                    resources -> prefix + query.printSql(resources, files, lightLane);
             ResultStream result =
                     isLight(query) ? tryLightLane(printer, types, query.needsInputOrder(), cancellation) : null;
             if (result == null) {

@@ -2,6 +2,7 @@ package io.wharf.executor.general;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.duckdb.ChunkSource;
 import io.wharf.duckdb.DuckDbConnection;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** One DuckDB instance with its admission queue, pooled connections and registered callbacks. */
@@ -49,6 +51,23 @@ final class Lane implements AutoCloseable {
 
     DuckDbInstance getInstance() {
         return instance;
+    }
+
+    int getThreadCount() {
+        return settings.threadCount();
+    }
+
+    /** Starts the query that {@code printer} returns, for a query of any lane that already holds a permit. */
+    ChunkSource startNestedQuery(Function<QueryResources, String> printer, List<SqlType> types) {
+        QueryResources resources = new QueryResources(this);
+        DuckDbConnection connection = instance.connect();
+        try {
+            connection.setFunctionContext(resources);
+            return connection.queryChunks(printer.apply(resources), types);
+        } catch (RuntimeException failure) {
+            connection.close();
+            throw failure;
+        }
     }
 
     AdmissionQueue getAdmission() {

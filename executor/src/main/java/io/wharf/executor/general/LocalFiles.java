@@ -1,10 +1,13 @@
 package io.wharf.executor.general;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,48 +18,79 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Keeps local copies of data files in the cache until it is closed. */
 final class LocalFiles implements AutoCloseable {
-    private static final int MAX_CONCURRENT_DOWNLOADS = 8;
+    static final int MAX_CONCURRENT_DOWNLOADS = 8;
+    /** The rest is left to streamed scans, key indexes and writers. */
+    private static final double MAX_PINNED_CACHE_FRACTION = 0.75;
 
-    private final Map<String, DataFileCache.LocalFile> filesByKey = new ConcurrentHashMap<>();
+    private final DataFileCache cache;
+    private final List<DataFileCache.Reservation> reservations = new ArrayList<>();
+    private final Map<String, DataFile> reservedFilesByKey = new HashMap<>();
+    private final Map<String, DataFileCache.LocalFile> openFilesByKey = new ConcurrentHashMap<>();
 
-    /** Downloads those of {@code files} that are not cached, several at a time. */
-    LocalFiles(DataFileCache cache, Collection<DataFile> files, Cancellation cancellation) {
-        ConcurrentLinkedQueue<DataFile> pending = new ConcurrentLinkedQueue<>(files);
+    LocalFiles(DataFileCache cache) {
+        this.cache = cache;
+    }
+
+    /** Reserves room for all of {@code files}, or for none if the cache has too little. */
+    @CanIgnoreReturnValue
+    boolean tryReserveFiles(List<DataFile> files) {
+        DataFileCache.Reservation reservation = cache.tryReserveFiles(files, MAX_PINNED_CACHE_FRACTION);
+        if (reservation != null) {
+            reservations.add(reservation);
+            files.forEach(file -> reservedFilesByKey.put(file.getObjectKey(), file));
+        }
+        return reservation != null;
+    }
+
+    /** Downloads the reserved files that are not cached, several at a time. */
+    void downloadFiles(Cancellation cancellation) {
+        ConcurrentLinkedQueue<DataFile> missingFiles = new ConcurrentLinkedQueue<>();
+        for (DataFile file : reservedFilesByKey.values()) {
+            if (cache.isCached(file)) {
+                openFile(file);
+            } else {
+                missingFiles.add(file);
+            }
+        }
         AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
-        Runnable opener = () -> {
+        Runnable downloader = () -> {
             try {
-                for (DataFile file = pending.poll(); file != null; file = pending.poll()) {
+                for (DataFile file = missingFiles.poll(); file != null; file = missingFiles.poll()) {
                     cancellation.throwIfCancelled();
-                    DataFileCache.LocalFile previous = filesByKey.put(file.getObjectKey(), cache.openFile(file));
-                    if (previous != null) {
-                        previous.close();
-                    }
+                    openFile(file);
                 }
             } catch (RuntimeException failure) {
-                pending.clear();
+                missingFiles.clear();
                 firstFailure.compareAndSet(null, failure);
             }
         };
         try (ExecutorService downloaders = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int count = 1; count < Math.min(files.size(), MAX_CONCURRENT_DOWNLOADS); count++) {
-                downloaders.execute(opener);
+            for (int count = Math.min(missingFiles.size(), MAX_CONCURRENT_DOWNLOADS); count > 1; count--) {
+                downloaders.execute(downloader);
             }
-            opener.run();
+            downloader.run();
         }
         RuntimeException failure = firstFailure.get();
         if (failure != null) {
-            close();
             throw failure;
         }
     }
 
+    DataFileCache getCache() {
+        return cache;
+    }
+
     Path getPath(DataFile file) {
-        return Objects.requireNonNull(filesByKey.get(file.getObjectKey())).getPath();
+        return Objects.requireNonNull(openFilesByKey.get(file.getObjectKey())).getPath();
     }
 
     @Override
     public void close() {
-        filesByKey.values().forEach(DataFileCache.LocalFile::close);
-        filesByKey.clear();
+        openFilesByKey.values().forEach(DataFileCache.LocalFile::close);
+        reservations.forEach(DataFileCache.Reservation::close);
+    }
+
+    private void openFile(DataFile file) {
+        openFilesByKey.put(file.getObjectKey(), cache.openFile(file));
     }
 }

@@ -27,9 +27,17 @@ final class QueryResources implements AutoCloseable {
 
     /** Returns a FROM item with the columns c0, c1 and so on. */
     String addRelation(List<SqlType> types, List<RowBatch> batches) {
-        DuckDbRelation relation = lane.getInstance().registerRelation(types, batches);
+        return addRelation(lane.getInstance().registerRelation(types, batches));
+    }
+
+    /** Takes ownership of {@code relation}, and returns its FROM item. */
+    String addRelation(DuckDbRelation relation) {
         relations.add(relation);
         return relation.getSql();
+    }
+
+    int getThreadCount() {
+        return lane.getThreadCount();
     }
 
     /** Returns the SQL that calls {@code callback} on {@code arguments}. */

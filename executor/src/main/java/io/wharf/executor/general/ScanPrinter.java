@@ -1,17 +1,20 @@
 package io.wharf.executor.general;
 
+import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.duckdb.DuckDbRelation;
 import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.executor.printer.ConstantPrinter;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DataFile;
+import io.wharf.table.DataFileCache;
 import io.wharf.table.DeletionMask;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
@@ -20,7 +23,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -36,45 +38,74 @@ final class ScanPrinter {
     private final List<ColumnDefinition> columns;
     private final boolean needsAddress;
     private final QueryResources resources;
-    private final Function<DataFile, Path> localPaths;
 
     /** {@code symbols} are outputs of {@code scan}, in order. */
-    ScanPrinter(
-            Plan.TableScan scan, List<Symbol> symbols, QueryResources resources, Function<DataFile, Path> localPaths) {
+    ScanPrinter(Plan.TableScan scan, List<Symbol> symbols, QueryResources resources) {
         this.columns = symbols.stream()
                 .filter(symbol -> !symbol.equals(scan.rowAddress()))
                 .map(symbol -> scan.table().columns().get(scan.columns().indexOf(symbol)))
                 .toList();
         this.needsAddress = symbols.size() > columns.size();
         this.resources = resources;
-        this.localPaths = localPaths;
     }
 
-    String printSegments(List<Segment> segments) {
-        Map<FileGroup, List<Segment>> fileGroups = new LinkedHashMap<>();
-        List<Segment> memorySegments = new ArrayList<>();
-        for (Segment segment : segments) {
-            if (segment.data() instanceof DataFile file) {
-                Set<Integer> missingIds = columns.stream()
-                        .map(ColumnDefinition::id)
-                        .filter(id -> file.findStatistics(id) == null)
-                        .collect(Collectors.toSet());
-                fileGroups
-                        .computeIfAbsent(new FileGroup(missingIds, hasDeletions(segment)), _ -> new ArrayList<>())
-                        .add(segment);
-            } else {
-                memorySegments.add(segment);
-            }
-        }
-        List<String> branches = new ArrayList<>();
-        fileGroups.forEach((group, files) -> branches.add(printFiles(group, files)));
-        if (branches.isEmpty() || !memorySegments.isEmpty()) {
-            branches.add(printMemoryRows(memorySegments));
-        }
-        return String.join(" UNION ALL ", branches);
+    /** Prints {@code segments}, whose files are all on local disk. */
+    String printSegments(List<Segment> segments, Function<DataFile, Path> localPaths) {
+        return printUnion(
+                segments,
+                files -> files.stream()
+                        .collect(Collectors.groupingBy(this::getFileGroup, LinkedHashMap::new, Collectors.toList()))
+                        .values()
+                        .stream()
+                        .map(group -> printFiles(group, localPaths, resources))
+                        .collect(Collectors.joining(" UNION ALL ")));
     }
 
-    private String printFiles(FileGroup group, List<Segment> segments) {
+    /** Prints {@code segments}, whose files a {@link StreamedScan} reads with one query each in {@code fileLane}. */
+    String printStreamedSegments(
+            List<Segment> segments, DataFileCache cache, Lane fileLane, Cancellation cancellation) {
+        List<SqlType> types = listTypes(needsAddress);
+        StreamedScan.FileQuery fileQuery = (segment, path) ->
+                fileLane.startNestedQuery(nested -> printFiles(List.of(segment), _ -> path, nested), types);
+        return printUnion(
+                segments,
+                files -> printSelect(
+                        listOutputNames(),
+                        resources.addRelation(new DuckDbRelation(
+                                types,
+                                files.stream()
+                                        .mapToLong(file -> file.data().getRowCount())
+                                        .sum(),
+                                () -> new StreamedScan(
+                                        cache, files, resources.getThreadCount(), fileQuery, cancellation)))));
+    }
+
+    private String printUnion(List<Segment> segments, Function<List<Segment>, String> filePrinter) {
+        List<Segment> files = segments.stream()
+                .filter(segment -> segment.data() instanceof DataFile)
+                .toList();
+        List<Segment> memorySegments = segments.stream()
+                .filter(segment -> segment.data() instanceof MemoryRows)
+                .toList();
+        if (files.isEmpty()) {
+            return printMemoryRows(memorySegments);
+        }
+        return filePrinter.apply(files)
+                + (memorySegments.isEmpty() ? "" : " UNION ALL " + printMemoryRows(memorySegments));
+    }
+
+    private FileGroup getFileGroup(Segment segment) {
+        Set<Integer> missingIds = columns.stream()
+                .map(ColumnDefinition::id)
+                .filter(id -> ((DataFile) segment.data()).findStatistics(id) == null)
+                .collect(Collectors.toSet());
+        return new FileGroup(missingIds, hasDeletions(segment));
+    }
+
+    /** Prints {@code segments}, which are of one {@link FileGroup}, for the query that has {@code fileResources}. */
+    private String printFiles(
+            List<Segment> segments, Function<DataFile, Path> localPaths, QueryResources fileResources) {
+        FileGroup group = getFileGroup(segments.getFirst());
         List<String> items = new ArrayList<>();
         for (ColumnDefinition column : columns) {
             items.add(
@@ -98,7 +129,7 @@ final class ScanPrinter {
         }
         DeletionMask[] masks = segments.stream().map(Segment::deletions).toArray(DeletionMask[]::new);
         return sql + " WHERE "
-                + resources.addCallback(
+                + fileResources.addCallback(
                         List.of(SqlType.BIGINT, SqlType.BIGINT),
                         SqlType.BOOLEAN,
                         false,
@@ -134,11 +165,7 @@ final class ScanPrinter {
     private String printMemoryRows(List<Segment> segments) {
         boolean hasDeletions = segments.stream().anyMatch(ScanPrinter::hasDeletions);
         boolean hasAddressColumn = needsAddress || hasDeletions || columns.isEmpty();
-        List<SqlType> types =
-                new ArrayList<>(columns.stream().map(ColumnDefinition::type).toList());
-        if (hasAddressColumn) {
-            types.add(SqlType.BIGINT);
-        }
+
         List<RowBatch> batches = new ArrayList<>();
         for (Segment segment : segments) {
             MemoryRows rows = (MemoryRows) segment.data();
@@ -149,11 +176,23 @@ final class ScanPrinter {
             }
             batches.add(new RowBatch(vectors, rows.getRowCount()));
         }
-        List<String> items = IntStream.range(0, columns.size() + (needsAddress ? 1 : 0))
+        return printSelect(listOutputNames(), resources.addRelation(listTypes(hasAddressColumn), batches))
+                + (hasDeletions ? " WHERE c" + columns.size() + " <> -1" : "");
+    }
+
+    private List<SqlType> listTypes(boolean hasAddressColumn) {
+        List<SqlType> types =
+                new ArrayList<>(columns.stream().map(ColumnDefinition::type).toList());
+        if (hasAddressColumn) {
+            types.add(SqlType.BIGINT);
+        }
+        return types;
+    }
+
+    private List<String> listOutputNames() {
+        return IntStream.range(0, columns.size() + (needsAddress ? 1 : 0))
                 .mapToObj(index -> "c" + index)
                 .toList();
-        return printSelect(items, resources.addRelation(types, batches))
-                + (hasDeletions ? " WHERE c" + columns.size() + " <> -1" : "");
     }
 
     private static ColumnVector createAddresses(Segment segment) {

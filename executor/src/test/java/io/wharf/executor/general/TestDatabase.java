@@ -40,6 +40,7 @@ import java.util.stream.IntStream;
 final class TestDatabase implements AutoCloseable {
     static final int FILE_ROW_COUNT = 10_000;
 
+    private final InMemoryObjectStore store = new InMemoryObjectStore();
     private final DuckDbInstance duckDb;
     private final TableStorage storage;
     private final GeneralExecutor executor;
@@ -47,16 +48,26 @@ final class TestDatabase implements AutoCloseable {
     private SessionContext session = new FixedSession(ZoneOffset.UTC);
 
     TestDatabase(Path directory, UnaryOperator<GeneralExecutorSettings> adjustSettings) {
+        this(directory, 1 << 30, adjustSettings);
+    }
+
+    TestDatabase(Path directory, long cacheBytes, UnaryOperator<GeneralExecutorSettings> adjustSettings) {
         duckDb = DuckDbInstance.open(
                 new DuckDbSettings(1, 1 << 30, directory.resolve("spill"), List.of(directory), false));
         storage = new TableStorage(
-                new InMemoryObjectStore(),
-                duckDb,
-                new TableStorage.Options(directory, 1 << 30, 2, 1 << 28, 1000, 1000, FILE_ROW_COUNT));
+                store, duckDb, new TableStorage.Options(directory, cacheBytes, 2, 1 << 28, 1000, 1000, FILE_ROW_COUNT));
         executor = new GeneralExecutor(
                 storage.getFileCache(),
                 adjustSettings.apply(GeneralExecutorSettings.createDefault(directory, directory, 2, 1 << 30)));
         state = DatabaseState.createEmpty(storage, "database/");
+    }
+
+    long getCacheSizeBytes() {
+        return storage.getCacheSizeBytes();
+    }
+
+    void deleteStoredObjects() {
+        store.listAllObjects("").forEach(object -> store.deleteObject(object.key()));
     }
 
     void setTimeZone(String name) {

@@ -1,0 +1,104 @@
+package io.wharf.executor.general;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.common.Cancellation;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares scans of a table that is several times the cache with scans of the same rows in a cache that holds them. */
+class StreamedScanTest {
+    private static final int FILE_COUNT = 24;
+    private static final long CACHE_BYTES = 1 << 20;
+    private static TestDatabase streamed;
+    private static TestDatabase cached;
+    private static Path cacheDirectory;
+
+    @BeforeAll
+    static void createTables(@TempDir Path directory) {
+        cacheDirectory = directory.resolve("streamed/objects");
+        streamed = new TestDatabase(directory.resolve("streamed"), CACHE_BYTES, settings -> settings);
+        cached = new TestDatabase(directory.resolve("cached"), settings -> settings);
+        for (TestDatabase database : List.of(streamed, cached)) {
+            database.executeStatement("CREATE TABLE t (id int, code text, price numeric, waits interval[])");
+            for (int first = 0; first < FILE_COUNT * 10_000; first += 10_000) {
+                database.executeStatement("""
+                        INSERT INTO t SELECT i, CASE WHEN i %% 7 > 0 THEN md5(i::text) END, i %% 100 * 0.5,
+                            ARRAY[i %% 3 * interval '1 day'] FROM generate_series(%d, %d) i""".formatted(first, first + 9999));
+            }
+            database.addColumn("t", "added", SqlType.INTEGER, "5");
+            database.executeStatement("DELETE FROM t WHERE id % 1000 = 3 OR id BETWEEN 30000 AND 39990");
+            database.executeStatement("UPDATE t SET added = 6 WHERE id % 500 = 1");
+        }
+    }
+
+    @AfterAll
+    static void closeDatabases() {
+        streamed.close();
+        cached.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM t",
+                "SELECT added, waits, count(code), max(code), sum(price), sum(id) FROM t GROUP BY 1, 2 ORDER BY 1, 2",
+                "SELECT count(*), min(b.code) FROM t a JOIN t b ON a.id = b.id + 1",
+                "SELECT * FROM t ORDER BY code LIMIT 5",
+                "SELECT count(*) FROM (SELECT code FROM t LIMIT 10) s",
+                "WITH RECURSIVE r(i) AS (SELECT 10 UNION ALL SELECT id FROM r, t WHERE id = i + 1 AND i < 13) SELECT * FROM r"
+            })
+    void givesTheAnswersOfACachedTable(String sql) {
+        assertThat(streamed.explainQuery(sql).get(1)).endsWith("streamed");
+        assertThat(cached.explainQuery(sql).get(1)).endsWith("rows");
+        assertThat(streamed.runQuery(sql)).isEqualTo(cached.runQuery(sql));
+    }
+
+    @Test
+    void keepsTheCacheWithinItsCapacity() throws InterruptedException {
+        assertThat(cached.getCacheSizeBytes()).isGreaterThan(3 * CACHE_BYTES);
+        CompletableFuture<String> result =
+                CompletableFuture.supplyAsync(() -> streamed.runQuery("SELECT count(DISTINCT code) FROM t"));
+        while (!result.isDone()) {
+            assertThat(streamed.getCacheSizeBytes()).isLessThanOrEqualTo(CACHE_BYTES * 11 / 10);
+            Thread.sleep(1);
+        }
+        assertThat(result.join()).isEqualTo(cached.runQuery("SELECT count(DISTINCT code) FROM t"));
+        assertThat(cacheDirectory.toFile().list()).hasSizeLessThan(FILE_COUNT / 2);
+    }
+
+    @Test
+    void failedAndAbandonedScansReleaseTheirFiles() throws InterruptedException {
+        assertThatThrownBy(() -> streamed.runQuery("SELECT sum(1 / (id - 100000)) FROM t"))
+                .hasMessage("division by zero");
+        try (RowStream rows = streamed.startQuery("SELECT code FROM t, generate_series(1, 100)", new Cancellation())) {
+            assertThat(rows.readBatch()).isNotNull();
+        }
+        // Four files can be pinned together only if the scans have released theirs.
+        String sql = "SELECT max(code) FROM t WHERE id BETWEEN 100000 AND 139999";
+        for (int attempt = 0; attempt < 500 && streamed.explainQuery(sql).get(1).endsWith("streamed"); attempt++) {
+            Thread.sleep(20);
+        }
+        assertThat(streamed.explainQuery(sql).get(1)).contains("5 of").endsWith("rows");
+    }
+
+    @Test
+    void absentFileFailsTheScan(@TempDir Path directory) {
+        try (TestDatabase database = new TestDatabase(directory, 1, settings -> settings)) {
+            database.executeStatement("CREATE TABLE t (id int)");
+            database.executeStatement("INSERT INTO t SELECT generate_series(1, 50000)");
+            database.deleteStoredObjects();
+            assertThatThrownBy(() -> database.runQuery("SELECT sum(id) FROM t")).hasMessage("snapshot too old");
+        }
+    }
+}
