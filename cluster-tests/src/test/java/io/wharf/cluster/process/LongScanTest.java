@@ -27,11 +27,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * One transaction reads a cursor slowly while every row is replaced, files are compacted and collected without
- * retention, and the owner is killed. The system properties {@code wharf.scanSeconds} and {@code wharf.scanRows} set its
- * size.
+ * retention, the owner is killed, and the reader's node is paused. The system properties {@code wharf.scanSeconds},
+ * {@code wharf.scanRows} and {@code wharf.scanPauseSeconds} set its size.
  */
 class LongScanTest {
     private static final Duration SCAN_DURATION = Duration.ofSeconds(Long.getLong("wharf.scanSeconds", 8));
+    /** The default exceeds the eviction timeout plus the pin timeout of a crashed node. */
+    private static final Duration PAUSE_DURATION = Duration.ofSeconds(Long.getLong("wharf.scanPauseSeconds", 16));
+
     private static final int ROW_COUNT = Integer.getInteger("wharf.scanRows", 120_000);
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final int FETCH_COUNT = 200;
@@ -71,6 +74,9 @@ class LongScanTest {
                 readRows(rows, seenIds);
                 cluster.killNode("ingest-0");
                 awaitCollectionOfLaterFiles(store, snapshotKeys, updates);
+                cluster.pauseNode("science-0");
+                Thread.sleep(PAUSE_DURATION);
+                cluster.resumeNode("science-0");
                 readRows(rows, seenIds);
                 assertThat(rows.next()).as("a surplus row").isFalse();
                 assertThat(seenIds.nextClearBit(1)).as("the first missing id").isEqualTo(ROW_COUNT + 1);

@@ -15,7 +15,8 @@ final class PinReader {
     /** A running node that was wrongly recorded as crashed registers again within this time, if it reaches storage. */
     private static final Duration CRASHED_NODE_PIN_TIMEOUT = Duration.ofSeconds(10);
 
-    private record Observation(long sequence, boolean crashed, long sinceNanos) {}
+    /** New pins, an eviction and a registration each restart the timeout. */
+    private record Observation(long sequence, NodeRecord node, long sinceNanos) {}
 
     private final Catalog catalog;
     private final Ticker ticker;
@@ -34,26 +35,22 @@ final class PinReader {
         for (NodeRecord node : catalog.readTopology().nodes().values()) {
             if (node.state() != NodeRecord.State.STOPPED) {
                 long readStartNanos = ticker.read();
-                boolean crashed = node.state() == NodeRecord.State.CRASHED;
-                Duration timeout = crashed ? CRASHED_NODE_PIN_TIMEOUT : pinTimeout;
+                Duration timeout = node.state() == NodeRecord.State.CRASHED ? CRASHED_NODE_PIN_TIMEOUT : pinTimeout;
                 catalog.findPins(node.getNodeId())
-                        .filter(pins -> readStartNanos
-                                        - observePins(node.getNodeId(), pins, crashed)
-                                                .sinceNanos()
-                                < timeout.toNanos())
+                        .filter(pins -> readStartNanos - observePins(node, pins).sinceNanos() < timeout.toNanos())
                         .ifPresent(livePins::add);
             }
         }
         return livePins;
     }
 
-    private Observation observePins(String nodeId, NodePins pins, boolean crashed) {
+    private Observation observePins(NodeRecord node, NodePins pins) {
         return observations.merge(
-                nodeId,
-                new Observation(pins.sequence(), crashed, ticker.read()),
-                (previous, current) ->
-                        previous.sequence() == current.sequence() && previous.crashed() == current.crashed()
-                                ? previous
-                                : current);
+                node.getNodeId(),
+                new Observation(pins.sequence(), node, ticker.read()),
+                (previous, current) -> previous.sequence() == current.sequence()
+                                && previous.node().equals(current.node())
+                        ? previous
+                        : current);
     }
 }

@@ -41,6 +41,7 @@ class PinReaderTest {
     @Test
     void keepsThePinsOfAnEvictedNodeUntilThePinTimeout() {
         catalog.updateTopology(topology -> topology.evictNode(node, watcher));
+        assertThat(readPinsAfter(Duration.ofSeconds(30))).containsExactly(PINS);
         assertThat(readPinsAfter(GarbageCollector.PIN_TIMEOUT.minusSeconds(1))).containsExactly(PINS);
         assertThat(readPinsAfter(Duration.ofSeconds(1))).isEmpty();
     }
@@ -59,6 +60,16 @@ class PinReaderTest {
         assertThat(reader.readPins()).containsExactly(PINS);
         catalog.updateTopology(topology -> topology.registerNode(node.address()));
         assertThat(readPinsAfter(Duration.ofMinutes(1))).containsExactly(PINS);
+    }
+
+    /** A firewall that refuses connections to a running node causes this sequence. */
+    @Test
+    void keepsThePinsOfANodeThatIsRecordedAsCrashedInEveryRound() {
+        for (int round = 0; round < 3; round++) {
+            NodeRecord incarnation = registerNode(node.getNodeId());
+            catalog.updateTopology(topology -> topology.evictCrashedNode(incarnation, watcher));
+            assertThat(readPinsAfter(Duration.ofSeconds(10))).containsExactly(PINS);
+        }
     }
 
     private List<NodePins> readPinsAfter(Duration delay) {
