@@ -4,8 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.catalog.JsonObjects;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's access to the durable counters of a database. A counter never yields a number twice, on any node. The node
@@ -32,8 +34,10 @@ final class Counters {
         this.keyPrefix = keyPrefix;
     }
 
+    /** Throws {@link StoreUnavailableException} if a block is needed and cannot be reserved. */
     long takeNumber(long counterId) {
-        return blocks.get(counterId, id -> new Block(keyPrefix + id)).takeNumber();
+        Block block = blocks.get(counterId, id -> new Block(keyPrefix + id));
+        return block.takeNumber(block.lastFailure);
     }
 
     private final class Block {
@@ -42,14 +46,29 @@ final class Counters {
         private long limit;
         private long size;
         private long reservedAtNanos;
+        private volatile @Nullable StoreUnavailableException lastFailure;
 
         Block(String key) {
             this.key = key;
         }
 
-        synchronized long takeNumber() {
+        /**
+         * Callers that waited for a failed reservation share its failure, instead of each awaiting a timeout in turn.
+         *
+         * @param earlierFailure the value of {@code lastFailure} before the caller waited for the monitor
+         */
+        synchronized long takeNumber(@Nullable StoreUnavailableException earlierFailure) {
             if (next == limit) {
-                reserveNumbers();
+                StoreUnavailableException failure = lastFailure;
+                if (failure != null && !failure.equals(earlierFailure)) {
+                    throw failure;
+                }
+                try {
+                    reserveNumbers();
+                } catch (StoreUnavailableException e) {
+                    lastFailure = e;
+                    throw e;
+                }
             }
             return next++;
         }
