@@ -50,6 +50,24 @@ public final class TestCluster implements AutoCloseable {
     /** {@code extraConfiguration} holds TOML tables other than {@code [local]}. */
     public static TestCluster startConfigured(Path directory, String extraConfiguration, String... groupNames)
             throws IOException {
+        Path configurationFile = writeConfiguration(directory, extraConfiguration, groupNames);
+        TestCluster cluster = new TestCluster(directory);
+        cluster.runWharf(
+                "cluster", "start", "--base-port=" + cluster.ports.getBasePort(), "--config=" + configurationFile);
+        return cluster;
+    }
+
+    /** Restarts all nodes with the arguments of {@link #startConfigured}. */
+    public void restartConfigured(String extraConfiguration, String... groupNames) throws IOException {
+        stopCluster();
+        runWharf(
+                "cluster",
+                "start",
+                "--config=" + writeConfiguration(directory.path().getParent(), extraConfiguration, groupNames));
+    }
+
+    private static Path writeConfiguration(Path directory, String extraConfiguration, String... groupNames)
+            throws IOException {
         List<String> activeGroups = groupNames.length == 0 ? DEFAULT_GROUPS : List.of(groupNames);
         // The nodes live too briefly to repay the optimizing compiler, which would take a third of the CPU.
         StringBuilder configuration = new StringBuilder(extraConfiguration + """
@@ -62,11 +80,7 @@ public final class TestCluster implements AutoCloseable {
                 .distinct()
                 .forEach(group -> configuration.append(
                         "groups.%s.nodes = %d\n".formatted(group, Collections.frequency(activeGroups, group))));
-        Path configurationFile = Files.writeString(directory.resolve("test.toml"), configuration);
-        TestCluster cluster = new TestCluster(directory);
-        cluster.runWharf(
-                "cluster", "start", "--base-port=" + cluster.ports.getBasePort(), "--config=" + configurationFile);
-        return cluster;
+        return Files.writeString(directory.resolve("test.toml"), configuration);
     }
 
     /** Runs a command that must succeed, with {@code --dir} appended, and returns its output. */

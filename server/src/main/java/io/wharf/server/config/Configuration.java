@@ -29,8 +29,10 @@ public record Configuration(
     public static final String STORAGE_GROUP = "storage";
 
     /** {@code nodes} holds the {@code host:port} of each storage node, in the same order on all hosts. */
-    public record Storage(List<String> nodes, @Nullable S3 s3) {
+    public record Storage(
+            List<String> nodes, long reservedMb, @Nullable S3 s3) {
         public Storage {
+            checkRange("reserved_mb", reservedMb, 256, Integer.MAX_VALUE);
             if (s3 != null && !nodes.isEmpty()) {
                 throw new UsageException("nodes and s3 exclude each other");
             }
@@ -146,7 +148,12 @@ public record Configuration(
 
     public Configuration withStorage(Path newSecretFile, List<String> storageNodes) {
         return new Configuration(
-                newSecretFile, new Storage(storageNodes, storage.s3), compute, clientTls, nodeTls, local);
+                newSecretFile,
+                new Storage(storageNodes, storage.reservedMb, storage.s3),
+                compute,
+                clientTls,
+                nodeTls,
+                local);
     }
 
     private static void checkRange(String key, long value, long min, long max) {

@@ -46,6 +46,7 @@ public record StorageProcess(Configuration configuration, int index, Path direct
         if (index < 0 || index >= addresses.size()) {
             throw new UsageException("--index must be between 0 and " + (addresses.size() - 1) + ", but was " + index);
         }
-        return new StorageNodeConfig(directory.resolve("data"), index, addresses);
+        return new StorageNodeConfig(directory.resolve("data"), index, addresses)
+                .withReservedBytes(configuration.storage().reservedMb() << 20);
     }
 }

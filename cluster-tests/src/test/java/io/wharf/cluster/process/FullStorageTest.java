@@ -1,0 +1,72 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Storage processes whose reserve exceeds the free disk space, which to them is the same as a full disk. */
+class FullStorageTest {
+    private static final String[] GROUPS = {"ingest", "etl"};
+    private static final String BULK_INSERT =
+            "INSERT INTO events SELECT id, md5(id::text) FROM generate_series(1001, 201000) id";
+    private static final String SMALL_INSERT =
+            "INSERT INTO events SELECT id, md5(id::text) FROM generate_series(101, 200) id";
+
+    @Test
+    void refusesWritesButServesReadsAndFailsOver(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, GROUPS)) {
+            cluster.executeSql("etl-0", "CREATE TABLE events (id bigint PRIMARY KEY, digest text)");
+            cluster.executeSql("etl-0", "INSERT INTO events VALUES (1, 'before')");
+            cluster.executeSql("etl-0", "CREATE DATABASE obsolete");
+
+            // The limit of log entries is then twice the free space, and that of metadata is half of it.
+            long reservedMb = 8 * (Files.getFileStore(directory).getUsableSpace() >> 20);
+            cluster.restartConfigured("[storage]\nreserved_mb = " + reservedMb + "\n", GROUPS);
+            assertDiskFull(cluster, "etl-0", BULK_INSERT);
+            assertDiskFull(cluster, "etl-0", SMALL_INSERT);
+            assertDiskFull(cluster, "ingest-0", SMALL_INSERT);
+            assertThat(countEvents(cluster)).isEqualTo(1);
+
+            cluster.killNode("ingest-0");
+            await("takeover").atMost(Duration.ofSeconds(30)).until(() -> isOwnedByEtl(cluster));
+            assertDiskFull(cluster, "etl-0", SMALL_INSERT);
+            cluster.executeSql("etl-0", "DROP DATABASE obsolete");
+
+            cluster.restartConfigured("", GROUPS);
+            assertThat(countEvents(cluster)).isEqualTo(1);
+            cluster.executeSql("etl-0", BULK_INSERT);
+            cluster.executeSql("etl-0", SMALL_INSERT);
+            assertThat(countEvents(cluster)).isEqualTo(200_101);
+            cluster.runWharf("verify");
+        }
+    }
+
+    private static boolean isOwnedByEtl(TestCluster cluster) throws IOException {
+        JsonNode database = cluster.readDatabaseStatus("wharf");
+        return database.get("owner_node").asText().equals("etl-0")
+                && database.get("writable").asBoolean();
+    }
+
+    private static long countEvents(TestCluster cluster) throws SQLException {
+        return cluster.queryLong("etl-0", "SELECT count(*) FROM events");
+    }
+
+    private static void assertDiskFull(TestCluster cluster, String nodeId, String sql) {
+        assertThatThrownBy(() -> cluster.executeSql(nodeId, sql))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState())
+                                .as(error.getMessage())
+                                .isEqualTo("53100"));
+    }
+}
