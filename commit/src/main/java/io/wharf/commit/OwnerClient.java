@@ -39,7 +39,7 @@ final class OwnerClient {
     /** The last response, and the request to which it answers. */
     record Exchange(OwnerRequest request, OwnerResponse response) {}
 
-    /** An owner that answered nothing. Writes to it are refused until {@code untilNanos} instead of piling up. */
+    /** An owner that did not answer an abort. Writes to it are refused until {@code untilNanos} instead of piling up. */
     private record Suspicion(long epoch, long untilNanos) {}
 
     private final DatabaseRecord database;
@@ -61,7 +61,7 @@ final class OwnerClient {
         Lease lease = getLease(node.membership().getTopology());
         while (true) {
             OwnerRequest addressedRequest = addressRequest(request, lease.epoch());
-            OwnerResponse response = isSuspected(lease)
+            OwnerResponse response = isSuspected(lease) || isSilent(lease)
                     ? NOT_DELIVERED
                     : callOwner(lease, addressedRequest, timeout).join();
             if (response.getStatus() != Status.NOT_OWNER) {
@@ -132,6 +132,16 @@ final class OwnerClient {
     private boolean isSuspected(Lease lease) {
         Suspicion current = suspicion;
         return current.epoch() == lease.epoch() && System.nanoTime() - current.untilNanos() < 0;
+    }
+
+    /** Blocks while a remote holder of {@code lease} may still respond. */
+    private boolean isSilent(Lease lease) {
+        return !lease.isHeldBy(node.membership().getNode())
+                && node.membership()
+                        .getTopology()
+                        .findHolder(lease)
+                        .filter(holder -> !node.peers().awaitResponse(holder))
+                        .isPresent();
     }
 
     private Optional<Lease> findLease() {

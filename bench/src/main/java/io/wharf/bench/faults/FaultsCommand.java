@@ -201,7 +201,7 @@ public final class FaultsCommand extends WorkloadCommand {
     }
 
     private static void reportReplies(Report report, Set<History> histories) {
-        record Replies(long count, double maxMillis) {}
+
         histories.stream()
                 .flatMap(history -> history.writes.stream())
                 .collect(Collectors.groupingBy(
@@ -209,17 +209,15 @@ public final class FaultsCommand extends WorkloadCommand {
                                 ? write.kind() + " committed"
                                 : "error " + write.sqlState(),
                         TreeMap::new,
-                        Collectors.summarizingLong(write -> write.replyTime() - write.sendTime())))
-                .forEach((label, nanos) ->
-                        report.addRow("writes", label, new Replies(nanos.getCount(), nanos.getMax() / 1e6)));
+                        Collectors.mapping(write -> write.replyTime() - write.sendTime(), Collectors.toList())))
+                .forEach((label, nanos) -> report.addRow("writes", label, Replies.summarizeLatencies(nanos)));
         histories.stream()
                 .flatMap(history -> history.reads.stream())
                 .collect(Collectors.groupingBy(
                         read -> read.group().getName() + (read.snapshot() == null ? " failed" : ""),
                         TreeMap::new,
-                        Collectors.summarizingLong(read -> read.replyTime() - read.sendTime())))
-                .forEach((label, nanos) ->
-                        report.addRow("reads", label, new Replies(nanos.getCount(), nanos.getMax() / 1e6)));
+                        Collectors.mapping(read -> read.replyTime() - read.sendTime(), Collectors.toList())))
+                .forEach((label, nanos) -> report.addRow("reads", label, Replies.summarizeLatencies(nanos)));
         report.addValue(
                 "decided_lookups",
                 histories.stream().mapToInt(history -> history.lookups.size()).sum());

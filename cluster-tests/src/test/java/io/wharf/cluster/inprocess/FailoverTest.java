@@ -78,6 +78,22 @@ class FailoverTest extends InProcessCluster {
     }
 
     @Test
+    void refusesWritesToASilentOwnerWithoutSendingThem() {
+        startNodes(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofMillis(500), TIMEOUT));
+        counters.putCounter(1, 1);
+        // Requests still arrive, so the owner would commit any write that was sent.
+        network.cutLink("ingest-0", "etl-0");
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+        assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> counters.putCounter(2, 2));
+        assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> counters.putCounter(3, 3));
+        assertThat(readLease(DATABASE).epoch()).isEqualTo(1);
+
+        network.restoreLinks();
+        waitUntilAsserted(() -> counters.putCounter(4, 4));
+        assertThat(readFromStorage(DATABASE)).isEqualTo(Map.of(1L, 1L, 4L, 4L));
+    }
+
+    @Test
     void replacesAPausedOwnerAndReturnsOwnershipWhenItIsStableAgain() {
         startNodes(AUTOMATIC_FAILOVER);
         IncrementLoad load = new IncrementLoad(this, owner, etl, dev);

@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param heartbeatInterval how often a node renews its leases; the other periodic tasks run at multiples of it
  * @param failureTimeout how long a node may be silent before its first watcher evicts it
  * @param stabilityPeriod how long a recovered node waits before it takes back its group's databases
- * @param responseTimeout how long a writer waits for the owner before it starts to resolve the outcome
+ * @param responseTimeout how long a writer waits for the owner before it refuses an unsent write, or starts to
+ *     resolve the outcome of a sent one
  * @param resolutionTimeout how long a writer tries to resolve an outcome before it reports 40003
  * @param announcementTimeout how long a writer waits for other nodes to prefetch each 128 MiB of its files
  * @param checkpointInterval the longest time that a version stays without a checkpoint

@@ -24,6 +24,7 @@ public final class Peers implements AutoCloseable {
 
     private final CommitEnvironment environment;
     private final Map<NodeAddress, RpcClient> clients = new ConcurrentHashMap<>();
+    private final Map<NodeAddress, PeerLiveness> livenesses = new ConcurrentHashMap<>();
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
     public Peers(CommitEnvironment environment) {
@@ -39,10 +40,18 @@ public final class Peers implements AutoCloseable {
     public CompletableFuture<ByteString> callPeer(
             NodeRecord node, PeerMethod method, ByteString request, Duration timeout) {
         RpcClient client = clients.computeIfAbsent(node.address(), this::createClient);
-        return environment
+        PeerLiveness liveness = getLiveness(node);
+        CompletableFuture<ByteString> response = environment
                 .interceptor()
                 .interceptCall(
                         node.getNodeId(), method, timeout, () -> client.callMethod(method.getId(), request, timeout));
+        var _ = response.thenRun(liveness::recordResponse);
+        return response;
+    }
+
+    /** Returns whether {@code node} has just responded, or responds to a ping within the response timeout. */
+    public boolean awaitResponse(NodeRecord node) {
+        return getLiveness(node).awaitResponse();
     }
 
     /** Tells {@code node} that the topology changed, so that it need not wait for its next poll. */
@@ -58,6 +67,13 @@ public final class Peers implements AutoCloseable {
     @Override
     public void close() {
         clients.values().forEach(RpcClient::close);
+    }
+
+    private PeerLiveness getLiveness(NodeRecord node) {
+        Duration timeout = environment.options().responseTimeout();
+        return livenesses.computeIfAbsent(
+                node.address(),
+                _ -> new PeerLiveness(() -> callPeer(node, PeerMethod.PING, ByteString.EMPTY, timeout), timeout));
     }
 
     private RpcClient createClient(NodeAddress address) {
