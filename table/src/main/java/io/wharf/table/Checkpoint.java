@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -15,38 +16,33 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.StateCheckpoint;
 import io.wharf.table.proto.TableCounters;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A stored {@link DatabaseState}: a root, which the caller stores, and chunk objects that each hold consecutive segments
- * of one table. Chunk boundaries depend only on the segments, so a later checkpoint uploads only the chunks that changed.
+ * of one table. A later checkpoint uploads only the chunks that changed.
  */
 public final class Checkpoint {
-    private static final int AVERAGE_FILES_PER_CHUNK = 128;
-
-    /** The content of a chunk. Segments are compared by identity. */
-    private record ChunkContent(TableDefinition table, List<TableSegment> segments) {}
-
-    private final DatabaseState state;
     private final StateCheckpoint root;
-    private final Map<ChunkContent, ObjectReference> chunkObjects;
+    private final Map<Long, TableChunks> chunksByTableId;
 
-    private Checkpoint(DatabaseState state, StateCheckpoint root, Map<ChunkContent, ObjectReference> chunkObjects) {
-        this.state = state;
+    private Checkpoint(StateCheckpoint root, Map<Long, TableChunks> chunksByTableId) {
         this.root = root;
-        this.chunkObjects = chunkObjects;
+        this.chunksByTableId = chunksByTableId;
     }
 
-    /** Uploads the chunks of {@code state} that {@code previous}, a checkpoint of one of its ancestors, does not have. */
+    /** Returns a checkpoint that another process wrote. Its successor encodes every chunk to find the unchanged ones. */
+    public static Checkpoint fromRoot(StateCheckpoint root) {
+        return new Checkpoint(root, Map.of());
+    }
+
+    /** Uploads the chunks of {@code state} that {@code previous} does not have. */
     public static Checkpoint write(DatabaseState state, @Nullable Checkpoint previous) {
-        Map<ChunkContent, ObjectReference> reusable = previous == null ? Map.of() : previous.chunkObjects;
-        Map<ChunkContent, ObjectReference> chunkObjects = new HashMap<>();
+        Map<ByteString, ObjectReference> objectsByHash = previous == null ? Map.of() : previous.indexChunks();
+        Map<Long, TableChunks> chunksByTableId = new HashMap<>();
         PersistentCatalog catalog = state.getPersistentCatalog();
         StateCheckpoint.Builder root = StateCheckpoint.newBuilder()
                 .setFormatVersion(FormatVersions.CHECKPOINT)
@@ -58,39 +54,37 @@ public final class Checkpoint {
                     .setDefinitionVersion(catalog.getDefinitionVersion(definition.id()));
             TableState table = state.findTableState(definition.id());
             if (table != null) {
-                List<ChunkContent> chunks = splitIntoChunks(table);
-                List<ObjectReference> objects = state.getStorage()
-                        .getTransferWorkers()
-                        .mapInParallel(
-                                chunks,
-                                chunk -> Objects.requireNonNullElseGet(
-                                        reusable.get(chunk), () -> uploadChunk(state, chunk)));
-                for (int index = 0; index < chunks.size(); index++) {
-                    chunkObjects.put(chunks.get(index), objects.get(index));
-                }
-                relation.setCounters(table.encodeCounters()).addAllChunks(objects);
+                TableChunks chunks = TableChunks.writeChunks(
+                        state.getUploadScope(),
+                        table,
+                        previous == null ? null : previous.chunksByTableId.get(definition.id()),
+                        objectsByHash);
+                chunksByTableId.put(definition.id(), chunks);
+                relation.setCounters(table.encodeCounters());
+                chunks.chunks()
+                        .forEach(chunk -> relation.addChunks(chunk.object()).addChunkHashes(chunk.hash()));
             }
         }
-        return new Checkpoint(state, root.build(), chunkObjects);
+        return new Checkpoint(root.build(), chunksByTableId);
     }
 
     /** Downloads the chunks of {@code root}. An absent chunk is error 72000. */
-    public static Checkpoint read(TableStorage storage, String databasePrefix, StateCheckpoint root) {
+    public static DatabaseState readState(TableStorage storage, String databasePrefix, StateCheckpoint root) {
         FormatVersions.checkVersion("checkpoint", root.getFormatVersion(), FormatVersions.CHECKPOINT);
         DatabaseState state = DatabaseState.createEmpty(storage, databasePrefix).withVersion(root.getVersion());
         PersistentCatalog catalog = PersistentCatalog.EMPTY;
         for (String schemaName : root.getSchemaNamesList()) {
             catalog = catalog.createSchema(schemaName);
         }
-        Map<ChunkContent, ObjectReference> chunkObjects = new HashMap<>();
+
         for (StateCheckpoint.Relation relation : root.getRelationsList()) {
             RelationDefinition definition = DefinitionEncoding.decodeRelation(relation.getDefinition());
             catalog = catalog.addRelation(definition, relation.getDefinitionVersion());
             if (definition instanceof TableDefinition table) {
-                state = state.withTable(readTable(storage, table, relation, chunkObjects));
+                state = state.withTable(readTable(storage, table, relation));
             }
         }
-        return new Checkpoint(state.withCatalog(catalog), root, chunkObjects);
+        return state.withCatalog(catalog);
     }
 
     public static List<ObjectReference> listChunks(StateCheckpoint root) {
@@ -99,60 +93,29 @@ public final class Checkpoint {
                 .toList();
     }
 
-    public DatabaseState getState() {
-        return state;
-    }
-
     public StateCheckpoint getRoot() {
         return root;
     }
 
-    /** A tail chunk is large and short-lived, so it gets a checkpoint chunk of its own. */
-    private static List<ChunkContent> splitIntoChunks(TableState table) {
-        List<TableSegment> segments = table.getTree().listSegments();
-        List<ChunkContent> chunks = new ArrayList<>();
-        for (int startIndex = 0, index = 1; index <= segments.size(); index++) {
-            if (index == segments.size()
-                    || segments.get(index - 1).getRows() instanceof MemoryChunk
-                    || segments.get(index).getRows() instanceof MemoryChunk
-                    || HashCommon.mix(segments.get(index).getFirstRowId()) % AVERAGE_FILES_PER_CHUNK == 0) {
-                chunks.add(new ChunkContent(table.getDefinition(), segments.subList(startIndex, index)));
-                startIndex = index;
+    private Map<ByteString, ObjectReference> indexChunks() {
+        Map<ByteString, ObjectReference> objectsByHash = new HashMap<>();
+        for (StateCheckpoint.Relation relation : root.getRelationsList()) {
+            for (int index = 0; index < relation.getChunkHashesCount(); index++) {
+                objectsByHash.put(relation.getChunkHashes(index), relation.getChunks(index));
             }
         }
-        return chunks;
-    }
-
-    private static ObjectReference uploadChunk(DatabaseState state, ChunkContent content) {
-        CheckpointChunk.Builder chunk = CheckpointChunk.newBuilder().setFormatVersion(FormatVersions.CHECKPOINT);
-        for (TableSegment segment : content.segments) {
-            chunk.addSegments(encodeSegment(content.table, segment));
-        }
-        return state.getStorage()
-                .getTransfers()
-                .uploadBytes(
-                        state.getUploadScope().createCheckpointKey(),
-                        chunk.build().toByteString());
+        return objectsByHash;
     }
 
     private static TableState readTable(
-            TableStorage storage,
-            TableDefinition definition,
-            StateCheckpoint.Relation relation,
-            Map<ChunkContent, ObjectReference> chunkObjects) {
+            TableStorage storage, TableDefinition definition, StateCheckpoint.Relation relation) {
         TableCounters counters = relation.getCounters();
         TableState table = TableState.createEmpty(definition)
                 .withCounters(TableState.decodeCounters(counters), counters.getChangeCount());
         List<List<TableSegment>> chunks = storage.getTransferWorkers()
                 .mapInParallel(relation.getChunksList(), object -> downloadChunk(storage, table, object));
-        SegmentTree tree = SegmentTree.EMPTY;
-        for (int index = 0; index < chunks.size(); index++) {
-            chunkObjects.put(new ChunkContent(definition, chunks.get(index)), relation.getChunks(index));
-            for (TableSegment segment : chunks.get(index)) {
-                tree = tree.putSegment(segment);
-            }
-        }
-        return table.withTree(tree);
+        return table.withTree(
+                SegmentTree.createTree(chunks.stream().flatMap(List::stream).toList()));
     }
 
     private static List<TableSegment> downloadChunk(TableStorage storage, TableState table, ObjectReference object) {

@@ -1,10 +1,30 @@
 package io.wharf.table;
 
+import com.google.common.math.IntMath;
+import io.wharf.data.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds on the non-NULL values of one column of a file, deleted rows included. A bound is a boxed value, or null if it
+ * Bounds on the non-NULL values of one column of a file or of several, deleted rows included. A bound is a boxed value, or null if it
  * is unknown.
  */
 public record ColumnStatistics(
-        @Nullable Object lowerBound, @Nullable Object upperBound, int nullCount) {}
+        @Nullable Object lowerBound, @Nullable Object upperBound, int nullCount) {
+    /** Describes any values. */
+    static final ColumnStatistics UNKNOWN = new ColumnStatistics(null, null, Integer.MAX_VALUE);
+
+    /** Returns statistics that cover the values of both. {@code nullCount} saturates. */
+    ColumnStatistics union(ColumnStatistics other) {
+        return new ColumnStatistics(
+                chooseBound(lowerBound, other.lowerBound, -1),
+                chooseBound(upperBound, other.upperBound, 1),
+                IntMath.saturatedAdd(nullCount, other.nullCount));
+    }
+
+    private static @Nullable Object chooseBound(@Nullable Object first, @Nullable Object second, int direction) {
+        if (first == null || second == null) {
+            return null;
+        }
+        return Integer.signum(Values.compareValues(first, second)) == direction ? first : second;
+    }
+}

@@ -3,13 +3,14 @@ package io.wharf.table;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable Parquet file in the object store. Its columns are named {@code c<column id>}. */
-public non-sealed interface DataFile extends SegmentData {
+public non-sealed interface DataFile extends SegmentData, StatisticsSource {
     /** Returns the object key, which is never reused and so identifies the content. */
     String getObjectKey();
 
     long getSizeBytes();
 
     /** Returns null if the file was written before the column was added. */
+    @Override
     @Nullable
     ColumnStatistics findStatistics(int columnId);
 }

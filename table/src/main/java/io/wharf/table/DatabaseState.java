@@ -104,14 +104,24 @@ public final class DatabaseState implements DatabaseSnapshot {
 
     /** Returns the data files and key indexes that this state refers to. */
     public List<ObjectReference> listObjects() {
+        return listObjectsChangedFrom(createEmpty(getStorage(), scope.databasePrefix()));
+    }
+
+    /**
+     * Returns the objects of the segments that {@code other} does not have, in time that depends on their number. A
+     * segment whose deletion mask differs counts as another segment.
+     */
+    public List<ObjectReference> listObjectsChangedFrom(DatabaseState other) {
         List<ObjectReference> objects = new ArrayList<>();
-        for (TableState table : tables.values()) {
-            for (Segment segment : table.getSegments()) {
-                if (segment.data() instanceof StoredFile file) {
+        tables.forEach((tableId, table) -> {
+            TableState otherTable = other.tables.get(tableId);
+            for (TableSegment segment :
+                    table.getTree().subtractTree(otherTable == null ? SegmentTree.EMPTY : otherTable.getTree())) {
+                if (segment.getRows() instanceof StoredFile file) {
                     StoredFile.addObjects(file.getDescriptor(), objects);
                 }
             }
-        }
+        });
         return objects;
     }
 

@@ -1,7 +1,8 @@
 package io.wharf.table;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -16,6 +17,7 @@ import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.proto.FileStatistics;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntPredicate;
 
 /** Computes, stores and reads the column statistics of a data file. */
 final class FileStatisticsEncoding {
@@ -63,20 +66,41 @@ final class FileStatisticsEncoding {
 
     /** Returns the statistics by column id. */
     static Map<Integer, ColumnStatistics> decodeStatistics(ByteString bytes) {
+        return decodeStatistics(bytes, _ -> true);
+    }
+
+    /** Returns the statistics of the columns whose id {@code isSelected} accepts, and skips the others unparsed. */
+    static Map<Integer, ColumnStatistics> decodeStatistics(ByteString bytes, IntPredicate isSelected) {
         Map<Integer, ColumnStatistics> statistics = new HashMap<>();
         try {
-            for (FileStatistics.Column column : FileStatistics.parseFrom(bytes).getColumnsList()) {
-                SqlType type = DefinitionEncoding.decodeType(column.getType());
-                ColumnVector bounds = RowBatchEncoding.decodeRows(column.getBounds(), List.of(type))
-                        .getColumn(0);
-                statistics.put(
-                        column.getColumnId(),
-                        new ColumnStatistics(bounds.getValue(0), bounds.getValue(1), column.getNullCount()));
+            CodedInputStream input = bytes.newCodedInput();
+            input.enableAliasing(true);
+            while (input.readTag() != 0) {
+                ByteString encoded = input.readBytes();
+                if (isSelected.test(peekColumnId(encoded))) {
+                    FileStatistics.Column column = FileStatistics.Column.parseFrom(encoded);
+                    statistics.put(column.getColumnId(), decodeColumn(column));
+                }
             }
-        } catch (InvalidProtocolBufferException exception) {
+        } catch (IOException exception) {
             throw new WharfException(SqlState.DATA_CORRUPTED, "file statistics cannot be parsed", exception);
         }
         return Map.copyOf(statistics);
+    }
+
+    /** The id is the first field, and absent if it is 0. */
+    private static int peekColumnId(ByteString column) throws IOException {
+        CodedInputStream input = column.newCodedInput();
+        return WireFormat.getTagFieldNumber(input.readTag()) == FileStatistics.Column.COLUMN_ID_FIELD_NUMBER
+                ? input.readInt32()
+                : 0;
+    }
+
+    private static ColumnStatistics decodeColumn(FileStatistics.Column column) {
+        SqlType type = DefinitionEncoding.decodeType(column.getType());
+        ColumnVector bounds =
+                RowBatchEncoding.decodeRows(column.getBounds(), List.of(type)).getColumn(0);
+        return new ColumnStatistics(bounds.getValue(0), bounds.getValue(1), column.getNullCount());
     }
 
     private static int countNulls(ColumnVector vector) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A persistent treap of a table's segments, ordered by first row id. A node's priority is a hash of that id, so the shape
  * depends only on the content, and two versions share every subtree in which nothing changed. Each node summarizes the
- * key range of its subtree, which lets a lookup skip whole subtrees.
+ * key range and the column bounds of its subtree, which lets a lookup or a query skip whole subtrees.
  */
 final class SegmentTree {
     static final SegmentTree EMPTY = new SegmentTree(null);
@@ -23,6 +23,18 @@ final class SegmentTree {
 
     private SegmentTree(@Nullable Node root) {
         this.root = root;
+    }
+
+    /** Builds the tree of {@code segments}, which are in order. */
+    static SegmentTree createTree(List<TableSegment> segments) {
+        long[] priorities = segments.stream()
+                .mapToLong(segment -> computePriority(segment.getFirstRowId()))
+                .toArray();
+        return new SegmentTree(createNode(segments, priorities, 0, segments.size()));
+    }
+
+    long getRowCount() {
+        return getRowCount(root);
     }
 
     int size() {
@@ -43,6 +55,24 @@ final class SegmentTree {
             node = Objects.requireNonNull(goesLeft ? node.left : node.right);
         }
         return node.segment;
+    }
+
+    /** Returns the number of segments whose first row id is below {@code rowId}. */
+    int countSegmentsBefore(long rowId) {
+        int count = 0;
+        for (Node node = root; node != null; node = node.firstRowId < rowId ? node.right : node.left) {
+            count += node.firstRowId < rowId ? getSize(node.left) + 1 : 0;
+        }
+        return count;
+    }
+
+    /** Returns the first row id that is in memory, or {@link Long#MAX_VALUE}. */
+    long findFirstMemoryRowId() {
+        Node node = root;
+        while (node != null && (getMemoryBytes(node.left) > 0 || !(node.segment.getRows() instanceof MemoryChunk))) {
+            node = getMemoryBytes(node.left) > 0 ? node.left : node.right;
+        }
+        return node == null ? Long.MAX_VALUE : node.firstRowId;
     }
 
     /** Returns the last segment whose first row id is at most {@code rowId}. */
@@ -79,7 +109,7 @@ final class SegmentTree {
         return new SegmentTree(insertSegment(root, segment));
     }
 
-    /** Replaces the segments that have the first row ids of {@code segments}, which are in order. */
+    /** Replaces the segments that have the first row ids of {@code segments}, which are in order and hold the same values. */
     SegmentTree replaceSegments(List<TableSegment> segments) {
         return new SegmentTree(replaceSegments(root, segments, 0, segments.size()));
     }
@@ -112,6 +142,20 @@ final class SegmentTree {
         List<TableSegment> segments = new ArrayList<>();
         collectSegments(root, 0, Long.MAX_VALUE, node -> other.findNode(node.firstRowId) != node, segments);
         segments.removeIf(segment -> other.findSegment(segment.getFirstRowId()) == segment);
+        return segments;
+    }
+
+    /** Returns the segments that only one of the two trees has. */
+    List<TableSegment> listDifferences(SegmentTree other) {
+        List<TableSegment> segments = subtractTree(other);
+        segments.addAll(other.subtractTree(this));
+        return segments;
+    }
+
+    /** Implements {@link TableSnapshot#selectSegments}. */
+    List<Segment> selectSegments(Predicate<StatisticsSource> mayMatch) {
+        List<Segment> segments = new ArrayList<>();
+        SubtreeStatistics.selectSegments(root, mayMatch, segments);
         return segments;
     }
 
@@ -197,6 +241,25 @@ final class SegmentTree {
         }
     }
 
+    private static @Nullable Node createNode(
+            List<TableSegment> segments, long[] priorities, int fromIndex, int toIndex) {
+        if (fromIndex == toIndex) {
+            return null;
+        }
+        int rootIndex = fromIndex;
+        for (int index = fromIndex + 1; index < toIndex; index++) {
+            rootIndex = priorities[index] > priorities[rootIndex] ? index : rootIndex;
+        }
+        return new Node(
+                segments.get(rootIndex),
+                createNode(segments, priorities, fromIndex, rootIndex),
+                createNode(segments, priorities, rootIndex + 1, toIndex));
+    }
+
+    private static long computePriority(long firstRowId) {
+        return HashCommon.murmurHash3(firstRowId);
+    }
+
     private static Node insertSegment(@Nullable Node node, TableSegment segment) {
         if (node == null) {
             return new Node(segment, null, null);
@@ -229,7 +292,8 @@ final class SegmentTree {
         return new Node(
                 replaced ? segments.get(splitIndex) : node.segment,
                 replaceSegments(node.left, segments, fromIndex, splitIndex),
-                replaceSegments(node.right, segments, replaced ? splitIndex + 1 : splitIndex, toIndex));
+                replaceSegments(node.right, segments, replaced ? splitIndex + 1 : splitIndex, toIndex),
+                node.statistics);
     }
 
     private static @Nullable Node removeNode(@Nullable Node node, long firstRowId) {
@@ -261,16 +325,32 @@ final class SegmentTree {
         return node == null ? 0 : node.memoryBytes;
     }
 
-    private static final class Node {
+    private static long getRowCount(@Nullable Node node) {
+        return node == null ? 0 : node.rowCount;
+    }
+
+    static final class Node {
         final TableSegment segment;
         final long firstRowId;
         final @Nullable Node left;
         final @Nullable Node right;
         final int size;
         final long memoryBytes;
+        final long rowCount;
         final KeyRange keyRange;
+        /** Null if the subtree is small or has rows in memory. */
+        final @Nullable SubtreeStatistics statistics;
 
         Node(TableSegment segment, @Nullable Node left, @Nullable Node right) {
+            this(segment, left, right, null);
+        }
+
+        /** @param knownStatistics those of a subtree with the same values, or null */
+        Node(
+                TableSegment segment,
+                @Nullable Node left,
+                @Nullable Node right,
+                @Nullable SubtreeStatistics knownStatistics) {
             this.segment = segment;
             this.firstRowId = segment.getFirstRowId();
             this.left = left;
@@ -278,13 +358,17 @@ final class SegmentTree {
             size = getSize(left) + 1 + getSize(right);
             long ownBytes = segment.getRows() instanceof MemoryChunk chunk ? chunk.getSizeBytes() : 0;
             memoryBytes = getMemoryBytes(left) + ownBytes + getMemoryBytes(right);
+            rowCount = getRowCount(left) + segment.getRowCount() + getRowCount(right);
+            statistics = knownStatistics == null && size >= SubtreeStatistics.MIN_FILE_COUNT && memoryBytes == 0
+                    ? new SubtreeStatistics()
+                    : knownStatistics;
             KeyRange range = segment.getRows().getKeyRange();
             range = left == null ? range : range.union(left.keyRange);
             keyRange = right == null ? range : range.union(right.keyRange);
         }
 
         boolean outranks(Node other) {
-            return HashCommon.murmurHash3(firstRowId) > HashCommon.murmurHash3(other.firstRowId);
+            return computePriority(firstRowId) > computePriority(other.firstRowId);
         }
     }
 }

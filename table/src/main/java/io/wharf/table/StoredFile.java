@@ -121,6 +121,15 @@ final class StoredFile implements DataFile, SegmentRows {
         return decoded.get(columnId);
     }
 
+    /** Like {@link #findStatistics}, but keeps nothing in the heap. */
+    @Nullable
+    ColumnStatistics readStatistics(int columnId) {
+        return statistics != null
+                ? findStatistics(columnId)
+                : FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics(), id -> id == columnId)
+                        .get(columnId);
+    }
+
     @Override
     public SegmentData asSegmentData() {
         return this;

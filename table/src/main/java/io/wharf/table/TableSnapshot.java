@@ -3,6 +3,7 @@ package io.wharf.table;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** One table at one version. Immutable; an unchanged table keeps its identity from snapshot to snapshot. */
 public interface TableSnapshot {
@@ -13,6 +14,24 @@ public interface TableSnapshot {
 
     /** Returns the segments, ordered by first row id. */
     List<Segment> getSegments();
+
+    /** Returns the rows of all segments, deleted ones included, in constant time. */
+    long getRowCount();
+
+    /**
+     * Returns, in order, the segments with live rows that are in memory or whose statistics {@code mayMatch} accepts. It
+     * is also given the union of consecutive files' statistics, and rejecting that skips all of those files.
+     */
+    List<Segment> selectSegments(Predicate<StatisticsSource> mayMatch);
+
+    /** Returns the committed inline rows' segments, from the first one that is in memory. */
+    List<Segment> getTail();
+
+    /**
+     * Returns, in ascending order, the indexes of the segments that {@code other} does not have, and those at which its
+     * own segments are missing, which may be the segment count. The time depends on the number of differences.
+     */
+    int[] findChangedIndexes(TableSnapshot other);
 
     /** Returns the segment that holds {@code rowAddress}. */
     Segment getSegment(long rowAddress);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,32 @@ final class TableState implements TableSnapshot {
                 return segments.iterateSegments();
             }
         };
+    }
+
+    @Override
+    public long getRowCount() {
+        return segments.getRowCount();
+    }
+
+    @Override
+    public List<Segment> selectSegments(Predicate<StatisticsSource> mayMatch) {
+        return segments.selectSegments(mayMatch);
+    }
+
+    @Override
+    public List<Segment> getTail() {
+        return segments.listSegments(segments.findFirstMemoryRowId(), RowIdSpace.INLINE.endId).stream()
+                .map(TableSegment::asSegment)
+                .toList();
+    }
+
+    @Override
+    public int[] findChangedIndexes(TableSnapshot other) {
+        return segments.listDifferences(((TableState) other).segments).stream()
+                .mapToInt(segment -> segments.countSegmentsBefore(segment.getFirstRowId()))
+                .sorted()
+                .distinct()
+                .toArray();
     }
 
     @Override

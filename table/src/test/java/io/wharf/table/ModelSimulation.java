@@ -78,7 +78,7 @@ final class ModelSimulation {
         } else if (action < 98) {
             commitRewrite();
         } else {
-            checkpoint = Checkpoint.write(follower, checkpoint);
+            checkpoint = Checkpoint.write(random.nextBoolean() ? follower : database.head, checkpoint);
             restartFollower();
         }
         assertContent(database.head, committedRows);
@@ -86,8 +86,10 @@ final class ModelSimulation {
     }
 
     private void restartFollower() {
-        checkpoint = Checkpoint.read(database.storage, TestDatabase.PREFIX, checkpoint.getRoot());
-        follower = checkpoint.getState();
+        follower = Checkpoint.readState(database.storage, TestDatabase.PREFIX, checkpoint.getRoot());
+        if (random.nextBoolean()) {
+            checkpoint = Checkpoint.fromRoot(checkpoint.getRoot());
+        }
         assertContent(follower, committedRows);
     }
 

@@ -94,11 +94,11 @@ class SchemaChangeTest {
                         List.of("new", 61L),
                         List.of("none", 62L));
 
-        Checkpoint restored = Checkpoint.read(
+        DatabaseState restored = Checkpoint.readState(
                 database.storage,
                 TestDatabase.PREFIX,
                 Checkpoint.write(database.head, null).getRoot());
-        assertThat(database.scanTable(restored.getState())).isEqualTo(database.scanTable(database.head));
+        assertThat(database.scanTable(restored)).isEqualTo(database.scanTable(database.head));
         database.commitChanges(database.prepareFlush());
         assertThat(database.scanTable(database.head).values()).containsExactlyElementsOf(rows);
     }

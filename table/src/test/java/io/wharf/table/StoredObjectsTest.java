@@ -52,11 +52,10 @@ class StoredObjectsTest {
         for (long file = 0; file < fileCount; file++) {
             writer.commitRows(LongStream.range(file * 100, file * 100 + 100));
         }
-        reader.head = Checkpoint.read(
-                        reader.storage,
-                        TestDatabase.PREFIX,
-                        Checkpoint.write(writer.head, null).getRoot())
-                .getState();
+        reader.head = Checkpoint.readState(
+                reader.storage,
+                TestDatabase.PREFIX,
+                Checkpoint.write(writer.head, null).getRoot());
     }
 
     private static DataFile getFirstFile(TestDatabase database) {

@@ -151,11 +151,10 @@ class TableWriterTest {
                     database.beginTransaction(), createRows(LongStream.range(commit * 40L, commit * 40L + 40))));
             follower = follower.applyChanges(changes);
             if (commit == 700) {
-                follower = Checkpoint.read(
-                                database.storage,
-                                TestDatabase.PREFIX,
-                                Checkpoint.write(follower, null).getRoot())
-                        .getState();
+                follower = Checkpoint.readState(
+                        database.storage,
+                        TestDatabase.PREFIX,
+                        Checkpoint.write(follower, null).getRoot());
             }
         }
         for (DatabaseState state : List.of(database.head, follower)) {

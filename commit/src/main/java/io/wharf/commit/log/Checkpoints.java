@@ -45,6 +45,15 @@ public final class Checkpoints {
         return root.checkpointKey().equals(key) ? Optional.of(new Published(key, checkpoint)) : Optional.empty();
     }
 
+    /** Returns the checkpoint that the root names, so that a new owner can reuse its chunks. */
+    public static Optional<Published> findPublished(ManifestLog log) {
+        LogRoot root = log.readRoot();
+        return root.checkpointVersion() == 0 || root.dropped()
+                ? Optional.empty()
+                : Optional.of(
+                        new Published(root.checkpointKey(), Checkpoint.fromRoot(parseState(readManifest(log, root)))));
+    }
+
     /** Returns the chunks of the checkpoint that {@code root} names. */
     public static List<ObjectReference> listChunks(ManifestLog log, LogRoot root) {
         return root.checkpointVersion() == 0 ? List.of() : Checkpoint.listChunks(parseState(readManifest(log, root)));
@@ -52,8 +61,7 @@ public final class Checkpoints {
 
     static LogHead readCheckpoint(ManifestLog log, LogRoot root, TableStorage tableStorage) {
         CheckpointManifest manifest = readManifest(log, root);
-        DatabaseState state = Checkpoint.read(tableStorage, log.getDatabasePrefix(), parseState(manifest))
-                .getState();
+        DatabaseState state = Checkpoint.readState(tableStorage, log.getDatabasePrefix(), parseState(manifest));
         return new LogHead(
                 state.withVersion(manifest.getVersion()),
                 manifest.getEpoch(),

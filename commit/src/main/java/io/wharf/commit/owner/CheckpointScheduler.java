@@ -92,6 +92,9 @@ final class CheckpointScheduler {
         long bytes = byteCount.get();
         LogHead head = headSupplier.get();
         try {
+            if (previous == null) {
+                previous = Checkpoints.findPublished(log).orElse(null);
+            }
             previous = Checkpoints.publishCheckpoint(log, head, previous).orElse(null);
             if (previous != null || log.readRoot().checkpointVersion() >= head.getVersion()) {
                 entryCount.addAndGet(-entries);

@@ -37,7 +37,7 @@ record SplitQuery(
                     scan,
                     conditions.getCondition(scan),
                     context.session().getTimeZone(),
-                    context.snapshot().getTable(scan.table().id()).getSegments());
+                    context.snapshot().getTable(scan.table().id()));
             if (segmentsByScan.put(scan, segments) != null) {
                 // The binder repeated a subtree, so a scan no longer identifies a position in the plan.
                 return Optional.empty();

@@ -21,6 +21,7 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -160,8 +161,8 @@ final class BoundQuery {
     }
 
     private void selectSegments(Plan.TableScan scan, Expression condition) {
-        List<Segment> allSegments = snapshot.getTable(scan.table().id()).getSegments();
-        segmentsByScan.put(scan, FilePruner.selectSegments(scan, condition, session.getTimeZone(), allSegments));
+        TableSnapshot table = snapshot.getTable(scan.table().id());
+        segmentsByScan.put(scan, FilePruner.selectSegments(scan, condition, session.getTimeZone(), table));
         scans.add(scan);
         rowCount += (double) countRows(scan);
     }

@@ -1,164 +1,192 @@
 package io.wharf.executor.pruning;
 
+import com.google.common.base.Predicates;
 import io.wharf.common.WharfException;
-import io.wharf.data.Casts;
-import io.wharf.data.SqlType;
-import io.wharf.data.TypeKind;
 import io.wharf.data.Values;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.ColumnStatistics;
-import io.wharf.table.DataFile;
 import io.wharf.table.Segment;
+import io.wharf.table.StatisticsSource;
+import io.wharf.table.TableSnapshot;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides from column statistics whether a file may hold a row that satisfies a condition. It understands comparisons of
- * a column with constants, IN lists, NULL tests, AND and OR; apply {@link ConstantFolder} to the condition first.
+ * Decides from column statistics which files may hold a row that satisfies a condition. It understands comparisons of a
+ * column with values, IN lists, {@code = ANY}, NULL tests, AND and OR. One instance serves all executions of a scan.
  */
 public final class FilePruner {
+    /** Evaluates, for one execution, the expressions that are the same for all rows. */
+    @FunctionalInterface
+    public interface ValueSource {
+        /** Returns null for NULL, and for a value that is not known before the scan. */
+        @Nullable
+        Object findValue(Expression expression);
+    }
+
+    /** A test before its values are known. */
+    private interface TestTemplate {
+        Predicate<StatisticsSource> bindValues(ValueSource values, ZoneId timeZone);
+    }
+
+    /** Accepts the bounds of a column, each of which is null if it is unknown. */
+    private interface BoundsTest {
+        boolean mayMatch(@Nullable Object lowerBound, @Nullable Object upperBound);
+    }
+
+    private static final Predicate<StatisticsSource> MATCH_ALL = Predicates.alwaysTrue();
+    private static final TestTemplate UNRESTRICTED = createConstantTemplate(true);
+
     private final Plan.TableScan scan;
-    private final ZoneId timeZone;
+    private final TestTemplate template;
 
-    /** A column under zero or more order-preserving casts, which {@code convertBound} applies. */
-    private record Operand(int columnId, UnaryOperator<Object> convertBound) {}
-
-    private FilePruner(Plan.TableScan scan, ZoneId timeZone) {
+    public FilePruner(Plan.TableScan scan, Expression condition) {
         this.scan = scan;
-        this.timeZone = timeZone;
+        this.template = createTemplate(condition);
     }
 
-    /** Returns those of {@code segments} that may hold a live row of {@code scan} for which {@code condition} is true. */
+    /** Selects the segments for a {@code condition} to which {@link ConstantFolder} has been applied. */
     public static List<Segment> selectSegments(
-            Plan.TableScan scan, Expression condition, ZoneId timeZone, List<Segment> segments) {
-        Predicate<DataFile> mayMatch = createFileTest(scan, condition, timeZone);
-        return segments.stream()
-                .filter(segment ->
-                        segment.deletions().getDeletedCount() < segment.data().getRowCount())
-                .filter(segment -> !(segment.data() instanceof DataFile file) || mayMatch.test(file))
-                .toList();
+            Plan.TableScan scan, Expression condition, ZoneId timeZone, TableSnapshot table) {
+        return new FilePruner(scan, condition)
+                .selectSegments(
+                        table,
+                        value -> value instanceof Expression.Constant constant ? constant.value() : null,
+                        timeZone);
     }
 
-    /** Returns a test that is false only for files of {@code scan} in which {@code condition} is true for no row. */
-    public static Predicate<DataFile> createFileTest(Plan.TableScan scan, Expression condition, ZoneId timeZone) {
-        return new FilePruner(scan, timeZone).createTest(condition);
+    /** Returns, in order, the segments of {@code table} that may hold a live row for which the condition is true. */
+    public List<Segment> selectSegments(TableSnapshot table, ValueSource values, ZoneId timeZone) {
+        return table.selectSegments(template.bindValues(value -> findValue(values, value), timeZone));
     }
 
-    private Predicate<DataFile> createTest(Expression condition) {
-        return switch (condition) {
-            case Expression.Constant constant -> _ -> Objects.equals(constant.value(), true);
-            case Expression.And and -> {
-                List<Predicate<DataFile>> tests =
-                        and.operands().stream().map(this::createTest).toList();
-                yield file -> tests.stream().allMatch(test -> test.test(file));
-            }
-            case Expression.Or or ->
-                matchAny(or.operands().stream().map(this::createTest).toList());
-            case Expression.InList in ->
-                matchAny(in.items().stream()
-                        .map(item -> createRangeTest(ComparisonOperator.EQUAL, in.operand(), item, 1))
-                        .toList());
-            case Expression.Comparison(var operator, Expression.Constant left, var right) ->
-                createRangeTest(operator, right, left, -1);
-            case Expression.Comparison(var operator, var left, var right) -> createRangeTest(operator, left, right, 1);
-            case Expression.IsNull test ->
-                createStatisticsTest(findOperand(test.operand()), statistics -> statistics.nullCount() > 0);
-            default -> _ -> true;
-        };
-    }
-
-    private static Predicate<DataFile> matchAny(List<Predicate<DataFile>> tests) {
-        return file -> tests.stream().anyMatch(test -> test.test(file));
-    }
-
-    /** {@code direction} is 1 for {@code column operator value}, and -1 for {@code value operator column}. */
-    private Predicate<DataFile> createRangeTest(
-            ComparisonOperator operator, Expression column, Expression value, int direction) {
-        Operand operand = findOperand(column);
-        if (operand == null || !(value instanceof Expression.Constant constant) || constant.value() == null) {
-            return _ -> true;
-        }
-        Object constantValue = constant.value();
-        return createStatisticsTest(operand, statistics -> {
-            int lowerOrder = compareBound(operand, statistics.lowerBound(), constantValue, -1);
-            int upperOrder = compareBound(operand, statistics.upperBound(), constantValue, 1);
-            int minimumOrder = direction > 0 ? lowerOrder : -upperOrder;
-            int maximumOrder = direction > 0 ? upperOrder : -lowerOrder;
-            return switch (operator) {
-                case EQUAL, NOT_DISTINCT -> minimumOrder <= 0 && maximumOrder >= 0;
-                case LESS -> minimumOrder < 0;
-                case LESS_OR_EQUAL -> minimumOrder <= 0;
-                case GREATER -> maximumOrder > 0;
-                case GREATER_OR_EQUAL -> maximumOrder >= 0;
-                case NOT_EQUAL, DISTINCT -> true;
-            };
-        });
-    }
-
-    private static int compareBound(Operand operand, @Nullable Object bound, Object value, int unknownOrder) {
+    /** An expression that fails prunes nothing, because it may be in a branch that no row takes. */
+    private static @Nullable Object findValue(ValueSource values, Expression expression) {
         try {
-            return bound == null
-                    ? unknownOrder
-                    : Integer.signum(Values.compareValues(operand.convertBound.apply(bound), value));
-        } catch (WharfException boundOutOfRange) {
-            return unknownOrder;
+            return values.findValue(expression);
+        } catch (WharfException failure) {
+            return null;
         }
     }
 
-    private static Predicate<DataFile> createStatisticsTest(
-            @Nullable Operand operand, Predicate<ColumnStatistics> test) {
-        if (operand == null) {
-            return _ -> true;
-        }
-        return file -> {
-            ColumnStatistics statistics = file.findStatistics(operand.columnId);
-            return statistics == null || test.test(statistics);
+    private TestTemplate createTemplate(Expression condition) {
+        return switch (condition) {
+            case Expression.Constant constant -> createConstantTemplate(Objects.equals(constant.value(), true));
+            case Expression.And and -> combineTemplates(and.operands(), false);
+            case Expression.Or or -> combineTemplates(or.operands(), true);
+            case Expression.InList in ->
+                createSetTemplate(
+                        in.operand(),
+                        in.items(),
+                        values -> in.items().stream().map(values::findValue).toList());
+            case Expression.ArrayComparison any
+            when any.operator() == ComparisonOperator.EQUAL && !any.all() ->
+                createSetTemplate(
+                        any.operand(),
+                        List.of(any.array()),
+                        values -> values.findValue(any.array()) instanceof List<?> elements ? elements : null);
+            case Expression.IsNull test -> createNullTemplate(BoundedColumn.findColumn(scan, test.operand()));
+            default -> createRangeTemplate(ColumnComparison.findComparison(scan, condition));
         };
     }
 
-    private @Nullable Operand findOperand(Expression expression) {
-        if (expression instanceof Expression.Column column && scan.columns().contains(column.symbol())) {
-            return new Operand(
-                    scan.table()
-                            .columns()
-                            .get(scan.columns().indexOf(column.symbol()))
-                            .id(),
-                    bound -> bound);
-        }
-        if (expression instanceof Expression.Cast cast
-                && preservesOrder(cast.operand().type(), cast.type())) {
-            Operand inner = findOperand(cast.operand());
-            return inner == null
-                    ? null
-                    : new Operand(
-                            inner.columnId,
-                            bound -> Objects.requireNonNull(Casts.castValue(
-                                    inner.convertBound.apply(bound),
-                                    cast.operand().type(),
-                                    cast.type(),
-                                    cast.context(),
-                                    timeZone)));
-        }
-        return null;
+    /** {@code decisiveResult} is the result of one operand that decides the whole: false for AND, true for OR. */
+    private TestTemplate combineTemplates(List<Expression> operands, boolean decisiveResult) {
+        List<TestTemplate> templates =
+                operands.stream().map(this::createTemplate).toList();
+        return (values, timeZone) -> {
+            List<Predicate<StatisticsSource>> tests = new ArrayList<>(templates.size());
+            templates.forEach(operand -> tests.add(operand.bindValues(values, timeZone)));
+            return source -> {
+                for (Predicate<StatisticsSource> test : tests) {
+                    if (test.test(source) == decisiveResult) {
+                        return decisiveResult;
+                    }
+                }
+                return !decisiveResult;
+            };
+        };
     }
 
-    private boolean preservesOrder(SqlType from, SqlType to) {
-        Set<TypeKind> targets = switch (from.kind()) {
-            case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
-                Set.of(TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.DOUBLE);
-            case VARCHAR, CHAR -> Set.of(TypeKind.TEXT);
-            case DATE, TIMESTAMP, TIMESTAMPTZ -> Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
-            default -> Set.of();
+    private static TestTemplate createConstantTemplate(boolean result) {
+        return (_, _) -> _ -> result;
+    }
+
+    private static TestTemplate createNullTemplate(@Nullable BoundedColumn column) {
+        if (column == null) {
+            return UNRESTRICTED;
+        }
+        return (_, _) -> source -> {
+            ColumnStatistics statistics = source.findStatistics(column.columnId());
+            return statistics == null || statistics.nullCount() > 0;
         };
-        boolean convertsZone = (from.kind() == TypeKind.TIMESTAMPTZ) != (to.kind() == TypeKind.TIMESTAMPTZ);
-        return targets.contains(to.kind())
-                && (!convertsZone || timeZone.getRules().isFixedOffset());
+    }
+
+    private TestTemplate createRangeTemplate(@Nullable ColumnComparison comparison) {
+        BoundedColumn column = comparison == null ? null : BoundedColumn.findColumn(scan, comparison.operand());
+        if (comparison == null || column == null) {
+            return UNRESTRICTED;
+        }
+        return (values, timeZone) -> {
+            Object value = values.findValue(comparison.value());
+            BoundsTest test = value == null ? null : createRangeTest(comparison.operator(), value);
+            return test == null ? MATCH_ALL : applyToColumn(test, column, timeZone);
+        };
+    }
+
+    private static @Nullable BoundsTest createRangeTest(ComparisonOperator operator, Object value) {
+        return switch (operator) {
+            case EQUAL, NOT_DISTINCT -> createSetTest(List.of(value));
+            case LESS -> (lower, _) -> lower == null || Values.compareValues(lower, value) < 0;
+            case LESS_OR_EQUAL -> (lower, _) -> lower == null || Values.compareValues(lower, value) <= 0;
+            case GREATER -> (_, upper) -> upper == null || Values.compareValues(upper, value) > 0;
+            case GREATER_OR_EQUAL -> (_, upper) -> upper == null || Values.compareValues(upper, value) >= 0;
+            case NOT_EQUAL, DISTINCT -> null;
+        };
+    }
+
+    private TestTemplate createSetTemplate(
+            Expression operand, List<Expression> sources, Function<ValueSource, @Nullable List<?>> findMembers) {
+        BoundedColumn column = BoundedColumn.findColumn(scan, operand);
+        if (column == null || !sources.stream().allMatch(source -> ColumnComparison.isRowIndependent(scan, source))) {
+            return UNRESTRICTED;
+        }
+        return (values, timeZone) -> {
+            List<?> members = findMembers.apply(values);
+            if (members == null || members.stream().anyMatch(member -> member == null || member instanceof List)) {
+                return MATCH_ALL;
+            }
+            List<Object> sortedMembers = new ArrayList<>(members);
+            sortedMembers.sort(Values::compareValues);
+            return applyToColumn(createSetTest(sortedMembers), column, timeZone);
+        };
+    }
+
+    private static BoundsTest createSetTest(List<Object> sortedMembers) {
+        return (lower, upper) -> {
+            int searchResult =
+                    lower == null ? 0 : Collections.binarySearch(sortedMembers, lower, Values::compareValues);
+            int index = searchResult < 0 ? -searchResult - 1 : searchResult;
+            return index < sortedMembers.size()
+                    && (upper == null || Values.compareValues(sortedMembers.get(index), upper) <= 0);
+        };
+    }
+
+    private static Predicate<StatisticsSource> applyToColumn(BoundsTest test, BoundedColumn column, ZoneId timeZone) {
+        return source -> {
+            ColumnStatistics statistics = source.findStatistics(column.columnId());
+            return statistics == null
+                    || test.mayMatch(
+                            column.convertBound(statistics.lowerBound(), timeZone),
+                            column.convertBound(statistics.upperBound(), timeZone));
+        };
     }
 }

@@ -95,6 +95,9 @@ class TableScanTest {
             t WHERE id IN (5, 25000) OR id < 0;                 3; 2
             t WHERE id > 20000.5;                               2; 10100
             t WHERE id = ANY ('{5,6}');                         2; 2
+            t WHERE id IN (25000, -1, 40000);                   2; 1
+            t WHERE id IN (5, NULL, id + 1);                    4; 1
+            t WHERE code = '25000';                             3; 1
             t WHERE id <> 5;                                    4; 30099
             t WHERE code IS NULL;                               1; 0
             t WHERE day >= timestamptz '2020-01-30 12:00';      2; 101

@@ -10,7 +10,6 @@ import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.UploadLeases;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.proto.RevokedUploads;
-import io.wharf.table.proto.ObjectReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Trims one database's log and deletes the objects that no retained or pinned snapshot needs.
@@ -35,6 +35,9 @@ final class LiveDatabaseCollector implements Collector {
     /** All data objects are listed once in this many retention periods, to find uploads that outlasted their lease. */
     private static final int FULL_LISTING_FACTOR = 30;
 
+    /** Once a round lists this many data objects, it revokes their upload leases, so that later rounds skip them. */
+    private static final int MAX_RELISTED_OBJECT_COUNT = 1000;
+
     private record VersionSample(long atNanos, long version) {}
 
     private final Database database;
@@ -44,6 +47,7 @@ final class LiveDatabaseCollector implements Collector {
     private final Duration retention;
     private final ArrayDeque<VersionSample> versionSamples = new ArrayDeque<>();
     private final Map<String, Long> deadVersionsByKey = new HashMap<>();
+    private final ReferencedObjects referencedObjects = new ReferencedObjects();
     private long horizonVersion;
     private long expiredVersion;
     private long nextRoundNanos;
@@ -52,7 +56,6 @@ final class LiveDatabaseCollector implements Collector {
     // As of the last complete round. Any other object that is not marked dead was uploaded after its lease's
     // revocation.
     private long firstValidLeaseVersion;
-    private List<ObjectReference> referencedObjects = List.of();
 
     LiveDatabaseCollector(Database database, CommitEnvironment environment, Duration retention) {
         this.database = database;
@@ -114,14 +117,16 @@ final class LiveDatabaseCollector implements Collector {
         RevokedUploads revokedBeforeListing = readHead(0, false).revokedUploads();
         boolean listsAll = ticker.read() - nextFullListingNanos >= 0;
         Set<String> candidates = listCandidates(log.getDataPrefix(), listsAll ? 0 : firstValidLeaseVersion);
-        referencedObjects.forEach(object -> candidates.add(object.getKey()));
+        boolean shortensListing = !listsAll && candidates.size() >= MAX_RELISTED_OBJECT_COUNT;
+        List<String> listedKeys = shortensListing ? List.copyOf(candidates) : List.of();
         LogHead head = readHead(0, false);
-        removeReferenced(candidates, head.state().listObjects());
+        referencedObjects.updateCandidates(candidates, head.state());
         RevokedUploads revocation = pins.createRevocation(horizonVersion);
         RevokedUploads alreadyRevoked = head.revokedUploads();
-        if (candidates.stream().anyMatch(key -> isRevoked(revocation, key) && !isRevoked(alreadyRevoked, key))) {
+        if (Stream.concat(candidates.stream(), listedKeys.stream())
+                .anyMatch(key -> isRevoked(revocation, key) && !isRevoked(alreadyRevoked, key))) {
             head = readHead(database.revokeUploads(revocation), false);
-            removeReferenced(candidates, head.state().listObjects());
+            referencedObjects.updateCandidates(candidates, head.state());
         }
         boolean hasUndecidedUploads = false;
         for (String key : candidates) {
@@ -132,7 +137,7 @@ final class LiveDatabaseCollector implements Collector {
             }
         }
         firstValidLeaseVersion = UploadLeases.getFirstValidVersion(revokedBeforeListing);
-        referencedObjects = head.state().listObjects();
+        referencedObjects.clearReleasedKeys();
         if (listsAll) {
             nextFullListingNanos = ticker.read() + FULL_LISTING_FACTOR * retention.toNanos();
         }
@@ -144,7 +149,7 @@ final class LiveDatabaseCollector implements Collector {
         Set<String> candidates = listCandidates(log.getCheckpointPrefix(), 0);
         LogRoot root = log.readRoot();
         candidates.remove(root.checkpointKey());
-        removeReferenced(candidates, Checkpoints.listChunks(log, root));
+        Checkpoints.listChunks(log, root).forEach(chunk -> candidates.remove(chunk.getKey()));
         candidates.stream()
                 .filter(key -> getKeyVersion(key) <= root.checkpointVersion())
                 .forEach(key -> deadVersionsByKey.put(key, root.checkpointVersion()));
@@ -162,10 +167,6 @@ final class LiveDatabaseCollector implements Collector {
         try (PinnedSnapshot snapshot = database.acquireSnapshot(minVersion, confirmHead)) {
             return snapshot.getHead();
         }
-    }
-
-    private static void removeReferenced(Set<String> keys, List<ObjectReference> references) {
-        references.forEach(reference -> keys.remove(reference.getKey()));
     }
 
     private static boolean isRevoked(RevokedUploads revoked, String key) {

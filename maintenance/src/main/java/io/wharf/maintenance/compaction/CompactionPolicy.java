@@ -4,11 +4,13 @@ import io.wharf.table.Changes;
 import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,21 +64,15 @@ final class CompactionPolicy {
     /**
      * Returns the files of the cheapest merge or, if none is due, the file with the most deleted rows over the limit.
      *
+     * @param settled a snapshot of the table for which the result was empty, or null. Only what differs from it is examined
      * @param fullObjectKeys the files that reached the writer's byte limit, whatever their row count
      */
-    List<Segment> chooseCompaction(List<Segment> segments, Set<String> fullObjectKeys) {
-        List<FileSize> sizes = new ArrayList<>(segments.size());
-        for (int index = 0; index < segments.size(); index++) {
-            Segment segment = segments.get(index);
-            int rowCount = segment.data().getRowCount();
-            sizes.add(
-                    segment.data() instanceof DataFile file
-                            ? new FileSize(
-                                    rowCount,
-                                    rowCount - segment.deletions().getDeletedCount(),
-                                    fullObjectKeys.contains(file.getObjectKey()))
-                            : new FileSize(rowCount, rowCount, true));
-        }
+    List<Segment> chooseCompaction(TableSnapshot table, @Nullable TableSnapshot settled, Set<String> fullObjectKeys) {
+        List<Segment> segments =
+                settled == null ? List.copyOf(table.getSegments()) : listCandidates(table, settled, fullObjectKeys);
+        List<FileSize> sizes = segments.stream()
+                .map(segment -> measureSegment(segment, fullObjectKeys))
+                .toList();
         int bulkStart = (int) segments.stream()
                 .takeWhile(segment -> !Changes.isBulkSegment(segment))
                 .count();
@@ -109,6 +105,40 @@ final class CompactionPolicy {
                 .max(Comparator.comparingDouble(getDeletedFraction))
                 .filter(index -> getDeletedFraction.applyAsDouble(index) > MAX_DELETED_FRACTION)
                 .map(index -> new Range(index, index + 1, files.get(index).liveRowCount()));
+    }
+
+    /**
+     * Returns the changed segments and the mergeable files around them. Each run ends with the segment that stops it, so
+     * that no merge spans a gap in the result.
+     */
+    private List<Segment> listCandidates(TableSnapshot table, TableSnapshot settled, Set<String> fullObjectKeys) {
+        List<Segment> segments = table.getSegments();
+        IntPredicate isMergeableAt = index -> isMergeable(measureSegment(segments.get(index), fullObjectKeys));
+        List<Segment> candidates = new ArrayList<>();
+        int end = 0;
+        for (int changedIndex : table.findChangedIndexes(settled)) {
+            int start = Math.max(changedIndex, end);
+            while (start > end && isMergeableAt.test(start - 1)) {
+                start--;
+            }
+            int last = Math.max(changedIndex + 1, end - 1);
+            while (last < segments.size() && isMergeableAt.test(last)) {
+                last++;
+            }
+            end = Math.min(last + 1, segments.size());
+            candidates.addAll(segments.subList(start, end));
+        }
+        return candidates;
+    }
+
+    private static FileSize measureSegment(Segment segment, Set<String> fullObjectKeys) {
+        int rowCount = segment.data().getRowCount();
+        return segment.data() instanceof DataFile file
+                ? new FileSize(
+                        rowCount,
+                        rowCount - segment.deletions().getDeletedCount(),
+                        fullObjectKeys.contains(file.getObjectKey()))
+                : new FileSize(rowCount, rowCount, true);
     }
 
     private @Nullable Range findLongestMerge(List<FileSize> files, int first, int end) {

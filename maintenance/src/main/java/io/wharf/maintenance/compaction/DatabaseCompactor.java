@@ -11,6 +11,7 @@ import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
 import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
 import java.util.HashMap;
@@ -22,7 +23,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,8 @@ final class DatabaseCompactor {
         long tailChangeNanos;
         long sealedFirstRowId = -1;
         long sealedNanos;
+        /** The last snapshot in which no compaction was due. */
+        volatile @Nullable TableSnapshot settled;
     }
 
     private final Database database;
@@ -100,18 +104,25 @@ final class DatabaseCompactor {
     }
 
     private void inspectTable(DatabaseState state, long tableId, TableProgress progress) {
-        List<Segment> segments = state.getTable(tableId).getSegments();
-        for (Segment segment : segments) {
+        TableSnapshot table = state.getTable(tableId);
+        List<Segment> tail = table.getTail();
+        for (Segment segment : tail) {
             if (segment.data() instanceof MemoryRows chunk && !chunk.isSealed()) {
                 inspectOpenChunk(state, tableId, progress, chunk);
             }
         }
-        if (isFlushDue(state, progress, policy.chooseFlush(segments))) {
-            startTask(TaskKind.FLUSH, progress, () -> rewriteSegments(tableId, progress, policy::chooseFlush));
+        if (isFlushDue(state, progress, policy.chooseFlush(tail))) {
+            startTask(
+                    TaskKind.FLUSH,
+                    progress,
+                    () -> rewriteSegments(tableId, progress, current -> policy.chooseFlush(current.getTail())));
         }
-        UnaryOperator<List<Segment>> chooseCompaction =
-                current -> policy.chooseCompaction(current, progress.fullObjectKeys);
-        if (!chooseCompaction.apply(segments).isEmpty()) {
+        Function<TableSnapshot, List<Segment>> chooseCompaction =
+                current -> policy.chooseCompaction(current, progress.settled, progress.fullObjectKeys);
+        if (!isBlocked(TaskKind.COMPACT, progress)
+                && chooseCompaction.apply(table).isEmpty()) {
+            progress.settled = table;
+        } else {
             startTask(TaskKind.COMPACT, progress, () -> rewriteSegments(tableId, progress, chooseCompaction));
         }
     }
@@ -154,7 +165,7 @@ final class DatabaseCompactor {
     /** @param task returns whether the next task of its kind should wait for as long as this one took */
     private void startTask(TaskKind kind, TableProgress progress, BooleanSupplier task) {
         workPending = true;
-        if (ticker.read() < progress.blockedUntilNanos.getOrDefault(kind, Long.MIN_VALUE)) {
+        if (isBlocked(kind, progress)) {
             return;
         }
         progress.blockedUntilNanos.put(kind, Long.MAX_VALUE);
@@ -175,14 +186,18 @@ final class DatabaseCompactor {
         });
     }
 
+    private boolean isBlocked(TaskKind kind, TableProgress progress) {
+        return ticker.read() < progress.blockedUntilNanos.getOrDefault(kind, Long.MIN_VALUE);
+    }
+
     /** Rewrites what {@code chooseInputs} selects in the newest state. Returns whether that was a purge of one file. */
-    private boolean rewriteSegments(long tableId, TableProgress progress, UnaryOperator<List<Segment>> chooseInputs) {
+    private boolean rewriteSegments(
+            long tableId, TableProgress progress, Function<TableSnapshot, List<Segment>> chooseInputs) {
         // The pin protects the uploads from the garbage collector until they are committed.
         try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
             DatabaseState state = snapshot.getState();
             boolean exists = state.getCatalog().getRelations().stream().anyMatch(relation -> relation.id() == tableId);
-            List<Segment> inputs =
-                    exists ? chooseInputs.apply(state.getTable(tableId).getSegments()) : List.of();
+            List<Segment> inputs = exists ? chooseInputs.apply(state.getTable(tableId)) : List.of();
             if (inputs.isEmpty()) {
                 return false;
             }

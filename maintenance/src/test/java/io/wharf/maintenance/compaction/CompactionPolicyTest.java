@@ -2,18 +2,35 @@ package io.wharf.maintenance.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
 import io.wharf.maintenance.compaction.CompactionPolicy.FileSize;
 import io.wharf.maintenance.compaction.CompactionPolicy.Range;
+import io.wharf.store.InMemoryObjectStore;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableStorage;
+import io.wharf.table.Workspace;
+import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.proto.Rewrite;
+import io.wharf.table.proto.TransactionChanges;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CompactionPolicyTest {
+    private static final long TABLE_ID = 1;
     private static final int TARGET_ROW_COUNT = 1 << 20;
 
     private final CompactionPolicy policy = new CompactionPolicy(TARGET_ROW_COUNT);
@@ -67,5 +84,51 @@ class CompactionPolicyTest {
 
     private static FileSize createFile(int rowCount) {
         return new FileSize(rowCount, rowCount, false);
+    }
+
+    @Test
+    void choosesTheSameFilesFromTheDifferencesAsFromTheWholeTable(@TempDir Path directory) {
+        Random random = new Random(1);
+        TableDefinition table = new TableDefinition(
+                TABLE_ID, "public", "t", List.of(new ColumnDefinition(0, "v", SqlType.BIGINT, false)), List.of(), 1);
+        try (TableStorage storage = new TableStorage(
+                new InMemoryObjectStore(), null, TableStorage.Options.createDefault(directory, 1 << 20))) {
+            DatabaseState state = DatabaseState.createEmpty(storage, "database/");
+            state = state.applyChanges(Workspace.begin(state)
+                    .applySchemaChanges(List.of(new SchemaChange.CreateRelation(table)))
+                    .toChanges());
+            TableSnapshot settled = state.getTable(TABLE_ID);
+            int compactionCount = 0;
+            for (int step = 0; step < 2000; step++) {
+                List<Segment> expected = policy.chooseCompaction(state.getTable(TABLE_ID), null, Set.of());
+                assertThat(policy.chooseCompaction(state.getTable(TABLE_ID), settled, Set.of()))
+                        .isEqualTo(expected);
+
+                TransactionChanges.Builder changes =
+                        TransactionChanges.newBuilder().setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
+                settled = expected.isEmpty() ? state.getTable(TABLE_ID) : settled;
+                List<Segment> segments = state.getTable(TABLE_ID).getSegments();
+                if (!expected.isEmpty() && random.nextBoolean()) {
+                    compactionCount++;
+                    removeFiles(expected, changes);
+                } else if (!segments.isEmpty() && random.nextInt(5) == 0) {
+                    removeFiles(List.of(segments.get(random.nextInt(segments.size()))), changes);
+                } else {
+                    changes.addWritesBuilder()
+                            .setTableId(TABLE_ID)
+                            .addFilesBuilder()
+                            .getFileBuilder()
+                            .setRowCount(random.nextInt(4) == 0 ? TARGET_ROW_COUNT : 1 + random.nextInt(1000));
+                }
+                state = state.applyChanges(changes.build());
+            }
+            assertThat(compactionCount).isGreaterThan(50);
+        }
+    }
+
+    private static void removeFiles(List<Segment> files, TransactionChanges.Builder changes) {
+        Rewrite.Builder rewrite = changes.addRewritesBuilder().setTableId(TABLE_ID);
+        files.forEach(
+                file -> rewrite.addInputsBuilder().setFirstRowId(file.data().getFirstRowId()));
     }
 }

@@ -1,0 +1,39 @@
+package io.wharf.maintenance.collection;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.proto.ObjectReference;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of the data objects that one state of a database refers to. An update takes time in what has changed. */
+final class ReferencedObjects {
+    private final Multiset<String> keys = HashMultiset.create();
+    /** The keys that an earlier state referred to and a later one did not. */
+    private final Set<String> releasedKeys = new HashSet<>();
+
+    private @Nullable DatabaseState state;
+
+    /** Adds to {@code candidates} the keys that were released up to {@code newState}, and removes those that it refers to. */
+    void updateCandidates(Set<String> candidates, DatabaseState newState) {
+        List<ObjectReference> added = state == null ? newState.listObjects() : newState.listObjectsChangedFrom(state);
+        List<ObjectReference> removed = state == null ? List.of() : state.listObjectsChangedFrom(newState);
+        state = newState;
+        added.forEach(object -> keys.add(object.getKey()));
+        for (ObjectReference object : removed) {
+            if (keys.remove(object.getKey(), 1) == 1) {
+                releasedKeys.add(object.getKey());
+            }
+        }
+        candidates.addAll(releasedKeys);
+        candidates.removeIf(keys::contains);
+    }
+
+    /** Forgets the released keys, once a round has dealt with them. */
+    void clearReleasedKeys() {
+        releasedKeys.clear();
+    }
+}
