@@ -5,8 +5,8 @@ package io.wharf.common;
  * unflushed rows, the sessions, the running queries and the garbage collector.
  */
 public enum HeapBudget {
-    /** Decoded columns and their indexes. */
-    COLUMN_CACHE(40),
+    /** Zone maps, and the decoded columns and indexes of small files. */
+    COLUMN_CACHE(20),
     /** Partial aggregates. */
     SUMMARY_CACHE(4),
     /** Rows of bulk writes, flushes and compactions: two thirds for full files, and one third for files being filled. */

@@ -15,6 +15,7 @@ import io.wharf.engine.admission.WriteLimits;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.LocalExecutor;
+import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
@@ -96,8 +97,10 @@ final class TestCluster implements AutoCloseable {
                 storage.getFileCache(),
                 GeneralExecutorSettings.createDefault(fileDirectory, directory.resolve("spill"), 2, MEMORY_BYTES));
         closer.register(general::close);
-        LocalExecutor executor =
-                new LocalExecutor(general, storage.getFileCache(), LocalExecutor.Settings.createDefault());
+        LocalExecutor executor = new LocalExecutor(
+                general,
+                storage.getFileCache(),
+                ColumnCache.Settings.createDefault(fileDirectory.resolve("columns"), MEMORY_BYTES));
         closer.register(executor::close);
         Engine engine = new Engine(catalog, commitService, executor, new EngineOptions(nodeId, groupName, writeLimits));
         closer.register(engine::close);

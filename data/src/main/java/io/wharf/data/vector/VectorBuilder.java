@@ -2,6 +2,7 @@ package io.wharf.data.vector;
 
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,14 @@ public final class VectorBuilder {
         reserveValues(1);
         reserveBytes(length);
         System.arraycopy(source, offset, bytes, offsets[size], length);
+        offsets[size + 1] = offsets[size] + length;
+        size++;
+    }
+
+    public void appendBytes(ByteBuffer source, int offset, int length) {
+        reserveValues(1);
+        reserveBytes(length);
+        source.get(offset, bytes, offsets[size], length);
         offsets[size + 1] = offsets[size] + length;
         size++;
     }

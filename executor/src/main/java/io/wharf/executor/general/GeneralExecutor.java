@@ -1,7 +1,5 @@
 package io.wharf.executor.general;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
@@ -15,10 +13,8 @@ import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.printer.ExactOutputs;
 import io.wharf.sql.plan.Plan;
-import io.wharf.sql.plan.Plans;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -35,10 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     private static final long TIMER_PERIOD_MILLIS = 100;
     private static final List<SqlType> EXPLAIN_TYPES = List.of(SqlType.TEXT, SqlType.TEXT);
-
-    /** The tables that queries have read lately. A node that only writes a table does not download its new files. */
-    private final Cache<Long, Boolean> recentTableIds =
-            Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
 
     private final DataFileCache fileCache;
     private final GeneralExecutorSettings settings;
@@ -70,11 +62,6 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         return new PreparedQuery() {
             @Override
             public RowStream execute(ExecutionContext context) {
-                Plans.forEachNode(plan, node -> {
-                    if (node instanceof Plan.TableScan scan) {
-                        recentTableIds.put(scan.table().id(), true);
-                    }
-                });
                 RowStream rows =
                         startQuery(new BoundQuery(outputs.getPlan(), context), "", types, context.cancellation());
                 return new RowStream() {
@@ -110,12 +97,10 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
 
     @Override
     public void warmFiles(TableDefinition table, List<DataFile> files) {
-        if (recentTableIds.getIfPresent(table.id()) != null) {
-            for (List<DataFile> batch : Lists.partition(files, LocalFiles.MAX_CONCURRENT_DOWNLOADS)) {
-                try (LocalFiles localFiles = new LocalFiles(fileCache)) {
-                    localFiles.tryReserveFiles(batch);
-                    localFiles.downloadFiles(new Cancellation());
-                }
+        for (List<DataFile> batch : Lists.partition(files, LocalFiles.MAX_CONCURRENT_DOWNLOADS)) {
+            try (LocalFiles localFiles = new LocalFiles(fileCache)) {
+                localFiles.tryReserveFiles(batch);
+                localFiles.downloadFiles(new Cancellation());
             }
         }
     }

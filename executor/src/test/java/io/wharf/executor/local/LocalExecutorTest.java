@@ -8,9 +8,11 @@ import io.wharf.executor.FixedSession;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
+import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,7 +44,7 @@ class LocalExecutorTest {
                 LocalExecutor local = new LocalExecutor(
                         new ObservedExecutor(general, (_, _) -> fallbackCount.incrementAndGet()),
                         database.getFileCache(),
-                        LocalExecutor.Settings.createDefault())) {
+                        createCacheSettings(seed, directory.resolve("columns")))) {
             QueryGenerator generator = new QueryGenerator(seed);
             List<CheckedQuery> queries = Stream.generate(generator::generateQuery)
                     .limit(QUERY_COUNT)
@@ -68,6 +70,11 @@ class LocalExecutorTest {
                     .as("queries that the local executor passed on")
                     .isLessThan(QUERY_COUNT * ROUND_COUNT / 5);
         }
+    }
+
+    /** With an even seed, small files are mapped like large ones. */
+    private static ColumnCache.Settings createCacheSettings(long seed, Path directory) {
+        return new ColumnCache.Settings(directory, 1 << 30, seed % 2 == 0 ? 1 << 18 : 1 << 30, Duration.ofSeconds(10));
     }
 
     private static void compareResults(CheckedQuery checked, DatabaseSnapshot snapshot, long parameterShift) {

@@ -90,10 +90,16 @@ public record Configuration(
 
     /** A size of 0 is derived from the machine. */
     public record Compute(
-            int maxConnections, long cacheMb, long queryMemoryMb, long retentionSeconds, long distributedScanRows) {
+            int maxConnections,
+            long cacheMb,
+            long columnCacheMb,
+            long queryMemoryMb,
+            long retentionSeconds,
+            long distributedScanRows) {
         public Compute {
             checkRange("max_connections", maxConnections, 1, 1_000_000);
             checkRange("cache_mb", cacheMb, 0, Integer.MAX_VALUE);
+            checkRange("column_cache_mb", columnCacheMb, 0, Integer.MAX_VALUE);
             checkRange("query_memory_mb", queryMemoryMb, 0, Integer.MAX_VALUE);
             checkRange("retention_seconds", retentionSeconds, 0, Integer.MAX_VALUE);
             checkRange("distributed_scan_rows", distributedScanRows, 1, Long.MAX_VALUE);

@@ -21,6 +21,7 @@ import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.LocalExecutor;
+import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.maintenance.MaintenanceService;
 import io.wharf.pgwire.ProtocolOptions;
 import io.wharf.pgwire.ProtocolServer;
@@ -52,6 +53,9 @@ public record ComputeNode(
     /** Without a configured size, the file cache may take this fraction of the free disk space. */
     private static final int CACHE_DISK_DIVISOR = 8;
 
+    /** The same for the column cache, which only nodes that serve selective queries fill. */
+    private static final int COLUMN_CACHE_DISK_DIVISOR = 3;
+
     /** Returns when the node accepts clients. With {@code adminPasswordFile}, it initializes a new cluster. */
     public void startNode(@Nullable Path adminPasswordFile) throws IOException {
         SSLContext clientTls = createClientTls();
@@ -64,7 +68,12 @@ public record ComputeNode(
                 address,
                 configuration.compute().distributedScanRows()));
         LocalExecutor localExecutor = runtime.addService(new LocalExecutor(
-                scans.getExecutor(), tableStorage.getFileCache(), LocalExecutor.Settings.createDefault()));
+                scans.getExecutor(),
+                tableStorage.getFileCache(),
+                ColumnCache.Settings.createDefault(
+                        cacheDirectory.resolve("columns"),
+                        computeCacheBytes(
+                                configuration.compute().columnCacheMb(), cacheDirectory, COLUMN_CACHE_DISK_DIVISOR))));
         QueryExecutor executor = new ExecutorSwitch(localExecutor, scans.getExecutor());
 
         Catalog catalog = new Catalog(connection.getStore());
@@ -98,13 +107,16 @@ public record ComputeNode(
     }
 
     private TableStorage openTableStorage(ObjectStore store, Path cacheDirectory) throws IOException {
-        long cacheBytes = configuration.compute().cacheMb() << 20;
-        if (cacheBytes == 0) {
-            cacheBytes = Files.getFileStore(cacheDirectory).getUsableSpace() / CACHE_DISK_DIVISOR;
-        }
+        long cacheBytes = computeCacheBytes(configuration.compute().cacheMb(), cacheDirectory, CACHE_DISK_DIVISOR);
         DuckDbInstance duckDb = runtime.addService(openFileCodec(cacheDirectory));
         return runtime.addService(
                 new TableStorage(store, duckDb, TableStorage.Options.createDefault(cacheDirectory, cacheBytes)));
+    }
+
+    private static long computeCacheBytes(long configuredMb, Path cacheDirectory, int diskDivisor) throws IOException {
+        return configuredMb > 0
+                ? configuredMb << 20
+                : Files.getFileStore(cacheDirectory).getUsableSpace() / diskDivisor;
     }
 
     /** Opens the DuckDB instance that only encodes and decodes the Parquet files in {@code cacheDirectory}. */

@@ -2,112 +2,158 @@ package io.wharf.executor.local.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.wharf.data.ColumnDefinition;
-import io.wharf.data.vector.RowBatch;
-import io.wharf.data.vector.RowStream;
-import io.wharf.data.vector.VectorBuilder;
+import io.wharf.common.HeapBudget;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.MemoryRows;
-import io.wharf.table.SegmentData;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node's decoded columns, zone maps and equality indexes, built on first use. Those of files share a heap budget and
- * are evicted file by file, least recently used first. Those of a tail buffer live as long as the buffer.
+ * A node's decoded columns, zone maps and indexes, built on first use. Those of files are evicted file by file, least
+ * recently used first. Those of a tail buffer live as long as the buffer. Thread-safe.
  */
-public final class ColumnCache {
-    /** A file that was used this recently is not evicted for another: a working set beyond the budget must not thrash. */
-    private static final long PROTECTION_SECONDS = 10;
-    /** Frees the files that a rewrite has replaced, and those of tables that nobody reads. */
-    private static final long EXPIRY_SECONDS = 1800;
+public final class ColumnCache implements AutoCloseable {
+    /** A file that was used within {@code protection} is not evicted: a working set beyond the budget must not thrash. */
+    public record Settings(Path directory, long diskBytes, long heapBytes, Duration protection) {
+        public static Settings createDefault(Path directory, long diskBytes) {
+            return new Settings(directory, diskBytes, HeapBudget.COLUMN_CACHE.getSizeBytes(), Duration.ofSeconds(10));
+        }
+    }
+
+    private static final long ORIGIN_NANOS = System.nanoTime();
+    private static final long SWEEP_SECONDS = 5;
+
+    /** Frees the files of tables that nobody reads. */
+    private static final Duration DISK_EXPIRY = Duration.ofHours(24);
+
+    private static final Duration HEAP_EXPIRY = Duration.ofMinutes(30);
 
     private final DataFileCache files;
-    private final long capacityBytes;
-    private final Executor workers;
-    private final Map<String, SegmentStructures> fileStructures = new ConcurrentHashMap<>();
-    private final Cache<Object, SegmentStructures> bufferStructures =
+    private final long protectionSeconds;
+    private final ColumnStorage storage;
+    private final LoaderPools pools = new LoaderPools();
+    private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("column-sweeper").daemon().factory());
+    private final Map<Long, TableCache> tables = new ConcurrentHashMap<>();
+    private final Cache<Object, SegmentStructures<?>> bufferStructures =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
-    private final Cache<Long, TableCache> tables = Caffeine.newBuilder()
-            .expireAfterAccess(Duration.ofSeconds(EXPIRY_SECONDS))
-            .executor(Runnable::run)
-            .build();
 
-    /** {@code workers} loads columns ahead of the queries that need them. */
-    public ColumnCache(DataFileCache files, long capacityBytes, Executor workers) {
+    public ColumnCache(DataFileCache files, Settings settings) {
         this.files = files;
-        this.capacityBytes = capacityBytes;
-        this.workers = workers;
+        this.protectionSeconds = settings.protection().toSeconds();
+        this.storage = new ColumnStorage(settings, this::evictFiles);
+        var _ = sweeper.scheduleWithFixedDelay(this::sweepTables, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
     }
 
     public TableCache getTable(long tableId) {
-        return tables.get(tableId, _ -> new TableCache(this));
+        TableCache table = tables.get(tableId);
+        return table != null ? table : tables.computeIfAbsent(tableId, _ -> new TableCache(this));
     }
 
+    /** Returns a count that rises before any file is unmapped. A query that still reads that file gets IllegalStateException. */
+    public long getUnmapCount() {
+        return storage.getUnmapCount();
+    }
+
+    @Override
+    public void close() {
+        sweeper.shutdownNow();
+        pools.close();
+        listFiles().forEach(this::evictFile);
+    }
+
+    /** Returns a monotonic time, for which 0 is long ago. */
     static long getClockSeconds() {
-        return TimeUnit.MILLISECONDS.toSeconds(System.currentTimeMillis());
+        return TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - ORIGIN_NANOS) + DISK_EXPIRY.toSeconds();
     }
 
-    Executor getWorkers() {
-        return workers;
+    LoaderPools getPools() {
+        return pools;
     }
 
-    SegmentStructures getStructures(SegmentData data, long clockSeconds) {
-        if (data instanceof MemoryRows rows) {
-            return bufferStructures.get(rows.getBufferIdentity(), _ -> new SegmentStructures());
-        }
-        String objectKey = ((DataFile) data).getObjectKey();
-        SegmentStructures structures = fileStructures.get(objectKey);
-        if (structures == null) {
-            structures = fileStructures.computeIfAbsent(objectKey, _ -> new SegmentStructures());
-        }
-        if (structures.lastUseSeconds != clockSeconds) {
-            structures.lastUseSeconds = clockSeconds;
-        }
-        return structures;
+    DataFileCache getFiles() {
+        return files;
     }
 
-    StoredColumn loadColumn(DataFile file, ColumnDefinition column) {
-        VectorBuilder builder = new VectorBuilder(column.type(), file.getRowCount());
-        try (RowStream stream = files.readColumns(file, List.of(column))) {
-            for (RowBatch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
-                builder.appendRange(batch.getColumn(0), 0, batch.rowCount());
-            }
-        }
-        return StoredColumn.compressVector(builder.build());
+    FileStructures createStructures(DataFile file) {
+        return new FileStructures(file, files, storage, pools.getLoaders());
+    }
+
+    SegmentStructures<?> getStructures(MemoryRows rows) {
+        return bufferStructures.get(rows.getBufferIdentity(), _ -> SegmentStructures.createForBuffer());
     }
 
     /** Returns whether {@code sizeBytes} fit beside the structures that are in use. */
     boolean hasRoom(long sizeBytes) {
-        long protectedSince = getClockSeconds() - PROTECTION_SECONDS;
-        long protectedBytes = 0;
-        for (SegmentStructures structures : fileStructures.values()) {
-            protectedBytes += structures.lastUseSeconds >= protectedSince ? structures.getSizeBytes() : 0;
+        if (getClockSeconds() - storage.getLastFailureSeconds() < protectionSeconds || storage.isHeapExceeded()) {
+            return sizeBytes <= storage.getFreeHeapBytes();
         }
-        return protectedBytes + sizeBytes <= capacityBytes;
+        long freeBytes = storage.getFreeDiskBytes() + storage.getFreeHeapBytes();
+        return sizeBytes <= freeBytes
+                || sizeBytes
+                        <= freeBytes
+                                + listUnprotectedFiles().stream()
+                                        .mapToLong(file -> file.structures()
+                                                .getAllocation()
+                                                .getDiskBytes())
+                                        .sum();
     }
 
-    /** Enforces the budget and the expiry, after a structure was added. */
-    void evictFiles() {
-        record Usage(String objectKey, long lastUseSeconds, long sizeBytes) {}
-        List<Usage> usages = new ArrayList<>();
-        fileStructures.forEach(
-                (key, structures) -> usages.add(new Usage(key, structures.lastUseSeconds, structures.getSizeBytes())));
-        usages.sort(Comparator.comparingLong(Usage::lastUseSeconds).reversed());
-        long expiredBefore = getClockSeconds() - EXPIRY_SECONDS;
-        long retainedBytes = 0;
-        for (Usage usage : usages) {
-            retainedBytes += usage.sizeBytes();
-            if (retainedBytes > capacityBytes || usage.lastUseSeconds() < expiredBefore) {
-                fileStructures.remove(usage.objectKey());
+    private record CachedFile(TableCache table, FileStructures structures, long lastUseSeconds) {}
+
+    private Stream<CachedFile> listFiles() {
+        return tables.values().stream()
+                .flatMap(table ->
+                        table.getFiles().stream().map(file -> new CachedFile(table, file, file.getLastUseSeconds())));
+    }
+
+    /** The least recently used comes first. */
+    private List<CachedFile> listUnprotectedFiles() {
+        long protectedSince = getClockSeconds() - protectionSeconds;
+        return listFiles()
+                .filter(file -> file.lastUseSeconds() <= protectedSince)
+                .sorted(Comparator.comparingLong(CachedFile::lastUseSeconds))
+                .toList();
+    }
+
+    /** Evicts the files that have expired or were replaced, and as many others as the budgets require. */
+    private void evictFiles(ColumnStorage.@Nullable Allocation spared) {
+        for (CachedFile file : listUnprotectedFiles()) {
+            if (file.structures().getAllocation().equals(spared)) {
+                continue;
+            }
+            Duration expiry = file.structures().getAllocation().getDiskBytes() > 0 ? DISK_EXPIRY : HEAP_EXPIRY;
+            if (storage.isHeapExceeded()
+                    || (storage.getFreeDiskBytes() < 0
+                            && file.structures().getAllocation().getDiskBytes() > 0)
+                    || getClockSeconds() - file.lastUseSeconds() > expiry.toSeconds()
+                    || file.table().isReplaced(file.structures())) {
+                evictFile(file);
             }
         }
+    }
+
+    private void evictFile(CachedFile file) {
+        if (file.table().getFiles().remove(file.structures())) {
+            file.structures().getAllocation().close();
+        }
+    }
+
+    private void sweepTables() {
+        tables.values().forEach(TableCache::recordListedFiles);
+        evictFiles(null);
+        tables.values()
+                .removeIf(
+                        table -> table.getFiles().isEmpty() && !table.getUsage().isInUse());
     }
 }

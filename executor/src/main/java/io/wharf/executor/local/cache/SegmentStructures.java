@@ -1,52 +1,49 @@
 package io.wharf.executor.local.cache;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import io.wharf.data.ColumnDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/** What a node has derived from the rows of one file or tail buffer. None of it depends on deletions. */
-final class SegmentStructures {
-    private static final AtomicLong NEXT_ID = new AtomicLong();
+/** The {@link ColumnStructures} of one file or tail buffer, by column id. Thread-safe. */
+abstract class SegmentStructures<C extends ColumnStructures> {
+    private static final AtomicLong NEXT_CONTENT_ID = new AtomicLong();
 
-    /** The structures of one column. Threads read the fields freely, and build them under {@code lock}. */
-    static final class ColumnStructures {
-        final ReentrantLock lock = new ReentrantLock();
-        final AtomicBoolean prefetchClaimed = new AtomicBoolean();
-        /** Set for a file only: a tail buffer holds its own values. */
-        volatile @Nullable StoredColumn values;
+    private final long contentId = NEXT_CONTENT_ID.incrementAndGet();
 
-        volatile ZoneMap zoneMap = ZoneMap.EMPTY;
-        volatile EqualityIndex index = EqualityIndex.EMPTY;
-        volatile @Nullable RangeIndex rangeIndex;
+    /** Copied on write. */
+    private volatile List<@Nullable C> columns = new ArrayList<>();
+
+    static SegmentStructures<BufferColumn> createForBuffer() {
+        return new SegmentStructures<>() {
+            @Override
+            BufferColumn createColumn(ColumnDefinition column) {
+                return new BufferColumn(column);
+            }
+        };
     }
 
-    final long id = NEXT_ID.incrementAndGet();
-    private final Map<Integer, ColumnStructures> columns = new ConcurrentHashMap<>();
-    /** In units of {@link ColumnCache#getClockSeconds}. */
-    volatile long lastUseSeconds;
+    abstract C createColumn(ColumnDefinition column);
 
-    @Nullable
-    ColumnStructures findColumn(int columnId) {
-        return columns.get(columnId);
+    final long getContentId() {
+        return contentId;
     }
 
-    ColumnStructures addColumn(int columnId) {
-        return columns.computeIfAbsent(columnId, _ -> new ColumnStructures());
+    final C getColumn(ColumnDefinition column) {
+        List<@Nullable C> current = columns;
+        C structures = column.id() < current.size() ? current.get(column.id()) : null;
+        return structures == null ? addColumn(column) : structures;
     }
 
-    long getSizeBytes() {
-        long sizeBytes = 0;
-        for (ColumnStructures column : columns.values()) {
-            StoredColumn values = column.values;
-            RangeIndex rangeIndex = column.rangeIndex;
-            sizeBytes += rangeIndex == null ? 0 : rangeIndex.getSizeBytes();
-            sizeBytes += (values == null ? 0 : values.getSizeBytes())
-                    + column.zoneMap.getSizeBytes()
-                    + column.index.getSizeBytes();
-        }
-        return sizeBytes;
+    private synchronized C addColumn(ColumnDefinition column) {
+        List<@Nullable C> extended = new ArrayList<>(columns);
+        extended.addAll(Collections.nCopies(Math.max(0, column.id() + 1 - extended.size()), null));
+        C structures = Objects.requireNonNullElseGet(extended.get(column.id()), () -> createColumn(column));
+        extended.set(column.id(), structures);
+        columns = extended;
+        return structures;
     }
 }

@@ -1,154 +1,259 @@
 package io.wharf.executor.local.cache;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
-import io.wharf.data.VectorKind;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.executor.local.vector.Vectors;
 import io.wharf.table.DataFile;
+import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** A node's access to the cached structures of one table. It remembers which ones queries use, to build them for new files. */
+/** A node's access to the cached structures of one table. It decides when cold files are loaded. Thread-safe. */
 public final class TableCache {
     /** A first or second query that needs cold files is likely to be ad hoc, and cheaper to answer from Parquet. */
     private static final int COLD_REQUESTS_BEFORE_LOAD = 3;
+
     /** Once this many requests have each started a load, and again at each doubling, the whole table loads. */
     private static final int LOADS_BEFORE_TABLE_LOAD = 8;
-    /** Loading this many values takes about as long as the smallest query on Parquet. */
-    private static final long FREE_LOAD_VALUE_COUNT = 1 << 20;
 
-    private static final int ESTIMATED_BYTES_PER_VALUE = 4;
-    private static final long IDLE_SECONDS = 600;
+    /** Loading this much takes about as long as the smallest query on Parquet. */
+    private static final long FREE_LOAD_BYTES = 4 << 20;
 
-    /** How often queries found a set of columns missing, and how many of them started a load. */
+    /** Up to this many rows of cold files are read one by one. More would touch most of the files' pages. */
+    private static final int MAX_GATHERED_ROW_COUNT = 1000;
+
+    private static final int MAX_TRACKED_REQUEST_COUNT = 1000;
+
+    /** Some live rows of one segment. */
+    public record SegmentRows(SegmentReader reader, IntArrayList positions) {}
+
+    /** How often queries found a set of structures missing, and how many of them started a load. */
     private record ColdRequests(AtomicInteger requestCount, AtomicInteger loadCount) {}
 
     private final ColumnCache cache;
-    private final Set<Integer> readColumnIds = ConcurrentHashMap.newKeySet();
-    private final Set<Integer> indexedColumnIds = ConcurrentHashMap.newKeySet();
-    private final Set<Integer> rangeColumnIds = ConcurrentHashMap.newKeySet();
-    private final Map<List<ColumnDefinition>, ColdRequests> coldRequests = new ConcurrentHashMap<>();
-    private volatile long lastUseSeconds;
+    private final TableUsage usage = new TableUsage();
+    private final Map<String, FileStructures> files = new ConcurrentHashMap<>();
+    private final Cache<List<ColumnUse>, ColdRequests> coldRequests = Caffeine.newBuilder()
+            .maximumSize(MAX_TRACKED_REQUEST_COUNT)
+            .executor(Runnable::run)
+            .build();
+
+    /** A snapshot that a query has read since the last sweep. */
+    private volatile @Nullable TableSnapshot recentSnapshot;
+
+    private volatile long lastListedSeconds;
 
     TableCache(ColumnCache cache) {
         this.cache = cache;
     }
 
+    public TableUsage getUsage() {
+        return usage;
+    }
+
     public SegmentReader openSegment(Segment segment) {
-        return new SegmentReader(this, segment.data(), segment.deletions());
+        return new SegmentReader(
+                segment,
+                switch (segment.data()) {
+                    case DataFile file -> getStructures(file);
+                    case MemoryRows rows -> cache.getStructures(rows);
+                });
+    }
+
+    /** Starts to load what {@code readers} lack of {@code uses}, or throws {@link FallbackException} if that is not worthwhile. */
+    public void admitScan(TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses) {
+        loadFiles(table, findColdFiles(table, readers, uses), uses);
     }
 
     /**
-     * Decides whether a query may read {@code columns} of the files among {@code readers}. If it may, the missing columns
-     * start to load in parallel; once the request has recurred, so do those of the table's other files.
+     * Returns {@code found}, with the rows of cold files replaced by copies that are read from Parquet. A file is loaded
+     * once lookups recur in it, and they wait for that only if too many rows are being read already.
      */
-    public boolean admitColumns(TableSnapshot table, List<SegmentReader> readers, List<ColumnDefinition> columns) {
-        long clockSeconds = ColumnCache.getClockSeconds();
-        if (lastUseSeconds != clockSeconds) {
-            lastUseSeconds = clockSeconds;
+    public List<SegmentRows> admitLookup(TableSnapshot table, List<SegmentRows> found, List<ColumnUse> uses) {
+        List<FileStructures> coldFiles = findColdFiles(table, Lists.transform(found, SegmentRows::reader), uses);
+        if (coldFiles.isEmpty()
+                || found.stream().mapToInt(rows -> rows.positions().size()).sum() > MAX_GATHERED_ROW_COUNT) {
+            loadFiles(table, coldFiles, uses);
+            return found;
         }
-        long missingValueCount = countMissingValues(readers, columns);
-        if (missingValueCount == 0) {
-            return true;
+        boolean hasBacklog = cache.getPools().hasRowReadBacklog();
+        List<CompletableFuture<SegmentRows>> tasks = new ArrayList<>();
+        for (SegmentRows rows : found) {
+            boolean readsCache = !(rows.reader().getStructures() instanceof FileStructures file)
+                    || file.isLoaded(uses)
+                    || requestLookupLoad(table, file, uses, hasBacklog);
+            tasks.add(
+                    readsCache
+                            ? CompletableFuture.completedFuture(rows)
+                            : CompletableFuture.supplyAsync(
+                                    () -> gatherRows(rows, uses),
+                                    cache.getPools().getRowReaders()));
         }
-        ColdRequests requests =
-                coldRequests.computeIfAbsent(columns, _ -> new ColdRequests(new AtomicInteger(), new AtomicInteger()));
-        int requestCount = requests.requestCount().incrementAndGet();
-        if ((missingValueCount > FREE_LOAD_VALUE_COUNT && requestCount < COLD_REQUESTS_BEFORE_LOAD)
-                || !cache.hasRoom(missingValueCount * ESTIMATED_BYTES_PER_VALUE)) {
-            return false;
-        }
-        int loadCount = prefetchColumns(readers, columns) ? requests.loadCount().incrementAndGet() : 0;
-        if (loadCount >= LOADS_BEFORE_TABLE_LOAD && Integer.bitCount(loadCount) == 1) {
-            List<SegmentReader> allReaders =
-                    table.getSegments().stream().map(this::openSegment).toList();
-            if (cache.hasRoom(countMissingValues(allReaders, columns) * ESTIMATED_BYTES_PER_VALUE)) {
-                prefetchColumns(allReaders, columns);
-            }
-        }
-        return true;
+        return tasks.stream().map(LoaderPools::awaitResult).toList();
     }
 
     /** Builds, for files that are about to commit, the structures that recent queries on the table have used. */
-    public void warmFiles(TableDefinition table, List<DataFile> files, Executor workers) {
-        List<ColumnDefinition> columns = table.columns().stream()
-                .filter(column -> readColumnIds.contains(column.id()))
-                .toList();
-        long valueCount =
-                files.stream().mapToLong(DataFile::getRowCount).sum() * (columns.size() + indexedColumnIds.size());
-        if (ColumnCache.getClockSeconds() - lastUseSeconds > IDLE_SECONDS
-                || !cache.hasRoom(valueCount * ESTIMATED_BYTES_PER_VALUE)) {
+    public void warmFiles(TableDefinition table, List<DataFile> newFiles) {
+        startWarming(newFiles, usage.listRecentUses(table)).forEach(CompletableFuture::join);
+    }
+
+    Collection<FileStructures> getFiles() {
+        return files.values();
+    }
+
+    /** Notes which cached files are still part of the table. */
+    void recordListedFiles() {
+        TableSnapshot snapshot = recentSnapshot;
+        recentSnapshot = null;
+        if (snapshot == null) {
             return;
         }
-        List<CompletableFuture<Void>> tasks = new ArrayList<>();
-        for (DataFile file : files) {
-            for (ColumnDefinition column : columns) {
-                tasks.add(CompletableFuture.runAsync(
-                        () -> buildStructures(new SegmentReader(this, file, null), column), workers));
+        long clockSeconds = ColumnCache.getClockSeconds();
+        for (Segment segment : snapshot.getSegments()) {
+            FileStructures structures = segment.data() instanceof DataFile file ? files.get(file.getObjectKey()) : null;
+            if (structures != null) {
+                structures.recordListing(clockSeconds);
             }
         }
-        tasks.forEach(CompletableFuture::join);
+        lastListedSeconds = clockSeconds;
     }
 
-    private static long countMissingValues(List<SegmentReader> readers, List<ColumnDefinition> columns) {
-        long valueCount = 0;
+    boolean isReplaced(FileStructures file) {
+        return file.isUnlistedSince(lastListedSeconds);
+    }
+
+    private FileStructures getStructures(DataFile file) {
+        FileStructures structures = files.get(file.getObjectKey());
+        return structures != null
+                ? structures
+                : files.computeIfAbsent(file.getObjectKey(), _ -> cache.createStructures(file));
+    }
+
+    private List<FileStructures> findColdFiles(TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses) {
+        if (recentSnapshot == null) {
+            recentSnapshot = table;
+        }
+        long clockSeconds = ColumnCache.getClockSeconds();
+        List<FileStructures> coldFiles = new ArrayList<>();
         for (SegmentReader reader : readers) {
-            for (ColumnDefinition column : columns) {
-                valueCount += reader.isLoaded(column) ? 0 : reader.getRowCount();
-            }
-        }
-        return valueCount;
-    }
-
-    /** Returns whether it started a load. A failed one is dropped: the query that needs the column repeats the load and reports its error. */
-    @CanIgnoreReturnValue
-    private boolean prefetchColumns(List<SegmentReader> readers, List<ColumnDefinition> columns) {
-        boolean started = false;
-        for (SegmentReader reader : readers.reversed()) {
-            for (ColumnDefinition column : columns) {
-                if (!reader.isLoaded(column) && reader.claimPrefetch(column)) {
-                    var _ = CompletableFuture.runAsync(() -> buildStructures(reader, column), cache.getWorkers());
-                    started = true;
+            if (reader.getStructures() instanceof FileStructures file) {
+                file.recordUse(clockSeconds);
+                if (!file.isLoaded(uses)) {
+                    coldFiles.add(file);
                 }
             }
         }
-        return started;
-    }
-
-    private void buildStructures(SegmentReader reader, ColumnDefinition column) {
-        reader.getValues(column);
-        if (column.type().getVectorKind() == VectorKind.LONG) {
-            reader.getZoneMap(column);
+        if (coldFiles.isEmpty()) {
+            usage.recordUses(uses, clockSeconds);
         }
-        if (indexedColumnIds.contains(column.id())) {
-            reader.getIndex(column);
+        return coldFiles;
+    }
+
+    private void loadFiles(TableSnapshot table, List<FileStructures> coldFiles, List<ColumnUse> uses) {
+        long missingBytes = estimateMissingBytes(coldFiles, uses);
+        if (missingBytes == 0) {
+            return;
         }
-        if (rangeColumnIds.contains(column.id())) {
-            reader.findRangeIndex(column);
+        int requestCount = getColdRequests(uses).requestCount().incrementAndGet();
+        if ((missingBytes > FREE_LOAD_BYTES && requestCount < COLD_REQUESTS_BEFORE_LOAD)
+                || !cache.hasRoom(missingBytes)) {
+            throw new FallbackException("the columns are not cached");
+        }
+        startLoad(table, coldFiles, uses);
+    }
+
+    /** Starts to load {@code file} if that is worthwhile, and returns whether the lookup should wait for it. */
+    private boolean requestLookupLoad(
+            TableSnapshot table, FileStructures file, List<ColumnUse> uses, boolean hasBacklog) {
+        boolean small = uses.stream()
+                        .mapToLong(use -> use.estimateSizeBytes(file.getFile().getRowCount()))
+                        .sum()
+                <= FREE_LOAD_BYTES;
+        long missingBytes = file.estimateMissingBytes(uses);
+        if (missingBytes > 0) {
+            if (!(small || file.countColdLookup() >= COLD_REQUESTS_BEFORE_LOAD) || !cache.hasRoom(missingBytes)) {
+                return false;
+            }
+            startLoad(table, List.of(file), uses);
+        }
+        return small || hasBacklog;
+    }
+
+    private void startLoad(TableSnapshot table, List<FileStructures> coldFiles, List<ColumnUse> uses) {
+        usage.recordUses(uses, ColumnCache.getClockSeconds());
+        coldFiles.reversed().forEach(file -> file.requestStructures(uses));
+        int loadCount = getColdRequests(uses).loadCount().incrementAndGet();
+        if (loadCount >= LOADS_BEFORE_TABLE_LOAD && Integer.bitCount(loadCount) == 1) {
+            startWarming(
+                    table.getSegments().reversed().stream()
+                            .map(Segment::data)
+                            .filter(DataFile.class::isInstance)
+                            .map(DataFile.class::cast)
+                            .toList(),
+                    uses);
         }
     }
 
-    ColumnCache getColumnCache() {
-        return cache;
+    /** Loads as many of {@code dataFiles} as fit, in their order and at idle priority. */
+    @CanIgnoreReturnValue
+    private List<CompletableFuture<Void>> startWarming(List<DataFile> dataFiles, List<ColumnUse> uses) {
+        List<CompletableFuture<Void>> tasks = new ArrayList<>();
+        long missingBytes = 0;
+        for (DataFile dataFile : uses.isEmpty() ? List.<DataFile>of() : dataFiles) {
+            FileStructures file = getStructures(dataFile);
+            file.recordUse(ColumnCache.getClockSeconds());
+            missingBytes += file.estimateMissingBytes(uses);
+            if (!cache.hasRoom(missingBytes)) {
+                break;
+            }
+            for (List<ColumnUse> columnUses : uses.stream()
+                    .collect(Collectors.groupingBy(ColumnUse::column))
+                    .values()) {
+                tasks.add(CompletableFuture.runAsync(
+                        () -> file.buildStructures(columnUses), cache.getPools().getIdleLoaders()));
+            }
+        }
+        return tasks;
     }
 
-    void recordRead(ColumnDefinition column) {
-        readColumnIds.add(column.id());
+    private SegmentRows gatherRows(SegmentRows rows, List<ColumnUse> uses) {
+        DataFile file = ((FileStructures) rows.reader().getStructures()).getFile();
+        List<ColumnDefinition> columns =
+                uses.stream().map(ColumnUse::column).distinct().toList();
+        int[] positions = rows.positions().toIntArray();
+        return new SegmentRows(
+                SegmentReader.wrapGatheredRows(new GatheredRows(
+                        file.getFirstRowId(),
+                        positions,
+                        columns,
+                        cache.getFiles().readRows(file, columns, positions))),
+                IntArrayList.wrap(Vectors.createIndexes(positions.length)));
     }
 
-    void recordIndex(ColumnDefinition column) {
-        indexedColumnIds.add(column.id());
+    private ColdRequests getColdRequests(List<ColumnUse> uses) {
+        return coldRequests.get(uses, _ -> new ColdRequests(new AtomicInteger(), new AtomicInteger()));
     }
 
-    void recordRange(ColumnDefinition column) {
-        rangeColumnIds.add(column.id());
+    private static long estimateMissingBytes(List<FileStructures> coldFiles, List<ColumnUse> uses) {
+        long sizeBytes = 0;
+        for (FileStructures file : coldFiles) {
+            sizeBytes += file.estimateMissingBytes(uses);
+        }
+        return sizeBytes;
     }
 }

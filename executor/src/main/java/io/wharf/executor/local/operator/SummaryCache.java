@@ -2,7 +2,7 @@ package io.wharf.executor.local.operator;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.wharf.executor.local.cache.Zone;
+import io.wharf.executor.local.column.Zone;
 import io.wharf.table.DeletionMask;
 import java.time.Duration;
 import java.util.Map;

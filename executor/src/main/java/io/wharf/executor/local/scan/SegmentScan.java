@@ -1,9 +1,9 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.cache.Bounds;
-import io.wharf.executor.local.cache.Positions;
 import io.wharf.executor.local.cache.SegmentReader;
-import io.wharf.executor.local.cache.Zone;
+import io.wharf.executor.local.column.Bounds;
+import io.wharf.executor.local.column.Positions;
+import io.wharf.executor.local.column.Zone;
 import io.wharf.table.DeletionMask;
 import java.util.HashMap;
 import java.util.List;

@@ -4,13 +4,14 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.executor.local.cache.KeySet;
-import io.wharf.executor.local.cache.Positions;
+import io.wharf.executor.local.cache.ColumnUse;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.cache.TableCache;
-import io.wharf.executor.local.cache.Zone;
+import io.wharf.executor.local.cache.TableCache.SegmentRows;
+import io.wharf.executor.local.column.KeySet;
+import io.wharf.executor.local.column.Positions;
+import io.wharf.executor.local.column.Zone;
 import io.wharf.executor.local.runtime.Execution;
-import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DataFile;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 record SegmentSelector(
         TableSnapshot table,
         TableCache cache,
-        List<ColumnDefinition> referencedColumns,
+        List<ColumnUse> valueUses,
         List<ColumnRange> ranges,
         Execution execution) {
     /** The cost of one key lookup, and of one visit to a segment, in rows. */
@@ -71,27 +72,26 @@ record SegmentSelector(
         execution.chargeRows((long) PROBE_COST * keys.rowCount());
         long[] addresses = table.findKeys(keys);
         Arrays.sort(addresses);
-        List<SegmentReader> readers = new ArrayList<>();
-        List<IntArrayList> positions = new ArrayList<>();
+        List<SegmentRows> found = new ArrayList<>();
         long previousAddress = TableSnapshot.ABSENT;
+        long segmentStart = 0;
         long segmentEnd = Long.MIN_VALUE;
         for (long address : addresses) {
             if (address == previousAddress) {
                 continue;
             }
             if (address >= segmentEnd) {
-                readers.add(cache.openSegment(table.getSegment(address)));
-                positions.add(new IntArrayList());
-                segmentEnd =
-                        readers.getLast().getFirstRowId() + readers.getLast().getRowCount();
+                Segment segment = table.getSegment(address);
+                found.add(new SegmentRows(cache.openSegment(segment), new IntArrayList()));
+                segmentStart = segment.data().getFirstRowId();
+                segmentEnd = segmentStart + segment.data().getRowCount();
             }
-            positions.getLast().add((int) (address - readers.getLast().getFirstRowId()));
+            found.getLast().positions().add((int) (address - segmentStart));
             previousAddress = address;
         }
-        admitColumns(readers);
-        List<SegmentScan> segments = new ArrayList<>(readers.size());
-        for (int index = 0; index < readers.size(); index++) {
-            segments.add(new SegmentScan(readers.get(index), ranges, Positions.of(positions.get(index))));
+        List<SegmentScan> segments = new ArrayList<>(found.size());
+        for (SegmentRows rows : cache.admitLookup(table, found, valueUses)) {
+            segments.add(new SegmentScan(rows.reader(), ranges, Positions.of(rows.positions())));
         }
         return new BoundScan(segments, 0);
     }
@@ -105,7 +105,7 @@ record SegmentSelector(
                 rowCount += segment.data().getRowCount();
             }
         }
-        admitColumns(readers);
+        cache.admitScan(table, readers, listUses(filters));
         List<KeySet> keySets = new ArrayList<>(filters.size());
         for (KeyFilter filter : filters) {
             keySets.add(new KeySet(filter.keys().getColumn(0)));
@@ -145,6 +145,9 @@ record SegmentSelector(
             if (range.excludesAll(reader.getZoneMap(range.column()).getBounds(Zone.getRoot(reader.getRowCount())))) {
                 return Positions.EMPTY;
             }
+            if (known != null && !range.isSingleValue()) {
+                cache.getUsage().recordUse(new ColumnUse(range.column(), ColumnUse.Kind.RANGE));
+            }
             IntArrayList positions = range.isSingleValue()
                     ? null
                     : reader.findInRange(range.column(), range.minimum(), range.maximum(), maxCount);
@@ -168,9 +171,15 @@ record SegmentSelector(
         return false;
     }
 
-    private void admitColumns(List<SegmentReader> readers) {
-        if (!cache.admitColumns(table, readers, referencedColumns)) {
-            throw new FallbackException("the columns are not cached");
+    /** A range index is loaded ahead only where no equality narrows the scan; otherwise few segments need one. */
+    private List<ColumnUse> listUses(List<KeyFilter> filters) {
+        List<ColumnUse> uses = new ArrayList<>(valueUses);
+        for (KeyFilter filter : filters) {
+            uses.add(new ColumnUse(filter.columns().getFirst(), ColumnUse.Kind.EQUALITY));
         }
+        if (filters.isEmpty()) {
+            ranges.forEach(range -> uses.add(new ColumnUse(range.column(), ColumnUse.Kind.RANGE)));
+        }
+        return uses;
     }
 }

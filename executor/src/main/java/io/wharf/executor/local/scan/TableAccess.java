@@ -6,6 +6,7 @@ import io.wharf.data.VectorKind;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.executor.local.cache.ColumnUse;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
@@ -42,7 +43,7 @@ public final class TableAccess {
 
     private final Plan.TableScan scan;
     private final ColumnCache cache;
-    private final List<ColumnDefinition> referencedColumns = new ArrayList<>();
+    private final List<ColumnUse> valueUses = new ArrayList<>();
     private final List<RangeCondition> rangeConditions = new ArrayList<>();
     private final List<KeyCondition> keyConditions = new ArrayList<>();
     private final List<Expression> residualConditions = new ArrayList<>();
@@ -54,7 +55,7 @@ public final class TableAccess {
         this.cache = cache;
         for (int index = 0; index < scan.columns().size(); index++) {
             if (referencedSymbols.contains(scan.columns().get(index))) {
-                referencedColumns.add(scan.table().columns().get(index));
+                valueUses.add(new ColumnUse(scan.table().columns().get(index), ColumnUse.Kind.VALUES));
             }
         }
         conditions.forEach(this::addCondition);
@@ -122,7 +123,7 @@ public final class TableAccess {
         }
         TableSnapshot table =
                 execution.getContext().snapshot().getTable(scan.table().id());
-        return new SegmentSelector(table, cache.getTable(scan.table().id()), referencedColumns, ranges, execution)
+        return new SegmentSelector(table, cache.getTable(scan.table().id()), valueUses, ranges, execution)
                 .selectSegments(filters);
     }
 

@@ -103,7 +103,7 @@ public final class TableRows extends Rows {
     private ColumnVector computeAddresses() {
         long[] addresses = new long[getRowCount()];
         for (int index = 0; index < addresses.length; index++) {
-            addresses[index] = readers[index].getFirstRowId() + positions[index];
+            addresses[index] = readers[index].getRowAddress(positions[index]);
         }
         return new LongVector(SqlType.BIGINT, addresses.length, null, addresses);
     }

@@ -1,8 +1,8 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.cache.Positions;
 import io.wharf.executor.local.cache.SegmentReader;
-import io.wharf.executor.local.cache.Zone;
+import io.wharf.executor.local.column.Positions;
+import io.wharf.executor.local.column.Zone;
 import io.wharf.table.DeletionMask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -114,9 +114,7 @@ public record ZoneScan(
     public IntArrayList findMatchesInDifference(DeletionMask mask, DeletionMask otherMask, int end) {
         int[] difference = segment.subtractMasks(mask, otherMask);
         IntArrayList positions = new IntArrayList();
-        new Positions(difference, 0, difference.length)
-                .selectRange(zone.getStart(), end)
-                .appendTo(positions);
+        Positions.of(difference).selectRange(zone.getStart(), end).appendTo(positions);
         retainInRanges(positions);
         return positions;
     }

@@ -27,10 +27,6 @@ public final class Buckets {
         }
     }
 
-    public int getBucketCount() {
-        return offsets.length - 1;
-    }
-
     public int getStart(int bucketId) {
         return offsets[bucketId];
     }
@@ -44,7 +40,8 @@ public final class Buckets {
         return indexes;
     }
 
-    public long getSizeBytes() {
-        return (long) Integer.BYTES * (offsets.length + indexes.length);
+    /** Returns the start of each bucket and the end of the last, which the caller does not modify. */
+    public int[] getOffsets() {
+        return offsets;
     }
 }

@@ -1,22 +1,23 @@
-package io.wharf.executor.local.cache;
+package io.wharf.executor.local.column;
 
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The non-NULL values that a column is searched for, in the column's layout. */
 public final class KeySet {
     private final ColumnVector values;
-    private final @Nullable IntOpenHashSet hashes;
+    private final int[] hashes;
 
     /** Ignores the NULLs among {@code keys}. */
     public KeySet(ColumnVector keys) {
         values = keys.getNulls() == null ? keys : removeNulls(keys);
-        hashes = values.size() == 1 && values instanceof LongVector ? null : hashValues(values);
+        hashes = new int[values.size()];
+        Arrays.setAll(hashes, index -> Vectors.hashValue(values, index));
     }
 
     private static ColumnVector removeNulls(ColumnVector keys) {
@@ -26,32 +27,34 @@ public final class KeySet {
         return keys.gather(indexes, indexes.length);
     }
 
-    private static IntOpenHashSet hashValues(ColumnVector values) {
-        IntOpenHashSet hashes = new IntOpenHashSet(Math.max(values.size(), 16));
-        for (int index = 0; index < values.size(); index++) {
-            hashes.add(Vectors.hashValue(values, index));
-        }
-        return hashes;
+    public int size() {
+        return hashes.length;
     }
 
-    public ColumnVector getValues() {
+    ColumnVector getValues() {
         return values;
     }
 
+    int getHash(int index) {
+        return hashes[index];
+    }
+
     /** Appends a superset of the positions from {@code start} at which {@code column} holds one of the values. */
-    void scanColumn(StoredColumn column, int start, IntArrayList positions) {
+    public void scanColumn(ColumnVector column, int start, IntArrayList positions) {
         int end = column.size();
-        if (hashes == null) {
-            long key = ((LongVector) values).getLong(0);
+        if (size() == 1 && values instanceof LongVector longs) {
+            long key = longs.getLong(0);
+            long[] slots = ((LongVector) column).getValues();
             for (int position = start; position < end; position++) {
-                if (column.getLong(position) == key) {
+                if (slots[position] == key) {
                     positions.add(position);
                 }
             }
             return;
         }
+        IntOpenHashSet hashSet = new IntOpenHashSet(hashes, 0.25f);
         for (int position = start; position < end; position++) {
-            if (!column.isNull(position) && hashes.contains(column.hashValue(position))) {
+            if (!column.isNull(position) && hashSet.contains(Vectors.hashValue(column, position))) {
                 positions.add(position);
             }
         }

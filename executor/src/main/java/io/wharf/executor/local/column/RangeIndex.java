@@ -1,6 +1,5 @@
-package io.wharf.executor.local.cache;
+package io.wharf.executor.local.column;
 
-import io.wharf.executor.local.vector.Buckets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -12,16 +11,19 @@ import org.jspecify.annotations.Nullable;
  * Finds the positions at which a LONG column may be in a narrow range. It serves segments whose zone maps do not: those
  * that are unordered, and those in which updated rows carry old values among new ones. Buckets hold about equally many rows.
  */
-final class RangeIndex {
+public final class RangeIndex {
+    /** With fewer overlapping leaves than this, the zone map prunes well enough. */
+    private static final int MIN_OVERLAPPING_LEAF_COUNT = 8;
+
     private static final int ROWS_PER_BUCKET = 128;
 
     /** Bucket {@code b} holds the values from {@code boundaries[b]} up to {@code boundaries[b + 1]}. */
     private final long[] boundaries;
 
-    private final Buckets buckets;
+    private final PositionBuckets buckets;
     private final int rowCount;
 
-    RangeIndex(StoredColumn column) {
+    public RangeIndex(StoredColumn column, BufferStore store) {
         rowCount = column.size();
         SplittableRandom random = new SplittableRandom(0);
         LongStream samples = IntStream.range(0, column.size() / ROWS_PER_BUCKET)
@@ -40,23 +42,25 @@ final class RangeIndex {
             }
             bucketIds[position] = column.isNull(position) ? -1 : bucketId;
         }
-        buckets = new Buckets(bucketIds, boundaries.length);
+        buckets = new PositionBuckets(bucketIds, boundaries.length, store);
+    }
+
+    public static boolean isUseful(ZoneMap zoneMap) {
+        return zoneMap.getOverlappingLeafCount() >= MIN_OVERLAPPING_LEAF_COUNT;
     }
 
     /** Returns a superset of the positions whose value is in the range, in no order, or null if that exceeds {@code maxCount}. */
-    @Nullable
-    IntArrayList findPositions(long minimum, long maximum, int maxCount) {
-        int start = buckets.getStart(findBucket(minimum));
-        int count = buckets.getEnd(findBucket(maximum)) - start;
-        return count > maxCount ? null : new IntArrayList(buckets.getIndexes(), start, count);
+    public @Nullable IntArrayList findPositions(long minimum, long maximum, int maxCount) {
+        return buckets.copyBuckets(findBucket(minimum), findBucket(maximum), maxCount);
     }
 
-    int getRowCount() {
+    public int getRowCount() {
         return rowCount;
     }
 
-    long getSizeBytes() {
-        return buckets.getSizeBytes() + (long) Long.BYTES * boundaries.length;
+    /** Returns the size of what is not in the {@link BufferStore}. */
+    public long getHeapBytes() {
+        return (long) Long.BYTES * boundaries.length;
     }
 
     private int findBucket(long value) {

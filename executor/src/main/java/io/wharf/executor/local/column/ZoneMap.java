@@ -1,10 +1,11 @@
-package io.wharf.executor.local.cache;
+package io.wharf.executor.local.column;
 
+import io.wharf.data.vector.LongVector;
 import java.util.Arrays;
 
 /** The {@link Bounds} of each {@link Zone} of a LONG column. It is also valid for any prefix of the rows that it covers. */
 public final class ZoneMap {
-    static final ZoneMap EMPTY = new ZoneMap(0, new Bounds[Zone.LEVEL_COUNT][0]);
+    public static final ZoneMap EMPTY = new ZoneMap(0, new Bounds[Zone.LEVEL_COUNT][0]);
 
     /** In unordered data a leaf's maximum exceeds its predecessor's half of the time. */
     private static final double ORDERED_FRACTION = 0.7;
@@ -37,7 +38,7 @@ public final class ZoneMap {
     }
 
     /** Returns the map of {@code column}, of which this map covers a prefix. */
-    ZoneMap extendTo(StoredColumn column) {
+    public ZoneMap extendTo(LongVector column) {
         Bounds[][] extended = new Bounds[Zone.LEVEL_COUNT][];
         for (int level = 0; level < Zone.LEVEL_COUNT; level++) {
             int sizeBits = Zone.getSizeBits(level);
@@ -50,20 +51,8 @@ public final class ZoneMap {
         return new ZoneMap(column.size(), extended);
     }
 
-    private static Bounds scanLeaf(StoredColumn column, Zone leaf) {
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
-        boolean hasNull = false;
-        for (int position = leaf.getStart(), end = leaf.getEnd(column.size()); position < end; position++) {
-            if (column.isNull(position)) {
-                hasNull = true;
-            } else {
-                long value = column.getLong(position);
-                minimum = Math.min(minimum, value);
-                maximum = Math.max(maximum, value);
-            }
-        }
-        return new Bounds(minimum, maximum, hasNull);
+    private static Bounds scanLeaf(LongVector column, Zone leaf) {
+        return Bounds.computeBounds(column, leaf.getStart(), leaf.getEnd(column.size()));
     }
 
     private static Bounds combineChildren(Bounds[] children, int parentIndex) {
@@ -75,7 +64,7 @@ public final class ZoneMap {
         return bounds;
     }
 
-    int getRowCount() {
+    public int getRowCount() {
         return rowCount;
     }
 
@@ -93,7 +82,7 @@ public final class ZoneMap {
         return overlappingLeafCount;
     }
 
-    long getSizeBytes() {
+    public long getSizeBytes() {
         return (long) BYTES_PER_ZONE * levels[0].length;
     }
 }

@@ -1,4 +1,4 @@
-package io.wharf.executor.local.cache;
+package io.wharf.executor.local.column;
 
 import java.util.ArrayList;
 import java.util.List;

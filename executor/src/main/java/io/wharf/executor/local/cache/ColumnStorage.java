@@ -1,0 +1,195 @@
+package io.wharf.executor.local.cache;
+
+import io.wharf.common.WriteBack;
+import io.wharf.executor.local.column.BufferStore;
+import io.wharf.executor.local.runtime.FallbackException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds the buffers of cached structures, in the heap or in mapped files, within a budget for each. Thread-safe. */
+final class ColumnStorage {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ColumnStorage.class);
+
+    /** Compaction soon replaces a file with fewer rows, so writing its structures to disk would be wasted. */
+    private static final int MAX_HEAP_ROW_COUNT = 400_000;
+
+    /** Each file is charged at least this share of the budget, since Linux allows a process 65,530 mappings by default. */
+    private static final int MAX_MAPPING_COUNT = 30_000;
+
+    /** Bounds the direct buffer that the JDK keeps for each writing thread. */
+    private static final int WRITE_STEP_BYTES = 1 << 18;
+
+    /** Left free on the disk, which may also hold the file cache, spill files and a storage node. */
+    private static final long RESERVED_DISK_BYTES = 1L << 30;
+
+    private final Path directory;
+    private final long heapCapacityBytes;
+    private final long diskCapacityBytes;
+    private final Consumer<Allocation> evictor;
+    private final AtomicLong heapBytes = new AtomicLong();
+    private final AtomicLong diskBytes = new AtomicLong();
+    private final AtomicLong unmapCount = new AtomicLong();
+    private volatile long lastFailureSeconds;
+
+    /** {@code evictor} tries to close allocations other than its argument until the budgets hold. */
+    ColumnStorage(ColumnCache.Settings settings, Consumer<Allocation> evictor) {
+        this.directory = settings.directory();
+        this.heapCapacityBytes = settings.heapBytes();
+        this.diskCapacityBytes = settings.diskBytes();
+        this.evictor = evictor;
+    }
+
+    Allocation createAllocation(int rowCount) {
+        return new Allocation(rowCount <= MAX_HEAP_ROW_COUNT);
+    }
+
+    long getFreeDiskBytes() {
+        return diskCapacityBytes - diskBytes.get();
+    }
+
+    /** Returns what small files may still take. The other half of the heap budget is for the zone maps of all files. */
+    long getFreeHeapBytes() {
+        return Math.max(0, heapCapacityBytes / 2 - heapBytes.get());
+    }
+
+    boolean isHeapExceeded() {
+        return heapBytes.get() > heapCapacityBytes;
+    }
+
+    /** Returns when a file last could not be written, in units of {@link ColumnCache#getClockSeconds}. */
+    long getLastFailureSeconds() {
+        return lastFailureSeconds;
+    }
+
+    long getUnmapCount() {
+        return unmapCount.get();
+    }
+
+    /** The buffers of one data file's structures. After {@link #close}, reading a mapped one throws IllegalStateException. */
+    final class Allocation implements BufferStore {
+        private final boolean prefersHeap;
+
+        // Guarded by this.
+        private final List<Path> paths = new ArrayList<>();
+        private @Nullable Arena arena;
+        private long ownHeapBytes;
+        private long ownDiskBytes;
+        private boolean closed;
+
+        private Allocation(boolean prefersHeap) {
+            this.prefersHeap = prefersHeap;
+        }
+
+        /** Throws {@link FallbackException} if there is no space. */
+        @Override
+        public List<ByteBuffer> storeBuffers(List<ByteBuffer> buffers) {
+            long sizeBytes = buffers.stream().mapToLong(ByteBuffer::capacity).sum();
+            if (prefersHeap && sizeBytes <= getFreeHeapBytes()) {
+                addHeapBytes(sizeBytes);
+                return buffers;
+            }
+            long chargedBytes = Math.max(sizeBytes, diskCapacityBytes / MAX_MAPPING_COUNT);
+            if (diskBytes.addAndGet(chargedBytes) > diskCapacityBytes) {
+                evictor.accept(this);
+            }
+            Path path = directory.resolve(UUID.randomUUID().toString());
+            try {
+                Files.createDirectories(directory);
+                if (getFreeDiskBytes() < 0 || directory.toFile().getUsableSpace() < sizeBytes + RESERVED_DISK_BYTES) {
+                    throw new IOException("no space for %d bytes".formatted(sizeBytes));
+                }
+                MemorySegment mapping = writeAndMap(path, buffers, chargedBytes);
+                WriteBack.scheduleFile(path);
+                return sliceMapping(mapping, buffers);
+            } catch (IOException exception) {
+                diskBytes.addAndGet(-chargedBytes);
+                deleteFile(path);
+                lastFailureSeconds = ColumnCache.getClockSeconds();
+                throw new FallbackException("cannot write column file %s: %s".formatted(path, exception.getMessage()));
+            }
+        }
+
+        synchronized void addHeapBytes(long sizeBytes) {
+            if (!closed) {
+                ownHeapBytes += sizeBytes;
+                heapBytes.addAndGet(sizeBytes);
+            }
+        }
+
+        synchronized long getDiskBytes() {
+            return ownDiskBytes;
+        }
+
+        synchronized void close() {
+            closed = true;
+            heapBytes.addAndGet(-ownHeapBytes);
+            diskBytes.addAndGet(-ownDiskBytes);
+            if (arena != null) {
+                unmapCount.incrementAndGet();
+                arena.close();
+            }
+            paths.forEach(ColumnStorage::deleteFile);
+        }
+
+        /** It writes through the channel, since a full disk would be a fatal signal in a write through the mapping. */
+        private MemorySegment writeAndMap(Path path, List<ByteBuffer> buffers, long chargedBytes) throws IOException {
+            try (FileChannel channel = FileChannel.open(
+                    path, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                for (ByteBuffer buffer : buffers) {
+                    for (int offset = 0; offset < buffer.capacity(); ) {
+                        offset += channel.write(
+                                buffer.slice(offset, Math.min(WRITE_STEP_BYTES, buffer.capacity() - offset)));
+                    }
+                }
+                return mapFile(channel, path, chargedBytes);
+            }
+        }
+
+        @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
+        private synchronized MemorySegment mapFile(FileChannel channel, Path path, long chargedBytes)
+                throws IOException {
+            if (closed) {
+                throw new IOException("its data file was evicted");
+            }
+            arena = arena == null ? Arena.ofShared() : arena;
+            MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            paths.add(path);
+            ownDiskBytes += chargedBytes;
+            return mapping;
+        }
+    }
+
+    /** Touches the pages first, so that queries take no page faults while the file stays in memory. */
+    private static List<ByteBuffer> sliceMapping(MemorySegment mapping, List<ByteBuffer> buffers) {
+        mapping.load();
+        List<ByteBuffer> slices = new ArrayList<>();
+        long offset = 0;
+        for (ByteBuffer buffer : buffers) {
+            slices.add(mapping.asSlice(offset, buffer.capacity()).asByteBuffer());
+            offset += buffer.capacity();
+        }
+        return slices;
+    }
+
+    private static void deleteFile(Path path) {
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot delete column file {}", path, exception);
+        }
+    }
+}

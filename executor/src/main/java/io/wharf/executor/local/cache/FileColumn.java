@@ -1,0 +1,74 @@
+package io.wharf.executor.local.cache;
+
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.executor.local.column.EqualityIndex;
+import io.wharf.executor.local.column.RangeIndex;
+import io.wharf.executor.local.column.StoredColumn;
+import io.wharf.executor.local.column.ZoneMap;
+import io.wharf.table.SegmentData;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The structures of one column of a data file. */
+final class FileColumn implements ColumnStructures {
+    private record Decoded(StoredColumn values, ZoneMap zoneMap) {}
+
+    private final LazyStructure<Decoded> decoded;
+    private final LazyStructure<EqualityIndex> index;
+    private final LazyStructure<RangeIndex> rangeIndex;
+
+    FileColumn(Supplier<ColumnVector> reader, ColumnStorage.Allocation allocation, Executor loaders) {
+        decoded = new LazyStructure<>(() -> decodeColumn(reader.get(), allocation), loaders);
+        index = new LazyStructure<>(
+                () -> EqualityIndex.buildIndex(
+                        decoded.getStructure().values(), decoded.getStructure().zoneMap(), allocation),
+                loaders);
+        rangeIndex =
+                new LazyStructure<>(() -> buildRangeIndex(decoded.getStructure().values(), allocation), loaders);
+    }
+
+    private static RangeIndex buildRangeIndex(StoredColumn values, ColumnStorage.Allocation allocation) {
+        RangeIndex built = new RangeIndex(values, allocation);
+        allocation.addHeapBytes(built.getHeapBytes());
+        return built;
+    }
+
+    private static Decoded decodeColumn(ColumnVector vector, ColumnStorage.Allocation allocation) {
+        StoredColumn values = StoredColumn.compressVector(vector, allocation);
+        ZoneMap zoneMap = vector instanceof LongVector longs ? ZoneMap.EMPTY.extendTo(longs) : ZoneMap.EMPTY;
+        allocation.addHeapBytes(zoneMap.getSizeBytes());
+        return new Decoded(values, zoneMap);
+    }
+
+    /** Returns the lazy structure that a query needs for {@code use}. */
+    LazyStructure<?> getLazyStructure(ColumnUse.Kind use) {
+        return switch (use) {
+            case VALUES -> decoded;
+            case EQUALITY -> index;
+            case RANGE ->
+                decoded.isBuilt() && RangeIndex.isUseful(decoded.getStructure().zoneMap()) ? rangeIndex : decoded;
+        };
+    }
+
+    @Override
+    public StoredColumn getValues(SegmentData data) {
+        return decoded.getStructure().values();
+    }
+
+    @Override
+    public ZoneMap getZoneMap(SegmentData data) {
+        return decoded.getStructure().zoneMap();
+    }
+
+    @Override
+    public EqualityIndex getIndex(SegmentData data) {
+        return index.getStructure();
+    }
+
+    @Override
+    public @Nullable RangeIndex findRangeIndex(SegmentData data) {
+        return RangeIndex.isUseful(getZoneMap(data)) ? rangeIndex.getStructure() : null;
+    }
+}

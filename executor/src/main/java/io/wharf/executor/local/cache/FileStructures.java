@@ -1,0 +1,120 @@
+package io.wharf.executor.local.cache;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.table.DataFile;
+import io.wharf.table.DataFileCache;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The structures of one data file, which are evicted together. Times are in units of {@link ColumnCache#getClockSeconds}. */
+final class FileStructures extends SegmentStructures<FileColumn> {
+    private final DataFile file;
+    private final DataFileCache files;
+    private final ColumnStorage.Allocation allocation;
+    private final Executor loaders;
+    private final AtomicInteger coldLookupCount = new AtomicInteger();
+    private volatile long lastUseSeconds;
+
+    /** When a snapshot last listed the file, or 0 if none has. */
+    private volatile long lastListedSeconds;
+
+    FileStructures(DataFile file, DataFileCache files, ColumnStorage storage, Executor loaders) {
+        this.file = file;
+        this.files = files;
+        this.allocation = storage.createAllocation(file.getRowCount());
+        this.loaders = loaders;
+        this.lastUseSeconds = ColumnCache.getClockSeconds();
+    }
+
+    @Override
+    FileColumn createColumn(ColumnDefinition column) {
+        return new FileColumn(() -> readColumn(column), allocation, loaders);
+    }
+
+    private ColumnVector readColumn(ColumnDefinition column) {
+        VectorBuilder builder = new VectorBuilder(column.type(), file.getRowCount());
+        try (RowStream stream = files.readColumns(file, List.of(column))) {
+            for (RowBatch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
+                builder.appendRange(batch.getColumn(0), 0, batch.rowCount());
+            }
+        }
+        recordUse(ColumnCache.getClockSeconds());
+        return builder.build();
+    }
+
+    DataFile getFile() {
+        return file;
+    }
+
+    ColumnStorage.Allocation getAllocation() {
+        return allocation;
+    }
+
+    LazyStructure<?> getLazyStructure(ColumnUse use) {
+        return getColumn(use.column()).getLazyStructure(use.kind());
+    }
+
+    /** Returns the estimated size of those of {@code uses} that are neither built nor queued. */
+    long estimateMissingBytes(List<ColumnUse> uses) {
+        long sizeBytes = 0;
+        for (ColumnUse use : uses) {
+            sizeBytes += getLazyStructure(use).isRequested() ? 0 : use.estimateSizeBytes(file.getRowCount());
+        }
+        return sizeBytes;
+    }
+
+    boolean isLoaded(List<ColumnUse> uses) {
+        for (ColumnUse use : uses) {
+            if (!getLazyStructure(use).isBuilt()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Queues the missing structures. A failed build is dropped: a query that needs the structure repeats it. */
+    void requestStructures(List<ColumnUse> uses) {
+        for (ColumnUse use : uses) {
+            if (!getLazyStructure(use).isRequested()) {
+                getLazyStructure(use).requestBuild();
+            }
+        }
+    }
+
+    /** Builds the missing structures on the calling thread. */
+    void buildStructures(List<ColumnUse> uses) {
+        for (ColumnUse use : uses) {
+            getLazyStructure(new ColumnUse(use.column(), ColumnUse.Kind.VALUES)).getStructure();
+            getLazyStructure(use).getStructure();
+        }
+    }
+
+    /** Counts a key lookup that found its columns missing, and returns the count. */
+    int countColdLookup() {
+        return coldLookupCount.incrementAndGet();
+    }
+
+    void recordUse(long clockSeconds) {
+        if (lastUseSeconds != clockSeconds) {
+            lastUseSeconds = clockSeconds;
+        }
+    }
+
+    long getLastUseSeconds() {
+        return lastUseSeconds;
+    }
+
+    void recordListing(long clockSeconds) {
+        lastListedSeconds = clockSeconds;
+    }
+
+    /** Returns whether a snapshot has listed the file, but none since {@code clockSeconds}. */
+    boolean isUnlistedSince(long clockSeconds) {
+        return lastListedSeconds != 0 && lastListedSeconds < clockSeconds;
+    }
+}

@@ -1,0 +1,104 @@
+package io.wharf.executor.local.column;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.format.BinaryFormat;
+import io.wharf.data.format.OutputBuffer;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.ObjectVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.vector.GroupTable;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A BYTES column, or an OBJECT column in PostgreSQL's binary format. Few distinct values are stored as a dictionary. */
+final class PackedBytesColumn extends PackedColumn {
+    private static final int MAX_DICTIONARY_SIZE = 1 << 16;
+    private static final int DICTIONARY_CHUNK_SIZE = 1 << 13;
+
+    private final boolean boxed;
+    private final int entryCount;
+    private final PackedLongs offsets;
+    private final ByteBuffer bytes;
+
+    /** The entry of each position, or null if each position has its own. */
+    private final @Nullable PackedLongs codes;
+
+    private PackedBytesColumn(
+            ColumnVector vector, BytesVector entries, int @Nullable [] entryCodes, BufferStore store) {
+        int byteCount = entries.getOffsets()[entries.size()];
+        List<ByteBuffer> parts = new ArrayList<>(List.of(
+                packNullFlags(vector),
+                PackedLongs.packInts(entries.getOffsets(), entries.size() + 1, byteCount),
+                ByteBuffer.wrap(Arrays.copyOf(entries.getBytes(), byteCount))));
+        if (entryCodes != null) {
+            parts.add(PackedLongs.packInts(entryCodes, entryCodes.length, entries.size() - 1));
+        }
+        List<ByteBuffer> buffers = store.storeBuffers(parts);
+        super(vector, buffers.get(0));
+        this.boxed = vector instanceof ObjectVector;
+        this.entryCount = entries.size();
+        this.offsets = new PackedLongs(buffers.get(1));
+        this.bytes = buffers.get(2);
+        this.codes = entryCodes == null ? null : new PackedLongs(buffers.get(3));
+    }
+
+    static StoredColumn encodeVector(ColumnVector vector, BufferStore store) {
+        BytesVector values = vector instanceof BytesVector bytes ? bytes : serializeValues(vector);
+        GroupTable dictionary = new GroupTable(List.of(values.getType()));
+        int[] codes = new int[values.size()];
+        for (int start = 0; start < codes.length; start += DICTIONARY_CHUNK_SIZE) {
+            int count = Math.min(DICTIONARY_CHUNK_SIZE, codes.length - start);
+            VectorBuilder chunk = new VectorBuilder(values.getType(), count);
+            chunk.appendRange(values, start, count);
+            System.arraycopy(dictionary.addGroups(new RowBatch(List.of(chunk.build()), count)), 0, codes, start, count);
+            if (dictionary.getGroupCount() > Math.min(MAX_DICTIONARY_SIZE, codes.length / 2)) {
+                return new PackedBytesColumn(vector, values, null, store);
+            }
+        }
+        return new PackedBytesColumn(vector, (BytesVector) dictionary.getKeys().getColumn(0), codes, store);
+    }
+
+    private static BytesVector serializeValues(ColumnVector vector) {
+        OutputBuffer output = new OutputBuffer(vector.size());
+        int[] offsets = new int[vector.size() + 1];
+        for (int index = 0; index < vector.size(); index++) {
+            if (!vector.isNull(index)) {
+                BinaryFormat.writeValue(vector, index, output);
+            }
+            offsets[index + 1] = output.size();
+        }
+        return new BytesVector(SqlType.BYTEA, vector.size(), null, offsets, output.getBytes());
+    }
+
+    @Override
+    public void appendValues(VectorBuilder builder, int[] positions, int start, int end) {
+        for (int index = start; index < end; index++) {
+            int position = positions[index];
+            if (isNull(position)) {
+                builder.appendNull();
+                continue;
+            }
+            int entry = codes == null ? position : codes.getInt(position);
+            int offset = offsets.getInt(entry);
+            int length = offsets.getInt(entry + 1) - offset;
+            if (boxed) {
+                byte[] value = new byte[length];
+                bytes.get(offset, value);
+                BinaryFormat.appendValue(value, 0, length, builder);
+            } else {
+                builder.appendBytes(bytes, offset, length);
+            }
+        }
+    }
+
+    /** Values that differ as bytes can be equal, but never the reverse. */
+    @Override
+    int getMaxDistinctCount() {
+        return entryCount;
+    }
+}

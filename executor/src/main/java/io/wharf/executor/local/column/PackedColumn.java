@@ -1,0 +1,30 @@
+package io.wharf.executor.local.column;
+
+import io.wharf.data.vector.ColumnVector;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A column in the buffers of a {@link BufferStore}. */
+abstract sealed class PackedColumn extends StoredColumn permits PackedNumberColumn, PackedBytesColumn {
+    private final @Nullable PackedLongs nullFlags;
+
+    /** {@code nullFlags} has the content that {@link #packNullFlags} returned for {@code vector}. */
+    PackedColumn(ColumnVector vector, ByteBuffer nullFlags) {
+        super(vector.getType(), vector.size());
+        this.nullFlags = vector.getNulls() == null ? null : new PackedLongs(nullFlags);
+    }
+
+    static ByteBuffer packNullFlags(ColumnVector vector) {
+        int flagCount = vector.getNulls() == null ? 0 : vector.size();
+        PackedLongs.Writer writer = new PackedLongs.Writer(flagCount, 0, 1);
+        for (int index = 0; index < flagCount; index++) {
+            writer.appendLong(vector.isNull(index) ? 1 : 0);
+        }
+        return writer.getBuffer();
+    }
+
+    @Override
+    final boolean isNull(int position) {
+        return nullFlags != null && nullFlags.getLong(position) != 0;
+    }
+}

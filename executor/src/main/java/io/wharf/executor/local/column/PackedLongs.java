@@ -1,0 +1,87 @@
+package io.wharf.executor.local.column;
+
+import io.wharf.data.vector.LongVector;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** Longs stored as fixed-width bit fields, relative to their minimum. */
+final class PackedLongs {
+    /** A wider field could span more than the eight bytes that one load reads. */
+    private static final int MAX_UNALIGNED_WIDTH = 56;
+
+    /** The minimum and the bit width. */
+    private static final int HEADER_BYTES = 2 * Long.BYTES;
+
+    /** Packs {@code count} values from {@code minimum} to {@code maximum}, in order. */
+    static final class Writer {
+        private final long minimum;
+        private final int bitWidth;
+        private final ByteBuffer buffer;
+        private long bitOffset = HEADER_BYTES * Byte.SIZE;
+        private long pendingBits;
+
+        Writer(int count, long minimum, long maximum) {
+            int requiredWidth = Long.SIZE - Long.numberOfLeadingZeros((maximum - minimum) | 1);
+            this.minimum = minimum;
+            this.bitWidth = requiredWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : requiredWidth;
+            this.buffer = ByteBuffer.allocate(
+                            Math.toIntExact(HEADER_BYTES + (long) count * bitWidth / Byte.SIZE + Long.BYTES))
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .putLong(0, minimum)
+                    .putLong(Long.BYTES, bitWidth);
+        }
+
+        void appendLong(long value) {
+            int shift = (int) bitOffset & 7;
+            pendingBits |= (value - minimum) << shift;
+            buffer.putLong((int) (bitOffset >>> 3), pendingBits);
+            pendingBits = bitWidth == Long.SIZE ? 0 : pendingBits >>> ((shift + bitWidth) & ~7);
+            bitOffset += bitWidth;
+        }
+
+        ByteBuffer getBuffer() {
+            return buffer;
+        }
+    }
+
+    private final long minimum;
+    private final int bitWidth;
+    private final long mask;
+    private final ByteBuffer buffer;
+
+    /** {@code buffer} has the content of a {@link Writer}'s. */
+    PackedLongs(ByteBuffer buffer) {
+        this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
+        this.minimum = buffer.getLong(0);
+        this.bitWidth = (int) buffer.getLong(Long.BYTES);
+        this.mask = -1L >>> (Long.SIZE - bitWidth);
+    }
+
+    /** Packs the first {@code count} of {@code values}, which are from 0 to {@code maximum}. */
+    static ByteBuffer packInts(int[] values, int count, int maximum) {
+        Writer writer = new Writer(count, 0, maximum);
+        for (int index = 0; index < count; index++) {
+            writer.appendLong(values[index]);
+        }
+        return writer.getBuffer();
+    }
+
+    /** Packs the values of {@code vector}. The slot of a NULL reads as the minimum. */
+    static ByteBuffer packVector(LongVector vector) {
+        Bounds bounds = Bounds.computeBounds(vector, 0, vector.size());
+        Writer writer = new Writer(vector.size(), bounds.minimum(), bounds.maximum());
+        for (int index = 0; index < vector.size(); index++) {
+            writer.appendLong(vector.isNull(index) ? bounds.minimum() : vector.getLong(index));
+        }
+        return writer.getBuffer();
+    }
+
+    long getLong(int index) {
+        long bitOffset = (long) index * bitWidth;
+        return minimum + ((buffer.getLong(HEADER_BYTES + (int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & mask);
+    }
+
+    int getInt(int index) {
+        return (int) getLong(index);
+    }
+}

@@ -1,0 +1,48 @@
+package io.wharf.executor.local.column;
+
+import io.wharf.executor.local.vector.Buckets;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of {@link Buckets} of a segment's positions. */
+final class PositionBuckets {
+    private final int bucketCount;
+    private final PackedLongs offsets;
+    private final PackedLongs positions;
+
+    /** Puts each position {@code p} into bucket {@code bucketIds[p]}, or into none if that is negative. */
+    PositionBuckets(int[] bucketIds, int bucketCount, BufferStore store) {
+        Buckets buckets = new Buckets(bucketIds, bucketCount);
+        int[] indexes = buckets.getIndexes();
+        List<ByteBuffer> buffers = store.storeBuffers(List.of(
+                PackedLongs.packInts(buckets.getOffsets(), bucketCount + 1, indexes.length),
+                PackedLongs.packInts(indexes, indexes.length, bucketIds.length)));
+        this.bucketCount = bucketCount;
+        this.offsets = new PackedLongs(buffers.get(0));
+        this.positions = new PackedLongs(buffers.get(1));
+    }
+
+    int getBucketCount() {
+        return bucketCount;
+    }
+
+    Positions getBucket(int bucketId) {
+        return new Positions(positions, offsets.getInt(bucketId), offsets.getInt(bucketId + 1));
+    }
+
+    /** Returns the positions in the buckets from {@code firstId} to {@code lastId}, or null if they exceed {@code maxCount}. */
+    @Nullable
+    IntArrayList copyBuckets(int firstId, int lastId, int maxCount) {
+        int start = offsets.getInt(firstId);
+        int count = offsets.getInt(lastId + 1) - start;
+        if (count > maxCount) {
+            return null;
+        }
+        int[] copy = new int[count];
+        Arrays.setAll(copy, index -> positions.getInt(start + index));
+        return IntArrayList.wrap(copy);
+    }
+}

@@ -1,0 +1,91 @@
+package io.wharf.executor.local.column;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import org.jspecify.annotations.Nullable;
+
+/** Ascending positions in a segment: a slice of an array or of an index, which is never modified. */
+public final class Positions {
+    private static final int[] NO_POSITIONS = {};
+
+    public static final Positions EMPTY = of(NO_POSITIONS);
+
+    private final int[] array;
+
+    /** If present, it holds the positions instead of {@code array}. */
+    private final @Nullable PackedLongs packed;
+
+    private final int start;
+    private final int end;
+
+    private Positions(int[] array, @Nullable PackedLongs packed, int start, int end) {
+        this.array = array;
+        this.packed = packed;
+        this.start = start;
+        this.end = end;
+    }
+
+    Positions(PackedLongs packed, int start, int end) {
+        this(NO_POSITIONS, packed, start, end);
+    }
+
+    public static Positions of(int[] positions) {
+        return new Positions(positions, null, 0, positions.length);
+    }
+
+    public static Positions of(IntArrayList positions) {
+        return new Positions(positions.elements(), null, 0, positions.size());
+    }
+
+    /** Sorts {@code positions} and removes their duplicates, in place. */
+    public static Positions sortPositions(IntArrayList positions) {
+        int[] array = positions.elements();
+        IntArrays.unstableSort(array, 0, positions.size());
+        int distinctCount = 0;
+        for (int index = 0; index < positions.size(); index++) {
+            if (distinctCount == 0 || array[index] != array[distinctCount - 1]) {
+                array[distinctCount++] = array[index];
+            }
+        }
+        return new Positions(array, null, 0, distinctCount);
+    }
+
+    public int size() {
+        return end - start;
+    }
+
+    /** Returns the positions from {@code startPosition} up to {@code endPosition}. */
+    public Positions selectRange(int startPosition, int endPosition) {
+        if (start == end || (getEntry(start) >= startPosition && getEntry(end - 1) < endPosition)) {
+            return this;
+        }
+        return new Positions(array, packed, findFirstAtLeast(startPosition), findFirstAtLeast(endPosition));
+    }
+
+    public void appendTo(IntArrayList target) {
+        int shift = target.size() - start;
+        target.size(target.size() + size());
+        int[] elements = target.elements();
+        for (int index = start; index < end; index++) {
+            elements[shift + index] = getEntry(index);
+        }
+    }
+
+    private int getEntry(int index) {
+        return packed == null ? array[index] : packed.getInt(index);
+    }
+
+    private int findFirstAtLeast(int position) {
+        int low = start;
+        int high = end;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getEntry(middle) < position) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

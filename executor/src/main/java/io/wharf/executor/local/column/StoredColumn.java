@@ -1,0 +1,72 @@
+package io.wharf.executor.local.column;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DoubleVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.VectorBuilder;
+import java.util.stream.IntStream;
+
+/** The values of one column of one segment, with random access by position. */
+public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
+    private final SqlType type;
+    private final int size;
+
+    StoredColumn(SqlType type, int size) {
+        this.type = type;
+        this.size = size;
+    }
+
+    /** Wraps {@code vector} without a copy. */
+    public static StoredColumn wrapVector(ColumnVector vector) {
+        return new VectorColumn(vector);
+    }
+
+    /** Copies {@code vector} into {@code store}, in the most compact form that keeps random access. */
+    public static StoredColumn compressVector(ColumnVector vector, BufferStore store) {
+        return vector instanceof LongVector || vector instanceof DoubleVector
+                ? PackedNumberColumn.encodeVector(vector, store)
+                : PackedBytesColumn.encodeVector(vector, store);
+    }
+
+    public final int size() {
+        return size;
+    }
+
+    /** Appends the values at {@code positions[start]} up to {@code positions[end]}. */
+    public abstract void appendValues(VectorBuilder builder, int[] positions, int start, int end);
+
+    /** Moves those of the first {@code count} positions whose LONG value is in the range to the front, and returns their number. */
+    public final int retainInRange(int[] positions, int count, long minimum, long maximum) {
+        // Shifted like this, one signed comparison tests both bounds.
+        long offset = Long.MIN_VALUE - minimum;
+        long limit = maximum + offset;
+        int matchCount = 0;
+        for (int index = 0; index < count; index++) {
+            int position = positions[index];
+            if (getLong(position) + offset <= limit && !isNull(position)) {
+                positions[matchCount++] = position;
+            }
+        }
+        return matchCount;
+    }
+
+    /** Returns the values from position {@code start} up to {@code end}. */
+    final ColumnVector readRange(int start, int end) {
+        VectorBuilder builder = new VectorBuilder(type, end - start);
+        appendValues(builder, IntStream.range(start, end).toArray(), 0, end - start);
+        return builder.build();
+    }
+
+    abstract boolean isNull(int position);
+
+    /** Returns the slot value of a LONG column. It is arbitrary for a NULL. */
+    long getLong(int position) {
+        throw new IllegalStateException("column of type " + type + " has no long slots");
+    }
+
+    /** Returns an upper bound on the number of distinct values. */
+    int getMaxDistinctCount() {
+        return size;
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.local.column;
+
+import org.jspecify.annotations.NullMarked;

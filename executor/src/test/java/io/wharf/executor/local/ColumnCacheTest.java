@@ -1,0 +1,119 @@
+package io.wharf.executor.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.common.Cancellation;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.FixedSession;
+import io.wharf.executor.general.GeneralExecutor;
+import io.wharf.executor.general.GeneralExecutorSettings;
+import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.sql.plan.Plan;
+import io.wharf.table.DatabaseSnapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks that answers stay right, and lookups local, when the column cache is too small for the table. */
+class ColumnCacheTest {
+    private static final String LOOKUP =
+            "SELECT * FROM facts WHERE id IN (3, 20480, 49999, 51000, -1) AND quantity > 2";
+    private static final int BULK_ROW_COUNT = 50_000;
+
+    @TempDir
+    Path directory;
+
+    private final AtomicInteger fallbackCount = new AtomicInteger();
+    private MutatingDatabase database;
+    private GeneralExecutor general;
+
+    @BeforeEach
+    void createDatabase() {
+        database = new MutatingDatabase(directory, 1);
+        general = new GeneralExecutor(
+                database.getFileCache(),
+                GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
+        database.insertFacts(BULK_ROW_COUNT);
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        general.close();
+        database.close();
+    }
+
+    @Test
+    void answersLookupsFromParquetWhenNothingFits() {
+        try (LocalExecutor local = openExecutor(0, Duration.ofMinutes(1))) {
+            for (int round = 0; round < 4; round++) {
+                assertSameRows(local, LOOKUP);
+                database.applyRandomChange();
+            }
+            assertThat(fallbackCount).hasValue(0);
+            assertSameRows(local, "SELECT sum(price) FROM facts WHERE customer = 7");
+            assertThat(fallbackCount).hasValue(1);
+        }
+    }
+
+    @Test
+    void evictsUnusedFilesToStayWithinDiskBudget() throws IOException {
+        long diskBytes = 1_200_000;
+        try (LocalExecutor local = openExecutor(diskBytes, Duration.ZERO)) {
+            for (int round = 0; round < 6; round++) {
+                long firstId = (round % 2L) * BULK_ROW_COUNT;
+                assertSameRows(
+                        local,
+                        "SELECT max(note), sum(price) FROM facts WHERE id BETWEEN %d AND %d"
+                                .formatted(firstId, firstId + 999));
+                assertThat(measureColumnFiles()).isBetween(1L, diskBytes);
+            }
+            assertThat(fallbackCount).hasValue(0);
+        }
+        assertThat(measureColumnFiles()).isZero();
+    }
+
+    @Test
+    void answersQueriesWhoseFilesAreUnmappedWhileTheyRun() {
+        try (LocalExecutor local = openExecutor(1_200_000, Duration.ZERO)) {
+            IntStream.range(0, 40)
+                    .parallel()
+                    .forEach(round -> assertSameRows(
+                            local,
+                            "SELECT max(note), sum(price) FROM facts WHERE id / 2 <> %d AND id %s %d"
+                                    .formatted(round, round % 2 == 0 ? "<" : ">", BULK_ROW_COUNT)));
+        }
+    }
+
+    /** The heap budget suffices for zone maps only. */
+    private LocalExecutor openExecutor(long diskBytes, Duration protection) {
+        return new LocalExecutor(
+                new ObservedExecutor(general, (_, _) -> fallbackCount.incrementAndGet()),
+                database.getFileCache(),
+                new ColumnCache.Settings(directory.resolve("columns"), diskBytes, 20_000, protection));
+    }
+
+    private void assertSameRows(LocalExecutor local, String sql) {
+        DatabaseSnapshot snapshot = database.getSnapshot();
+        Plan plan = TestQueries.bindQuery(new QueryGenerator.Query(sql, List.of(), false), snapshot);
+        ExecutionContext context =
+                new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation());
+        assertThat(TestQueries.readRows(local.prepareQuery(plan), context, false))
+                .isNotEmpty()
+                .isEqualTo(TestQueries.readRows(general.prepareQuery(plan), context, false));
+    }
+
+    private long measureColumnFiles() throws IOException {
+        try (Stream<Path> paths = Files.list(directory.resolve("columns"))) {
+            return paths.mapToLong(path -> path.toFile().length()).sum();
+        }
+    }
+}
