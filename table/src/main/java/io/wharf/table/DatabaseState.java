@@ -239,7 +239,8 @@ public final class DatabaseState implements DatabaseSnapshot {
         };
     }
 
-    private long getTailBytes(long tableId) {
+    /** Returns the heap size of the unflushed rows of one table, or 0 if there is no such table. */
+    public long getTailBytes(long tableId) {
         TableState table = tables.get(tableId);
         return table == null ? 0 : table.getTree().getMemoryBytes();
     }

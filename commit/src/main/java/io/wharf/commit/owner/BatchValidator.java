@@ -14,10 +14,12 @@ import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.table.ChangeCheck;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.TableWrite;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,7 @@ final class BatchValidator {
     private final class Batch {
         final LogEntry.Builder entry;
         final long tailBytes;
+        final Predicate<String> refusedGroups;
         DatabaseState state;
         RevokedUploads revokedUploads;
 
@@ -67,6 +70,7 @@ final class BatchValidator {
             entry = head.startEntry(head.epoch());
             state = head.state();
             tailBytes = state.getTailBytes();
+            refusedGroups = tailLimit.findRefusedGroups(tailBytes, state::getTailBytes);
             revokedUploads = head.revokedUploads();
         }
 
@@ -116,7 +120,7 @@ final class BatchValidator {
             }
             boolean growsTail =
                     pending.changes().getWritesCount() > 0 && pending.uploads().isEmpty();
-            if (growsTail && tailLimit.refusesGroup(groupName, tailBytes)) {
+            if (growsTail && refusedGroups.test(groupName)) {
                 return Responses.createResponse(
                         Status.OVERLOADED, "%d bytes of rows wait to be flushed".formatted(tailBytes));
             }
@@ -125,12 +129,15 @@ final class BatchValidator {
                 case ChangeCheck.Revalidate _ ->
                     Responses.createResponse(Status.STALE, "concurrent commits changed its tables");
                 case ChangeCheck.Valid _ -> {
+                    DatabaseState oldState = state;
                     state = state.applyChanges(pending.changes());
                     entry.addTransactions(LoggedTransaction.newBuilder()
                             .setNonce(commit.getNonce())
                             .setChanges(commit.getChanges()));
-                    if (growsTail) {
-                        tailLimit.recordWrite(groupName, pending.getSizeBytes());
+                    for (TableWrite write : pending.changes().getWritesList()) {
+                        long tableId = write.getTableId();
+                        tailLimit.recordWrite(
+                                groupName, tableId, oldState.getTailBytes(tableId), state.getTailBytes(tableId));
                     }
                     yield Responses.OK;
                 }
