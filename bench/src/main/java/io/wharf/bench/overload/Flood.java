@@ -7,6 +7,7 @@ import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.Request;
 import io.wharf.bench.harness.Run;
 import io.wharf.bench.harness.Tasks;
+import io.wharf.bench.harness.Timeline;
 import io.wharf.bench.mixed.ScienceLoad;
 import io.wharf.bench.model.Column;
 import io.wharf.bench.model.ScanChecker;
@@ -26,9 +27,19 @@ import org.postgresql.util.PSQLException;
 
 /** Clients of one group that send one kind of request without pause, and that ignore the server's retry hints. */
 final class Flood {
-    /** @param refusalsWithoutHint the refusals whose hint has no {@code retry_after_ms} */
+    /**
+     * The counts of one flood.
+     *
+     * @param capacityPerSecond the successes of a few clients just before the flood
+     * @param refusalsWithoutHint the refusals whose hint has no {@code retry_after_ms}
+     */
     record Outcome(
-            int clientCount, double successesPerSecond, long refusalCount, long refusalsWithoutHint, long errorCount) {}
+            int clientCount,
+            double capacityPerSecond,
+            double successesPerSecond,
+            long refusalCount,
+            long refusalsWithoutHint,
+            long errorCount) {}
 
     private static final Duration DELAY_AFTER_ERROR = Duration.ofMillis(20);
     private static final int COPY_BLOCK_COUNT = 1000;
@@ -47,7 +58,7 @@ final class Flood {
     private final LongAdder refusalCount = new LongAdder();
     private final LongAdder refusalsWithoutHint = new LongAdder();
     private final LongAdder errorCount = new LongAdder();
-    private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    private volatile CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
     /** Requires the tables that {@link #createTables} creates. */
     Flood(Run run, String database, Group group, FloodKind kind, TableModel model, ArchiveTable archive) {
@@ -72,23 +83,34 @@ final class Flood {
                 "CREATE TABLE flood_rows (" + ShipmentTables.COLUMNS + ")");
     }
 
-    /** Floods for {@code duration}, as one phase of the timeline, and then cancels what still runs. */
+    /** Measures the group's capacity for {@code duration}, and then floods for as long, as one phase of the timeline. */
     Outcome runFlood(int clientCount, Duration duration) {
+        double capacity = kind.getCapacityClientCount() == 0
+                ? 0
+                : measureSuccessRate(kind.getCapacityClientCount(), Timeline.UNMEASURED, duration, true);
+        double goodput = measureSuccessRate(clientCount, kind.getPhase(), duration, false);
+        return new Outcome(
+                clientCount, capacity, goodput, refusalCount.sum(), refusalsWithoutHint.sum(), errorCount.sum());
+    }
+
+    /** Returns the successes per second within {@code duration}, and then cancels what still runs. */
+    private double measureSuccessRate(int clientCount, String phase, Duration duration, boolean warmsUp) {
         List<Client> clients = Stream.generate(() -> new Client(run.target(), group, database))
                 .limit(clientCount)
                 .toList();
+        stopped = new CompletableFuture<>();
         CompletableFuture<Void> workers = Tasks.startConcurrently(clients, this::sendRequests);
-        run.timeline().runPhase(kind.getPhase(), duration);
+        if (warmsUp) {
+            run.timeline().runPhase(Timeline.UNMEASURED, duration.dividedBy(2));
+        }
+        successCount.reset();
+        refusalCount.reset();
+        run.timeline().runPhase(phase, duration);
         stopped.complete(true);
-        Outcome outcome = new Outcome(
-                clientCount,
-                (double) successCount.sum() / duration.toSeconds(),
-                refusalCount.sum(),
-                refusalsWithoutHint.sum(),
-                errorCount.sum());
+        double successesPerSecond = (double) successCount.sum() / (double) duration.toSeconds();
         Tasks.runConcurrently(clients, Client::cancelAndClose);
         workers.join();
-        return outcome;
+        return successesPerSecond;
     }
 
     private void sendRequests(Client client) {
