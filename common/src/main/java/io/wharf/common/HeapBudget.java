@@ -13,6 +13,10 @@ public enum HeapBudget {
     FILE_BUFFERS(18),
     /** Uncommitted small writes, RETURNING rows and held cursors. */
     SMALL_WRITES(8),
+    /** Named prepared statements and portals. */
+    PREPARED_STATEMENTS(8),
+    /** Rows that queries have produced and clients have not read. */
+    UNREAD_RESULTS(6),
     /** The deleted row ids of bulk commits. */
     DELETE_FILE_CACHE(2);
 

@@ -78,6 +78,11 @@ public final class DuckDbConnection implements AutoCloseable {
             }
 
             @Override
+            public long getBufferedBytes() {
+                return result.getBufferedBytes();
+            }
+
+            @Override
             public void close() {
                 abortQuery(result);
             }

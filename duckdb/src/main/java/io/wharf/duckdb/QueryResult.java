@@ -10,6 +10,7 @@ import static io.wharf.duckdb.NativeFunction.isError;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.BatchQueue;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import java.lang.foreign.Arena;
@@ -19,7 +20,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
@@ -35,7 +35,7 @@ final class QueryResult implements RowStream {
             NativeLibrary.linkFunction("duckdb_fetch_chunk", FunctionDescriptor.of(ValueLayout.JAVA_LONG, LAYOUT));
 
     private final MemorySegment result = Arena.ofAuto().allocate(LAYOUT);
-    private final ArrayDeque<RowBatch> fetched = new ArrayDeque<>();
+    private final BatchQueue fetched = new BatchQueue(List.of());
     private final List<SqlType> types;
     private final NativeThreads threads;
     private boolean destroyed;
@@ -72,15 +72,20 @@ final class QueryResult implements RowStream {
 
     @Override
     public @Nullable RowBatch readBatch() {
-        if (fetched.isEmpty() && !destroyed) {
+        if (fetched.getBatchCount() == 0 && !destroyed) {
             threads.runBlocking(this::fetchBatches);
         }
-        return fetched.poll();
+        return fetched.readBatch();
+    }
+
+    @Override
+    public long getBufferedBytes() {
+        return fetched.getBufferedBytes();
     }
 
     @Override
     public void close() {
-        fetched.clear();
+        fetched.close();
         destroyResult();
     }
 
@@ -89,11 +94,9 @@ final class QueryResult implements RowStream {
     }
 
     void fetchBatches() {
-        long sizeBytes = 0;
-        while (fetched.size() < CHUNKS_PER_FETCH
-                && sizeBytes < BYTES_PER_FETCH
-                && fetchChunk(chunk -> fetched.add(VectorReader.readChunk(chunk, types)))) {
-            sizeBytes += fetched.getLast().getSizeBytes();
+        boolean hasMore = true;
+        while (hasMore && fetched.getBatchCount() < CHUNKS_PER_FETCH && fetched.getBufferedBytes() < BYTES_PER_FETCH) {
+            hasMore = fetchChunk(chunk -> fetched.addBatch(VectorReader.readChunk(chunk, types)));
         }
     }
 

@@ -6,6 +6,7 @@ import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
 import io.wharf.engine.access.PolicyCache;
 import io.wharf.engine.access.Principal;
+import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.engine.api.SessionClient;
@@ -47,6 +48,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 executor,
                 new StatementCache(executor),
                 new WriteAdmission(options.writeLimits()),
+                new SessionMemory(options.sessionLimits()),
                 new PolicyCache(catalog),
                 new TemporarySchemas(options.nodeId()),
                 new SessionRegistry(),

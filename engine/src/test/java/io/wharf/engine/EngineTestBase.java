@@ -4,6 +4,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,9 +40,13 @@ abstract class EngineTestBase {
         return WriteLimits.createDefault();
     }
 
+    SessionMemory.Limits getSessionLimits() {
+        return SessionMemory.Limits.createDefault();
+    }
+
     @BeforeAll
     void startCluster(@TempDir Path directory) {
-        cluster = new TestCluster(directory, getWriteLimits());
+        cluster = new TestCluster(directory, getWriteLimits(), getSessionLimits());
     }
 
     @AfterAll

@@ -11,6 +11,7 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
@@ -52,9 +53,10 @@ final class TestCluster implements AutoCloseable {
     private final List<CommitService> commitServices = new ArrayList<>();
     private final List<Engine> engines = new ArrayList<>();
 
-    TestCluster(Path directory, WriteLimits writeLimits) {
+    TestCluster(Path directory, WriteLimits writeLimits, SessionMemory.Limits sessionLimits) {
         catalog.putRole(new Role(ADMIN_NAME, true, ScramVerifier.createFromPassword("password")));
-        GROUP_NAMES.forEach(groupName -> startNode(directory.resolve(groupName), groupName, writeLimits));
+        GROUP_NAMES.forEach(
+                groupName -> startNode(directory.resolve(groupName), groupName, writeLimits, sessionLimits));
     }
 
     Engine getEngine(int nodeIndex) {
@@ -78,7 +80,8 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    private void startNode(Path directory, String groupName, WriteLimits writeLimits) {
+    private void startNode(
+            Path directory, String groupName, WriteLimits writeLimits, SessionMemory.Limits sessionLimits) {
         String nodeId = groupName + "-0";
         Path fileDirectory = directory.resolve("files");
         DuckDbInstance duckDb = DuckDbInstance.open(
@@ -102,7 +105,8 @@ final class TestCluster implements AutoCloseable {
                 storage.getFileCache(),
                 ColumnCache.Settings.createDefault(fileDirectory.resolve("columns"), MEMORY_BYTES));
         closer.register(executor::close);
-        Engine engine = new Engine(catalog, commitService, executor, new EngineOptions(nodeId, groupName, writeLimits));
+        Engine engine = new Engine(
+                catalog, commitService, executor, new EngineOptions(nodeId, groupName, writeLimits, sessionLimits));
         closer.register(engine::close);
         commitServices.add(commitService);
         engines.add(engine);

@@ -5,6 +5,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.format.BinaryFormat;
 import io.wharf.data.format.TextFormat;
+import io.wharf.engine.api.NamedObjects;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SqlSession.ParsedStatement;
 import io.wharf.engine.api.SqlSession.PreparedStatement;
@@ -12,26 +13,29 @@ import io.wharf.engine.api.SqlSession.TransactionStatus;
 import io.wharf.sql.command.ResultColumn;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the messages of the simple and extended query protocols, and holds a session's statements and portals. */
 final class QueryHandler implements AutoCloseable {
     private static final int MAX_STATEMENT_COUNT = 10_000;
     private static final int MAX_PORTAL_COUNT = 1000;
+    /** A portal may hold a small result, which no other limit counts. */
+    private static final long BYTES_PER_PORTAL = 32 << 10;
+    /** The heap for each byte of a message whose values are kept as objects. */
+    private static final long BYTES_PER_MESSAGE_BYTE = 4;
+
     private static final String UNNAMED = "";
 
     private final SqlSession session;
     private final MessageReader reader;
     private final MessageWriter writer;
     /** An empty value is a statement without text. */
-    private final Map<String, Optional<PreparedStatement>> statements = new HashMap<>();
+    private final NamedObjects<Optional<PreparedStatement>> statements =
+            new NamedObjects<>("prepared statements", MAX_STATEMENT_COUNT, _ -> {});
 
-    private final Map<String, Portal> portals = new HashMap<>();
+    private final NamedObjects<Portal> portals = new NamedObjects<>("open portals", MAX_PORTAL_COUNT, Portal::close);
 
     QueryHandler(SqlSession session, MessageReader reader, MessageWriter writer) {
         this.session = session;
@@ -46,8 +50,8 @@ final class QueryHandler implements AutoCloseable {
     void handleSimpleQuery() {
         String sql = reader.readString();
         reader.expectEnd();
-        statements.remove(UNNAMED);
-        closePortal(UNNAMED);
+        statements.removeObject(UNNAMED);
+        portals.removeObject(UNNAMED);
         List<ParsedStatement> parsedStatements = session.parseStatements(sql);
         if (parsedStatements.isEmpty()) {
             writer.writeMessage('I');
@@ -85,26 +89,29 @@ final class QueryHandler implements AutoCloseable {
         }
         reader.expectEnd();
         if (name.isEmpty()) {
-            statements.remove(UNNAMED);
-        } else if (statements.containsKey(name)) {
+            statements.removeObject(UNNAMED);
+        } else if (statements.findObject(name) != null) {
             throw new WharfException(
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
-        checkCount(statements, MAX_STATEMENT_COUNT, "prepared statements");
+
         List<ParsedStatement> parsedStatements = session.parseStatements(sql);
         if (parsedStatements.size() > 1) {
             throw new WharfException(
                     SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
-        statements.put(
+        PreparedStatement statement = parsedStatements.isEmpty()
+                ? null
+                : session.prepareStatement(parsedStatements.getFirst(), parameterTypes);
+        statements.addObject(
                 name,
-                parsedStatements.isEmpty()
-                        ? Optional.empty()
-                        : Optional.of(session.prepareStatement(parsedStatements.getFirst(), parameterTypes)));
+                Optional.ofNullable(statement),
+                () -> session.retainStatement(statement, (long) name.length() + sql.length()));
         writer.writeMessage('1');
     }
 
     void handleBind() {
+        long portalBytes = BYTES_PER_PORTAL + BYTES_PER_MESSAGE_BYTE * reader.getRemainingLength();
         String portalName = reader.readString();
         String statementName = reader.readString();
         PreparedStatement statement = getStatement(statementName);
@@ -115,19 +122,22 @@ final class QueryHandler implements AutoCloseable {
                 FormatCodes.readCodes(reader, columns == null ? 0 : columns.size(), "result columns");
         reader.expectEnd();
         if (portalName.isEmpty()) {
-            closePortal(UNNAMED);
-        } else if (portals.containsKey(portalName)) {
+            portals.removeObject(UNNAMED);
+        } else if (portals.findObject(portalName) != null) {
             throw new WharfException(SqlState.DUPLICATE_CURSOR, "portal \"" + portalName + "\" already exists");
         }
-        checkCount(portals, MAX_PORTAL_COUNT, "open portals");
-        portals.put(portalName, new Portal(statement, parameters, resultFormats));
+        portals.addObject(
+                portalName,
+                new Portal(statement, parameters, resultFormats),
+                () -> session.retainStatement(statement, portalBytes));
         writer.writeMessage('2');
     }
 
     void handleDescribe() {
         if (readTargetsPortal()) {
             String name = reader.readString();
-            List<ResultColumn> cursorColumns = portals.containsKey(name) ? null : session.findCursorColumns(name);
+            List<ResultColumn> cursorColumns =
+                    portals.findObject(name) != null ? null : session.findCursorColumns(name);
             if (cursorColumns == null) {
                 getPortal(name).writeDescription(writer);
             } else {
@@ -149,9 +159,9 @@ final class QueryHandler implements AutoCloseable {
 
     void handleClose() {
         if (readTargetsPortal()) {
-            closePortal(reader.readString());
+            portals.removeObject(reader.readString());
         } else {
-            statements.remove(reader.readString());
+            statements.removeObject(reader.readString());
         }
         writer.writeMessage('3');
     }
@@ -159,31 +169,32 @@ final class QueryHandler implements AutoCloseable {
     /** Ends the implicit transaction, at Sync or after a simple query. */
     void finishRequest() {
         if (session.getTransactionStatus() == TransactionStatus.IDLE) {
-            close();
+            closePortals();
         }
         session.finishImplicitTransaction();
     }
 
     void failTransaction() {
-        close();
+        closePortals();
         session.failTransaction();
     }
 
     void deallocateStatement(@Nullable String name) {
         if (name == null) {
-            statements.keySet().retainAll(Set.of(UNNAMED));
-        } else if (statements.remove(name) == null) {
+            statements.removeObjects(statementName -> !statementName.equals(UNNAMED));
+        } else if (!statements.removeObject(name)) {
             throw createUnknownStatementError(name);
         }
     }
 
-    /** Closes all portals. */
     @Override
     public void close() {
-        if (!portals.isEmpty()) {
-            portals.values().forEach(Portal::close);
-            portals.clear();
-        }
+        statements.removeObjects(_ -> true);
+        closePortals();
+    }
+
+    private void closePortals() {
+        portals.removeObjects(_ -> true);
     }
 
     private void executePortal(Portal portal, long maxRowCount, boolean endsImplicitTransaction) {
@@ -192,7 +203,7 @@ final class QueryHandler implements AutoCloseable {
         portal.executePortal(session, maxRowCount, endsImplicitTransaction, writer);
         StatementMetrics.recordStatement(System.nanoTime() - startNanos);
         if (wasInTransactionBlock && session.getTransactionStatus() == TransactionStatus.IDLE) {
-            close();
+            closePortals();
         }
     }
 
@@ -234,33 +245,17 @@ final class QueryHandler implements AutoCloseable {
     }
 
     private @Nullable PreparedStatement getStatement(String name) {
-        return statements
-                .computeIfAbsent(name, _ -> {
-                    throw createUnknownStatementError(name);
-                })
+        return Optional.ofNullable(statements.findObject(name))
+                .orElseThrow(() -> createUnknownStatementError(name))
                 .orElse(null);
     }
 
     private Portal getPortal(String name) {
-        Portal portal = portals.get(name);
+        Portal portal = portals.findObject(name);
         if (portal == null) {
             throw new WharfException(SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
         }
         return portal;
-    }
-
-    private void closePortal(String name) {
-        Portal portal = portals.remove(name);
-        if (portal != null) {
-            portal.close();
-        }
-    }
-
-    private static void checkCount(Map<String, ?> entries, int maxCount, String subject) {
-        if (entries.size() >= maxCount) {
-            throw new WharfException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + maxCount + " " + subject);
-        }
     }
 
     private static WharfException createUnknownStatementError(String name) {

@@ -35,6 +35,7 @@ class ProtocolServerTest {
         }
         await().until(() -> server.getSessionCount() == 0);
         assertThat(service.openStreamCount).hasValue(0);
+        assertThat(service.retainedCount).hasValue(0);
         server.close();
     }
 

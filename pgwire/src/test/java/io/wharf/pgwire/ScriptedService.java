@@ -38,6 +38,7 @@ final class ScriptedService implements SqlService {
     final List<String> events = Collections.synchronizedList(new ArrayList<>());
 
     final AtomicInteger openStreamCount = new AtomicInteger();
+    final AtomicInteger retainedCount = new AtomicInteger();
 
     @Override
     public Optional<ScramVerifier> findVerifier(String userName) {
@@ -116,6 +117,12 @@ final class ScriptedService implements SqlService {
         @Override
         public PreparedStatement prepareStatement(ParsedStatement statement, List<SqlType> parameterTypes) {
             return (Statement) statement;
+        }
+
+        @Override
+        public Retention retainStatement(PreparedStatement statement, long extraBytes) {
+            retainedCount.incrementAndGet();
+            return retainedCount::decrementAndGet;
         }
 
         @Override

@@ -5,7 +5,6 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Admits one node's writes within its {@link WriteLimits}, and refuses the excess with error 53000. Thread-safe. */
 public final class WriteAdmission {
@@ -14,15 +13,16 @@ public final class WriteAdmission {
 
     private static final int QUEUED_STATEMENTS_PER_PERMIT = 8;
     private static final Duration CANCELLATION_POLL_INTERVAL = Duration.ofMillis(20);
-    private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(100);
+
     private static final Duration BULK_RETRY_DELAY = Duration.ofSeconds(1);
 
     private final WriteLimits limits;
     private final Semaphore bulkPermits;
-    private final AtomicLong bufferedBytes = new AtomicLong();
+    private final HeapAccount heapAccount;
 
     public WriteAdmission(WriteLimits limits) {
         this.limits = limits;
+        this.heapAccount = new HeapAccount("uncommitted writes and returned rows", limits.maxBufferedBytes());
         this.bulkPermits = new Semaphore(limits.maxBulkStatementCount(), true);
     }
 
@@ -32,17 +32,11 @@ public final class WriteAdmission {
     }
 
     void acquireBytes(long sizeBytes) {
-        if (bufferedBytes.addAndGet(sizeBytes) > limits.maxBufferedBytes()) {
-            releaseBytes(sizeBytes);
-            throw WharfException.createOverloaded(
-                    "uncommitted writes and returned rows exceed this node's limit of %d bytes"
-                            .formatted(limits.maxBufferedBytes()),
-                    MEMORY_RETRY_DELAY);
-        }
+        heapAccount.acquireBytes(sizeBytes);
     }
 
     void releaseBytes(long sizeBytes) {
-        bufferedBytes.addAndGet(-sizeBytes);
+        heapAccount.addBytes(-sizeBytes);
     }
 
     void acquireBulkPermit(Cancellation cancellation) {

@@ -39,11 +39,23 @@ public interface SqlSession extends AutoCloseable {
         String getCommandTag(long sentRowCount);
     }
 
+    /** Heap that counts against a limit of the node until this is closed, once. */
+    interface Retention extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     /** Parses zero or more statements separated by semicolons. */
     List<ParsedStatement> parseStatements(String sql);
 
     /** {@code parameterTypes} may be short or hold UNKNOWN; the session infers those types. */
     PreparedStatement prepareStatement(ParsedStatement statement, List<SqlType> parameterTypes);
+
+    /**
+     * Accounts for a {@code statement} that the caller keeps under a name, with {@code extraBytes} of its own data. Throws
+     * 53000 if the node's sessions keep too much.
+     */
+    Retention retainStatement(@Nullable PreparedStatement statement, long extraBytes);
 
     /**
      * Runs a statement. Outside a transaction block it joins the implicit transaction.

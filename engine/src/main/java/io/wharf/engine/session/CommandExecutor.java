@@ -101,7 +101,12 @@ final class CommandExecutor {
         BoundPlan plan = run.bindPlan(snapshot.getCatalog());
         transaction.recordReads(plan);
         RowStream rows = plan.getQueries().getMainQuery().execute(run.createContext(snapshot, Map.of()));
-        return new QueryStream(rows, run, session.activeStatement, transaction);
+        return new QueryStream(
+                rows,
+                run,
+                session.activeStatement,
+                transaction,
+                session.services.sessionMemory().getResultAccount());
     }
 
     private StatementResult declareCursor(StatementRun run) {

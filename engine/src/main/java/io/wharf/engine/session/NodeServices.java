@@ -3,6 +3,7 @@ package io.wharf.engine.session;
 import io.wharf.catalog.Catalog;
 import io.wharf.commit.CommitService;
 import io.wharf.engine.access.PolicyCache;
+import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.statement.StatementCache;
 import io.wharf.executor.QueryExecutor;
@@ -20,6 +21,7 @@ public record NodeServices(
         QueryExecutor executor,
         StatementCache statementCache,
         WriteAdmission admission,
+        SessionMemory sessionMemory,
         PolicyCache policies,
         TemporarySchemas temporarySchemas,
         SessionRegistry sessions,

@@ -1,25 +1,47 @@
 package io.wharf.engine.session;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.engine.admission.HeapAccount;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.store.StoreUnavailableException;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a query. It keeps the query's snapshot pinned, and makes the query active while it is read. */
+/** The rows of a query. It keeps the query's snapshot pinned, makes the query active while it is read, and accounts for
+ * the rows that wait for the client. Only a large result is refused, and only before its first row. */
 final class QueryStream implements RowStream {
+    private static final long MAX_UNACCOUNTED_BYTES = 32 << 10;
+
     private final RowStream rows;
     private final StatementRun run;
     private final ActiveStatement activeStatement;
     private final Transaction transaction;
+    private final HeapAccount resultAccount;
+    private long accountedBytes;
     private boolean closed;
 
-    QueryStream(RowStream rows, StatementRun run, ActiveStatement activeStatement, Transaction transaction) {
+    QueryStream(
+            RowStream rows,
+            StatementRun run,
+            ActiveStatement activeStatement,
+            Transaction transaction,
+            HeapAccount resultAccount) {
+        if (rows.getBufferedBytes() > MAX_UNACCOUNTED_BYTES) {
+            try {
+                resultAccount.requireFreeBytes();
+            } catch (WharfException refusal) {
+                rows.close();
+                throw refusal;
+            }
+        }
+        this.resultAccount = resultAccount;
         this.rows = rows;
         this.run = run;
         this.activeStatement = activeStatement;
         this.transaction = transaction;
         transaction.retainStream();
+        accountBytes(rows.getBufferedBytes());
     }
 
     @Override
@@ -33,6 +55,8 @@ final class QueryStream implements RowStream {
             RowBatch batch = rows.readBatch();
             if (batch == null) {
                 close();
+            } else {
+                accountBytes(batch.getSizeBytes() + rows.getBufferedBytes());
             }
             return batch;
         } catch (StoreUnavailableException e) {
@@ -44,8 +68,17 @@ final class QueryStream implements RowStream {
     public void close() {
         if (!closed) {
             closed = true;
+            accountBytes(0);
             transaction.releaseStream();
             rows.close();
+        }
+    }
+
+    private void accountBytes(long heldBytes) {
+        long newBytes = heldBytes > MAX_UNACCOUNTED_BYTES ? heldBytes : 0;
+        if (newBytes != accountedBytes) {
+            resultAccount.addBytes(newBytes - accountedBytes);
+            accountedBytes = newBytes;
         }
     }
 }

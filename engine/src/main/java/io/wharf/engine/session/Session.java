@@ -71,6 +71,11 @@ public final class Session implements SqlSession {
     }
 
     @Override
+    public Retention retainStatement(@Nullable PreparedStatement statement, long extraBytes) {
+        return state.services.sessionMemory().retainStatement(statement, extraBytes);
+    }
+
+    @Override
     public StatementResult executeStatement(
             PreparedStatement statement, List<@Nullable Object> parameters, boolean endsImplicitTransaction) {
         boolean endsTransaction = endsImplicitTransaction && !state.transactions.isInBlock();
@@ -137,6 +142,7 @@ public final class Session implements SqlSession {
         state.services.sessions().removeSession(state);
         state.transactions.rollbackTransaction();
         state.cursors.closeAllCursors();
+        state.namedStatements.removeAllStatements();
         state.dropTemporarySchema();
     }
 

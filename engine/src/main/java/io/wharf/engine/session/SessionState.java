@@ -40,7 +40,7 @@ final class SessionState implements TransactionManager.Listener {
     final SessionAccess access;
     final Cursors cursors;
     final CommitDrops commitDrops = new CommitDrops(this);
-    final NamedStatements namedStatements = new NamedStatements();
+    final NamedStatements namedStatements;
     final long startMicros = TransactionManager.readClockMicros();
     /** It joins the search path on first use only, since sessions with different paths cannot share plans. */
     private @Nullable String temporarySchemaName;
@@ -63,6 +63,7 @@ final class SessionState implements TransactionManager.Listener {
                 Securable.createForDatabase(database.getDatabase().getId(), getDatabaseName()),
                 services.groupName(),
                 this::isOwnTemporarySchema);
+        this.namedStatements = new NamedStatements(services.sessionMemory());
         this.cursors = new Cursors(services.admission());
         Map<String, String> serverValues = Map.of(
                 Settings.SESSION_AUTHORIZATION, userName,

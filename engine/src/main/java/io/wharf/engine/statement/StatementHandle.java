@@ -29,6 +29,10 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         return statement.createsTableUntilCommit();
     }
 
+    public SharedStatement getSharedStatement() {
+        return statement;
+    }
+
     public String getText() {
         return statement.getText();
     }

@@ -1,34 +1,55 @@
 package io.wharf.executor.general;
 
+import com.google.common.base.Ticker;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 
-/** Grants a fixed number of permits in order of arrival, and refuses a request when too many are waiting. */
+/**
+ * Grants a fixed number of permits in order of arrival. It accepts a burst whole, measures how fast the queue drains, and
+ * then refuses the requests that would wait too long, including those that are already waiting.
+ */
 final class AdmissionQueue {
-    private final int maxWaitingCount;
-    private final Duration retryAfter;
-    private final ArrayDeque<CompletableFuture<Boolean>> waiters = new ArrayDeque<>();
-    private int freeCount;
+    static final Duration MAX_EXPECTED_WAIT = Duration.ofSeconds(10);
+    /** How long requests must have been waiting before the drain rate counts. */
+    static final Duration MIN_MEASURED_TIME = Duration.ofSeconds(2);
 
-    AdmissionQueue(int permitCount, int maxWaitingCount, Duration retryAfter) {
+    private static final int MAX_WAITING_COUNT = 10_000;
+
+    private final int guaranteedWaitingCount;
+    private final Duration retryAfter;
+    private final Ticker ticker;
+    private final ArrayDeque<CompletableFuture<Boolean>> newWaiters = new ArrayDeque<>();
+    private final ArrayDeque<CompletableFuture<Boolean>> admittedWaiters = new ArrayDeque<>();
+    private int freeCount;
+    // The permits that have gone to new waiters since a time, during which there always were some.
+    private long measurementStartNanos;
+    private double grantCount;
+
+    /** @param guaranteedWaitingCount how many requests may wait however slowly the queue drains */
+    AdmissionQueue(int permitCount, int guaranteedWaitingCount, Duration retryAfter, Ticker ticker) {
         this.freeCount = permitCount;
-        this.maxWaitingCount = maxWaitingCount;
+        this.guaranteedWaitingCount = guaranteedWaitingCount;
         this.retryAfter = retryAfter;
+        this.ticker = ticker;
     }
 
     /**
      * Runs {@code work} with a permit.
      *
-     * @param isAdmitted whether the work continues a query that has started, and so is never refused
+     * @param isAdmitted whether the work continues a query that has started, and so goes first and is never refused
      */
     void runWithPermit(boolean isAdmitted, Cancellation cancellation, Runnable work) {
         CompletableFuture<Boolean> grant = requestPermit(isAdmitted);
         try (Cancellation.Registration _ = cancellation.addListener(() -> withdrawRequest(grant))) {
             if (!grant.join()) {
                 cancellation.throwIfCancelled();
+                throw WharfException.createOverloaded(
+                        "this compute group is overloaded: the query would wait for more than %d s"
+                                .formatted(MAX_EXPECTED_WAIT.toSeconds()),
+                        retryAfter);
             }
         }
         try {
@@ -39,32 +60,55 @@ final class AdmissionQueue {
         }
     }
 
-    private synchronized CompletableFuture<Boolean> requestPermit(boolean isAdmitted) {
+    /** Refuses the newest requests, as far as they would wait too long. Call it periodically. */
+    synchronized void refuseExcessRequests() {
+        long measuredNanos = ticker.read() - measurementStartNanos;
+        double maxWaitingCount = measuredNanos < MIN_MEASURED_TIME.toNanos()
+                ? MAX_WAITING_COUNT
+                : Math.clamp(
+                        grantCount * (double) MAX_EXPECTED_WAIT.toNanos() / (double) measuredNanos,
+                        guaranteedWaitingCount,
+                        MAX_WAITING_COUNT);
+        while (newWaiters.size() > maxWaitingCount) {
+            newWaiters.removeLast().complete(false);
+        }
+        if (measuredNanos > MAX_EXPECTED_WAIT.toNanos()) {
+            measurementStartNanos += measuredNanos / 2;
+            grantCount /= 2;
+        }
+    }
+
+    /** Returns whether the request gets a permit, which the caller then releases. */
+    synchronized CompletableFuture<Boolean> requestPermit(boolean isAdmitted) {
         if (freeCount > 0) {
             freeCount--;
             return CompletableFuture.completedFuture(true);
         }
-        if (!isAdmitted && waiters.size() >= maxWaitingCount) {
-            throw WharfException.createOverloaded(
-                    "this compute group is overloaded: " + waiters.size() + " queries are waiting", retryAfter);
+        if (!isAdmitted && newWaiters.isEmpty()) {
+            measurementStartNanos = ticker.read();
+            grantCount = 0;
         }
         CompletableFuture<Boolean> grant = new CompletableFuture<>();
-        waiters.add(grant);
+        (isAdmitted ? admittedWaiters : newWaiters).add(grant);
+        refuseExcessRequests();
         return grant;
+    }
+
+    synchronized void releasePermit() {
+        if (!admittedWaiters.isEmpty()) {
+            admittedWaiters.remove().complete(true);
+        } else if (!newWaiters.isEmpty()) {
+            grantCount++;
+            newWaiters.remove().complete(true);
+        } else {
+            freeCount++;
+        }
     }
 
     private synchronized void withdrawRequest(CompletableFuture<Boolean> grant) {
         if (grant.complete(false)) {
-            waiters.removeIf(CompletableFuture::isDone);
-        }
-    }
-
-    private synchronized void releasePermit() {
-        CompletableFuture<Boolean> next = waiters.poll();
-        if (next == null) {
-            freeCount++;
-        } else {
-            next.complete(true);
+            admittedWaiters.removeIf(CompletableFuture::isDone);
+            newWaiters.removeIf(CompletableFuture::isDone);
         }
     }
 }

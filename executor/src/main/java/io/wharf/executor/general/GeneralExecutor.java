@@ -47,8 +47,8 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         this.heavyLane = new Lane("heavy", settings.heavy(), settings);
         interruptTask = timer.scheduleWithFixedDelay(
                 () -> {
-                    lightLane.interruptDueQueries();
-                    heavyLane.interruptDueQueries();
+                    lightLane.enforceDeadlines();
+                    heavyLane.enforceDeadlines();
                 },
                 TIMER_PERIOD_MILLIS,
                 TIMER_PERIOD_MILLIS,
@@ -69,6 +69,11 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
                     public @Nullable RowBatch readBatch() {
                         RowBatch batch = rows.readBatch();
                         return batch == null ? null : outputs.restoreBatch(batch);
+                    }
+
+                    @Override
+                    public long getBufferedBytes() {
+                        return rows.getBufferedBytes();
                     }
 
                     @Override

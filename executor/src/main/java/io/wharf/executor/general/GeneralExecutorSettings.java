@@ -28,7 +28,7 @@ public record GeneralExecutorSettings(
      *
      * @param threadCount the threads that one query may use
      * @param maxRunningCount the queries that compute at one time
-     * @param maxWaitingCount the queries that wait for their turn; more get 53000
+     * @param guaranteedWaitingCount the queries that may wait however long; see {@link AdmissionQueue} for more
      * @param maxOpenResultCount the unfinished results that hold DuckDB memory while their clients read them
      */
     public record LaneSettings(
@@ -36,7 +36,7 @@ public record GeneralExecutorSettings(
             long memoryLimitBytes,
             boolean idlePriority,
             int maxRunningCount,
-            int maxWaitingCount,
+            int guaranteedWaitingCount,
             int maxOpenResultCount,
             Duration retryAfter) {}
 
@@ -55,7 +55,7 @@ public record GeneralExecutorSettings(
         return new GeneralExecutorSettings(
                 fileDirectory,
                 spillDirectory,
-                new LaneSettings(1, memoryBytes / 4, false, Math.max(2, coreCount), 4096, 256, Duration.ofMillis(100)),
+                new LaneSettings(1, memoryBytes / 4, false, Math.max(2, coreCount), 64, 256, Duration.ofMillis(100)),
                 new LaneSettings(
                         coreCount,
                         memoryBytes - memoryBytes / 4,

@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import com.google.common.base.Ticker;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.duckdb.ChunkSource;
@@ -35,8 +36,11 @@ final class Lane implements AutoCloseable {
         this.name = name;
         this.settings = settings;
         this.stalledResultTimeout = executorSettings.stalledResultTimeout();
-        this.admission =
-                new AdmissionQueue(settings.maxRunningCount(), settings.maxWaitingCount(), settings.retryAfter());
+        this.admission = new AdmissionQueue(
+                settings.maxRunningCount(),
+                settings.guaranteedWaitingCount(),
+                settings.retryAfter(),
+                Ticker.systemTicker());
         this.instance = DuckDbInstance.open(new DuckDbSettings(
                 settings.threadCount(),
                 settings.memoryLimitBytes(),
@@ -115,7 +119,9 @@ final class Lane implements AutoCloseable {
         return !openResults.isEmpty();
     }
 
-    void interruptDueQueries() {
+    /** Interrupts the queries that are due, and refuses those that would wait too long. Call it periodically. */
+    void enforceDeadlines() {
+        admission.refuseExcessRequests();
         openResults.forEach(ResultStream::interruptIfDue);
     }
 

@@ -4,6 +4,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.BatchQueue;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.duckdb.DuckDbConnection;
@@ -26,7 +27,7 @@ final class ResultStream implements RowStream {
 
     private final Lane lane;
     private final Cancellation cancellation;
-    private final ArrayDeque<RowBatch> buffer = new ArrayDeque<>();
+    private final BatchQueue buffer = new BatchQueue(List.of());
     private final ReentrantLock lock = new ReentrantLock();
     /** Undoes what {@link #startQuery} has acquired, last first. */
     private final ArrayDeque<Runnable> releaseActions = new ArrayDeque<>();
@@ -112,11 +113,21 @@ final class ResultStream implements RowStream {
             if (abortReason != null) {
                 throw abortReason;
             }
-            if (buffer.isEmpty() && source != null) {
+            if (buffer.getBatchCount() == 0 && source != null) {
                 runWithPermit(true, () -> {});
             }
             lastReadNanos = System.nanoTime();
-            return buffer.poll();
+            return buffer.readBatch();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public long getBufferedBytes() {
+        lock.lock();
+        try {
+            return buffer.getBufferedBytes() + (source == null ? 0 : source.getBufferedBytes());
         } finally {
             lock.unlock();
         }
@@ -145,7 +156,7 @@ final class ResultStream implements RowStream {
     public void close() {
         lock.lock();
         try {
-            buffer.clear();
+            buffer.close();
             releaseQuery();
         } finally {
             lock.unlock();
@@ -170,14 +181,14 @@ final class ResultStream implements RowStream {
     }
 
     private void fillBuffer() {
-        long bufferedBytes = 0;
-        while (source != null && bufferedBytes < READ_AHEAD_BYTES && buffer.size() < READ_AHEAD_BATCH_COUNT) {
+        while (source != null
+                && buffer.getBufferedBytes() < READ_AHEAD_BYTES
+                && buffer.getBatchCount() < READ_AHEAD_BATCH_COUNT) {
             RowBatch batch = source.readBatch();
             if (batch == null) {
                 releaseQuery();
             } else {
-                buffer.add(batch);
-                bufferedBytes += batch.getSizeBytes();
+                buffer.addBatch(batch);
             }
         }
     }

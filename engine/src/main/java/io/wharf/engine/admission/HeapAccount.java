@@ -1,0 +1,45 @@
+package io.wharf.engine.admission;
+
+import io.wharf.common.WharfException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The heap that all sessions of a node use for one purpose. Thread-safe. */
+public final class HeapAccount {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private final String subject;
+    private final long limitBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+
+    /** @param subject the plural noun phrase with which a refusal names the purpose */
+    HeapAccount(String subject, long limitBytes) {
+        this.subject = subject;
+        this.limitBytes = limitBytes;
+    }
+
+    /** Adds {@code sizeBytes}, or throws 53000 if that exceeds the limit. */
+    void acquireBytes(long sizeBytes) {
+        if (usedBytes.addAndGet(sizeBytes) > limitBytes) {
+            addBytes(-sizeBytes);
+            throw createRefusal();
+        }
+    }
+
+    /** Throws 53000 if the limit is reached. */
+    public void requireFreeBytes() {
+        if (usedBytes.get() >= limitBytes) {
+            throw createRefusal();
+        }
+    }
+
+    /** Adds {@code sizeBytes}, which may be negative, regardless of the limit. */
+    public void addBytes(long sizeBytes) {
+        usedBytes.addAndGet(sizeBytes);
+    }
+
+    private WharfException createRefusal() {
+        return WharfException.createOverloaded(
+                "%s exceed this node's limit of %d bytes".formatted(subject, limitBytes), RETRY_DELAY);
+    }
+}

@@ -1,0 +1,62 @@
+package io.wharf.engine.admission;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.wharf.common.HeapBudget;
+import io.wharf.common.WharfException;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.statement.SharedStatement;
+import io.wharf.engine.statement.StatementHandle;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds the heap that the sessions of one node keep between requests. Thread-safe. */
+public final class SessionMemory {
+    /** The heap for named prepared statements and portals, and for the rows that clients have not read. */
+    public record Limits(long maxStatementBytes, long maxUnreadResultBytes) {
+        public static Limits createDefault() {
+            return new Limits(HeapBudget.PREPARED_STATEMENTS.getSizeBytes(), HeapBudget.UNREAD_RESULTS.getSizeBytes());
+        }
+    }
+
+    // The syntax tree, the plan and its operators: see journal/isolation.md for the measurements.
+    private static final long BYTES_PER_STATEMENT = 4096;
+    private static final long BYTES_PER_CHARACTER = 24;
+    private static final long BYTES_PER_HANDLE = 256;
+
+    private final HeapAccount statementAccount;
+    private final HeapAccount resultAccount;
+    private final Multiset<SharedStatement> retainedStatements = ConcurrentHashMultiset.create();
+
+    public SessionMemory(Limits limits) {
+        statementAccount = new HeapAccount("prepared statements and portals", limits.maxStatementBytes);
+        resultAccount = new HeapAccount("unread results", limits.maxUnreadResultBytes);
+    }
+
+    public HeapAccount getResultAccount() {
+        return resultAccount;
+    }
+
+    /** See {@link SqlSession#retainStatement}. A statement that several sessions share counts once. */
+    public SqlSession.Retention retainStatement(SqlSession.@Nullable PreparedStatement statement, long extraBytes) {
+        long ownBytes = BYTES_PER_HANDLE + extraBytes;
+        statementAccount.acquireBytes(ownBytes);
+        if (!(statement instanceof StatementHandle handle)) {
+            return () -> statementAccount.addBytes(-ownBytes);
+        }
+        SharedStatement shared = handle.getSharedStatement();
+        long sharedBytes =
+                BYTES_PER_STATEMENT + BYTES_PER_CHARACTER * shared.getText().length();
+        SqlSession.Retention retention = () ->
+                statementAccount.addBytes(-ownBytes - (retainedStatements.remove(shared, 1) == 1 ? sharedBytes : 0));
+        if (retainedStatements.add(shared, 1) == 0) {
+            statementAccount.addBytes(sharedBytes);
+            try {
+                statementAccount.requireFreeBytes();
+            } catch (WharfException refusal) {
+                retention.close();
+                throw refusal;
+            }
+        }
+        return retention;
+    }
+}

@@ -1,0 +1,68 @@
+package io.wharf.executor.general;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A queue with one permit, which is taken, and room for 8 requests however slowly it drains. */
+class AdmissionQueueTest {
+    private long nowNanos;
+    private final AdmissionQueue queue = new AdmissionQueue(1, 8, Duration.ofSeconds(1), new Ticker() {
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    });
+
+    @BeforeEach
+    void takePermit() {
+        assertThat(queue.requestPermit(false)).isCompletedWithValue(true);
+    }
+
+    @Test
+    void grantsAllOfABurstOfCheapRequestsAfterAStall() {
+        List<CompletableFuture<Boolean>> burst = requestPermits(2000);
+        finishRequests(1, Duration.ofSeconds(1));
+        finishRequests(1999, Duration.ofMillis(2));
+        assertThat(burst).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(true));
+    }
+
+    @Test
+    void keepsOnlyTheRequestsThatStartWithinTheExpectedWait() {
+        List<CompletableFuture<Boolean>> flood = requestPermits(200);
+        finishRequests(4, Duration.ofMillis(500));
+        assertThat(flood.subList(4, 24)).noneMatch(CompletableFuture::isDone);
+        assertThat(flood.subList(24, 200)).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(false));
+        assertThat(queue.requestPermit(false)).isCompletedWithValue(false);
+        finishRequests(1, Duration.ofMillis(500));
+        assertThat(queue.requestPermit(false)).isNotDone();
+    }
+
+    @Test
+    void keepsTheGuaranteedRequestsBehindALongQueryAndContinuesAdmittedOnesFirst() {
+        List<CompletableFuture<Boolean>> waiters = requestPermits(9);
+        CompletableFuture<Boolean> admitted = queue.requestPermit(true);
+        finishRequests(1, Duration.ofHours(1));
+        assertThat(admitted).isCompletedWithValue(true);
+        assertThat(waiters.subList(0, 8)).noneMatch(CompletableFuture::isDone);
+        assertThat(waiters.getLast()).isCompletedWithValue(false);
+    }
+
+    private List<CompletableFuture<Boolean>> requestPermits(int count) {
+        return Stream.generate(() -> queue.requestPermit(false)).limit(count).toList();
+    }
+
+    private void finishRequests(int count, Duration serviceTime) {
+        for (int index = 0; index < count; index++) {
+            nowNanos += serviceTime.toNanos();
+            queue.releasePermit();
+            queue.refuseExcessRequests();
+        }
+    }
+}
