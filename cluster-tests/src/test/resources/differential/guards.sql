@@ -33,3 +33,8 @@ SELECT id FROM raw ORDER BY id / divisor DESC, id LIMIT 3;
 SELECT count(*) FROM raw p JOIN raw q ON q.id = p.content::int;
 UPDATE raw SET kind = 'large' WHERE id / divisor > 100;
 SELECT kind, count(*) FROM raw WHERE content::int > 5 GROUP BY 1;
+UPDATE raw SET divisor = 2147483647 WHERE id = 1;
+SELECT count(*) FROM raw WHERE divisor + 1 > 5;
+SELECT count(*) FROM raw WHERE 6::bigint = divisor * 2;
+SELECT count(*) FROM raw WHERE divisor - -1 IN (5);
+SELECT coalesce(id, 1 / (id - 2)), coalesce(divisor, 1 / (id - 2) + 1) FROM raw WHERE id < 5;

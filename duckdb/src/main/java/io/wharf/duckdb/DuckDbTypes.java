@@ -16,13 +16,14 @@ import io.wharf.data.SqlType;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Maps Wharf's types to DuckDB's. */
 public final class DuckDbTypes {
-    /** The type of the field {@code value} of an unconstrained numeric; the field {@code scale} is its display scale. */
+    /** The type of the field {@code value} of an unconstrained numeric: see {@link NumericFields}. */
     public static final SqlType UNCONSTRAINED_NUMERIC_VALUE = SqlType.createNumeric(38, 20);
 
     private DuckDbTypes() {}
@@ -32,7 +33,8 @@ public final class DuckDbTypes {
         PhysicalType physicalType = PhysicalType.of(type);
         return switch (physicalType) {
             case DECIMAL -> "DECIMAL(" + type.precision() + "," + type.scale() + ")";
-            case STRUCT -> "STRUCT(\"value\" " + formatType(UNCONSTRAINED_NUMERIC_VALUE) + ", scale UTINYINT)";
+            case STRUCT ->
+                "STRUCT(\"value\" " + formatType(UNCONSTRAINED_NUMERIC_VALUE) + ", excess VARCHAR, scale SMALLINT)";
             case LIST -> formatType(getElementType(type)) + "[]";
             default -> physicalType.name();
         };
@@ -76,39 +78,38 @@ public final class DuckDbTypes {
     /** Returns whether vectors of {@code logicalType} have the layout of {@code type}, and destroys the former. */
     static boolean matchLogicalType(long logicalType, SqlType type) {
         PhysicalType physicalType = PhysicalType.of(type);
-        return testLogicalType(logicalType, physicalType, handle -> switch (physicalType) {
-            case DECIMAL ->
-                (byte) DECIMAL_WIDTH.call(handle) == type.precision()
-                        && (byte) DECIMAL_SCALE.call(handle) == type.scale();
-            case STRUCT ->
-                STRUCT_TYPE_CHILD_COUNT.call(handle) == 2
-                        && matchLogicalType(STRUCT_TYPE_CHILD_TYPE.call(handle, 0), UNCONSTRAINED_NUMERIC_VALUE)
-                        && testLogicalType(STRUCT_TYPE_CHILD_TYPE.call(handle, 1), PhysicalType.UTINYINT, _ -> true);
-            case LIST -> matchLogicalType(LIST_TYPE_CHILD_TYPE.call(handle), getElementType(type));
-            default -> true;
-        });
-    }
-
-    private static boolean testLogicalType(long logicalType, PhysicalType expected, LongPredicate testModifiers) {
-        boolean matches =
-                (int) GET_TYPE_ID.call(logicalType) == expected.getTypeId() && testModifiers.test(logicalType);
+        boolean matches = (int) GET_TYPE_ID.call(logicalType) == physicalType.getTypeId()
+                && switch (physicalType) {
+                    case DECIMAL ->
+                        (byte) DECIMAL_WIDTH.call(logicalType) == type.precision()
+                                && (byte) DECIMAL_SCALE.call(logicalType) == type.scale();
+                    case STRUCT ->
+                        STRUCT_TYPE_CHILD_COUNT.call(logicalType) == NumericFields.TYPES.size()
+                                && IntStream.range(0, NumericFields.TYPES.size())
+                                        .allMatch(index -> matchLogicalType(
+                                                STRUCT_TYPE_CHILD_TYPE.call(logicalType, index),
+                                                NumericFields.TYPES.get(index)));
+                    case LIST -> matchLogicalType(LIST_TYPE_CHILD_TYPE.call(logicalType), getElementType(type));
+                    default -> true;
+                };
         DESTROY_LOGICAL_TYPE.destroyHandle(logicalType);
         return matches;
     }
 
     private static long createUnconstrainedNumericType() {
-        long valueType = createLogicalType(UNCONSTRAINED_NUMERIC_VALUE);
-        long scaleType = CREATE_LOGICAL_TYPE.call(PhysicalType.UTINYINT.getTypeId());
+        long[] fieldTypes = NumericFields.TYPES.stream()
+                .mapToLong(DuckDbTypes::createLogicalType)
+                .toArray();
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment types = arena.allocateFrom(ValueLayout.JAVA_LONG, valueType, scaleType);
+            MemorySegment types = arena.allocateFrom(ValueLayout.JAVA_LONG, fieldTypes);
             MemorySegment names = arena.allocateFrom(
                     ValueLayout.JAVA_LONG,
                     arena.allocateFrom("value").address(),
+                    arena.allocateFrom("excess").address(),
                     arena.allocateFrom("scale").address());
-            return CREATE_STRUCT_TYPE.call(types.address(), names.address(), 2);
+            return CREATE_STRUCT_TYPE.call(types.address(), names.address(), fieldTypes.length);
         } finally {
-            DESTROY_LOGICAL_TYPE.destroyHandle(valueType);
-            DESTROY_LOGICAL_TYPE.destroyHandle(scaleType);
+            Arrays.stream(fieldTypes).forEach(DESTROY_LOGICAL_TYPE::destroyHandle);
         }
     }
 }

@@ -15,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes and reads Parquet files in an instance's allowed directories. Thread-safe. */
 public final class ParquetFiles {
+    /** The version of the column layout that {@link #writeFile} uses. In version 0, numerics lack the field {@code excess}. */
+    public static final int LAYOUT_VERSION = 1;
+
+    /** Reads either layout, because a cast between structs matches fields by name and makes a missing one NULL. */
+    private static final String UPGRADE_NUMERIC =
+            "CASE WHEN %1$s IS NOT NULL THEN struct_pack(value := (%1$s)['value'], "
+                    + "excess := coalesce(CAST(%1$s AS STRUCT(scale SMALLINT, excess VARCHAR))['excess'], ''), "
+                    + "scale := CAST((%1$s)['scale'] AS SMALLINT)) END";
+
     /** Parquet's own interval type has neither microseconds nor signs, so intervals are stored as a struct. */
     private static final String ENCODE_INTERVAL = "CASE WHEN %1$s IS NOT NULL THEN struct_pack("
             + "months := CAST(datepart('year', %1$s) * 12 + datepart('month', %1$s) AS INTEGER), "
@@ -31,17 +40,18 @@ public final class ParquetFiles {
     }
 
     /** Returns SQL that converts {@code columnSql}, a column of {@code read_parquet}, to the DuckDB type of {@code type}. */
-    public static String formatDecodedColumn(String columnSql, SqlType type) {
-        return convertIntervals(columnSql, type, DECODE_INTERVAL);
+    public static String formatDecodedColumn(String columnSql, SqlType type, int layoutVersion) {
+        return layoutVersion < LAYOUT_VERSION && isOfType(type, SqlType.NUMERIC)
+                ? convertValues(columnSql, type, UPGRADE_NUMERIC)
+                : convertIntervals(columnSql, type, DECODE_INTERVAL);
     }
 
     /** Throws 22003 if {@link #writeFile} would, so that rows that are written later can be refused now. */
     public static void checkWritable(RowBatch rows) {
         for (ColumnVector column : rows.columns()) {
-            if (Objects.requireNonNullElse(column.getType().elementType(), column.getType())
-                    .equals(SqlType.NUMERIC)) {
+            if (isOfType(column.getType(), SqlType.NUMERIC)) {
                 for (int index = 0; index < rows.rowCount(); index++) {
-                    VectorWriter.checkUnconstrainedNumerics(column.getValue(index));
+                    NumericFields.checkRange(column.getValue(index));
                 }
             }
         }
@@ -64,12 +74,12 @@ public final class ParquetFiles {
         }
     }
 
-    /** Reads the named columns of all rows, in order. */
+    /** Reads the named columns of all rows, in order, from a file of any layout version. */
     public RowStream readColumns(Path file, List<String> columnNames, List<SqlType> types) {
         String columns = formatColumns(
                 types.size(),
                 index -> formatDecodedColumn(
-                        "r." + DuckDbTypes.quoteIdentifier(columnNames.get(index)), types.get(index)));
+                        "r." + DuckDbTypes.quoteIdentifier(columnNames.get(index)), types.get(index), 0));
         DuckDbConnection connection = instance.connect();
         try {
             RowStream rows = connection.query(
@@ -100,12 +110,17 @@ public final class ParquetFiles {
     }
 
     private static String convertIntervals(String columnSql, SqlType type, String template) {
-        if (type.kind() == TypeKind.INTERVAL) {
-            return template.formatted(columnSql);
-        }
-        if (type.kind() == TypeKind.ARRAY && DuckDbTypes.getElementType(type).kind() == TypeKind.INTERVAL) {
-            return "list_transform(" + columnSql + ", lambda element: " + template.formatted("element") + ")";
-        }
-        return columnSql;
+        return isOfType(type, SqlType.INTERVAL) ? convertValues(columnSql, type, template) : columnSql;
+    }
+
+    private static String convertValues(String columnSql, SqlType type, String template) {
+        return type.kind() == TypeKind.ARRAY
+                ? "list_transform(" + columnSql + ", lambda element: " + template.formatted("element") + ")"
+                : template.formatted(columnSql);
+    }
+
+    /** Returns whether {@code type} is {@code scalarType} or an array of it. */
+    private static boolean isOfType(SqlType type, SqlType scalarType) {
+        return Objects.requireNonNullElse(type.elementType(), type).equals(scalarType);
     }
 }

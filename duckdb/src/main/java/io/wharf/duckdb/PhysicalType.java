@@ -9,7 +9,7 @@ enum PhysicalType {
     SMALLINT(3),
     INTEGER(4),
     BIGINT(5),
-    UTINYINT(6),
+
     FLOAT(10),
     DOUBLE(11),
     TIMESTAMP(12),

@@ -32,7 +32,6 @@ import io.wharf.data.vector.RowBatch;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -197,14 +196,15 @@ final class VectorReader {
     }
 
     private static IntFunction<Object> createUnconstrainedNumericReader(long vector, int count) {
-        ColumnVector values =
-                readVector(STRUCT_VECTOR_GET_CHILD.call(vector, 0), DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE, count);
-        long scales = VECTOR_GET_DATA.call(STRUCT_VECTOR_GET_CHILD.call(vector, 1));
-        return index -> {
-            BigDecimal value = (BigDecimal)
-                    Objects.requireNonNull(values.getValue(index), "a non-NULL numeric has a NULL value field");
-            return value.setScale(Byte.toUnsignedInt(MEMORY.get(JAVA_BYTE, scales + index)), RoundingMode.HALF_UP);
-        };
+        ColumnVector values = readVector(STRUCT_VECTOR_GET_CHILD.call(vector, 0), NumericFields.TYPES.get(0), count);
+        BytesVector excesses = (BytesVector) readVector(STRUCT_VECTOR_GET_CHILD.call(vector, 1), SqlType.TEXT, count);
+        LongVector scales = (LongVector) readVector(STRUCT_VECTOR_GET_CHILD.call(vector, 2), SqlType.SMALLINT, count);
+        return index -> new NumericFields(
+                        (BigDecimal) Objects.requireNonNull(
+                                values.getValue(index), "a non-NULL numeric has a NULL value field"),
+                        excesses.getLength(index) == 0 ? "" : String.valueOf(excesses.getValue(index)),
+                        (int) scales.getLong(index))
+                .joinFields();
     }
 
     private static List<@Nullable Object> readList(long entry, ColumnVector elements) {

@@ -47,7 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies ranges of Java vectors into flat DuckDB vectors. */
 final class VectorWriter {
-    private static final int MAX_DISPLAY_SCALE = 255;
 
     /** Copies a string from the Java heap into a vector's own string heap, without UTF-8 validation. */
     private static final MethodHandle ASSIGN_STRING = NativeLibrary.linkFunction(
@@ -219,35 +218,25 @@ final class VectorWriter {
     }
 
     private static void writeUnconstrainedNumerics(long vector, ObjectVector source, int start, int count) {
-        long valueVector = STRUCT_VECTOR_GET_CHILD.call(vector, 0);
-        long scaleVector = STRUCT_VECTOR_GET_CHILD.call(vector, 1);
-        writeDecimals(VECTOR_GET_DATA.call(valueVector), DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE, source, start, count);
-        long scales = VECTOR_GET_DATA.call(scaleVector);
+        List<VectorBuilder> builders = NumericFields.TYPES.stream()
+                .map(type -> new VectorBuilder(type, count))
+                .toList();
         for (int index = 0; index < count; index++) {
-            int scale = source.getValue(start + index) instanceof BigDecimal value ? checkDisplayScale(value) : 0;
-            MEMORY.set(JAVA_BYTE, scales + index, (byte) scale);
+            NumericFields fields = source.getValue(start + index) instanceof BigDecimal numeric
+                    ? NumericFields.splitNumeric(numeric)
+                    : null;
+            builders.get(0).appendValue(fields == null ? null : fields.value());
+            builders.get(1).appendValue(fields == null ? null : fields.excess());
+            builders.get(2).appendValue(fields == null ? null : Long.valueOf(fields.scale()));
         }
-        writeNulls(valueVector, source.getNulls(), start, count);
-        writeNulls(scaleVector, source.getNulls(), start, count);
-    }
-
-    /** Throws 22003 if {@code value}, an unconstrained numeric or an array of them, cannot be written. */
-    static void checkUnconstrainedNumerics(@Nullable Object value) {
-        if (value instanceof BigDecimal numeric) {
-            checkDisplayScale(numeric);
-            rescaleExactly(numeric, DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE);
-        } else if (value instanceof List<?> elements) {
-            elements.forEach(VectorWriter::checkUnconstrainedNumerics);
+        for (int fieldIndex = 0; fieldIndex < builders.size(); fieldIndex++) {
+            writeVector(
+                    STRUCT_VECTOR_GET_CHILD.call(vector, fieldIndex),
+                    NumericFields.TYPES.get(fieldIndex),
+                    builders.get(fieldIndex).build(),
+                    0,
+                    count);
         }
-    }
-
-    private static int checkDisplayScale(BigDecimal value) {
-        if (value.scale() > MAX_DISPLAY_SCALE) {
-            throw new WharfException(
-                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-                    "numeric scale " + value.scale() + " exceeds " + MAX_DISPLAY_SCALE);
-        }
-        return Math.max(0, value.scale());
     }
 
     private static void writeIntervals(long data, ObjectVector source, int start, int count) {

@@ -130,7 +130,7 @@ class TypeRoundTripTest {
 
     @Test
     void refusesNumericsThatDoNotFit() {
-        for (BigDecimal value : parseDecimals("1e18", "1e-21")) {
+        for (BigDecimal value : parseDecimals("1e18", "1e-16384")) {
             RowStream rows = RowStream.of(List.of(RowBatch.of(List.of(SqlType.NUMERIC), List.of(List.of(value)))));
             assertThatThrownBy(() -> new ParquetFiles(instance)
                             .writeFile(
@@ -140,6 +140,24 @@ class TypeRoundTripTest {
                                     rows))
                     .hasFieldOrPropertyWithValue("sqlState", SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
         }
+    }
+
+    @Test
+    void readsNumericsOfLayoutVersionZero() {
+        Path file = directory.resolve("version0.parquet");
+        try (DuckDbConnection connection = instance.connect()) {
+            connection.execute(
+                    "COPY (SELECT n AS c1, [n] AS c2 FROM (VALUES (struct_pack(value := -1.5::DECIMAL(38,20), "
+                            + "scale := 200::UTINYINT)), (NULL)) v (n)) TO " + DuckDbSettings.quotePath(file));
+        }
+        BigDecimal expected = new BigDecimal("-1.5").setScale(200);
+        RowBatch rows = new ParquetFiles(instance)
+                .readColumns(file, List.of("c1", "c2"), List.of(SqlType.NUMERIC, SqlType.createArray(SqlType.NUMERIC)))
+                .readAllBatches()
+                .getFirst();
+        assertThat(rows.getColumn(0).getValue(0)).isEqualTo(expected);
+        assertThat(rows.getColumn(1).getValue(0)).isEqualTo(List.of(expected));
+        assertThat(rows.getColumn(0).isNull(1)).isTrue();
     }
 
     private static List<BigDecimal> parseDecimals(String... texts) {

@@ -9,6 +9,9 @@ public non-sealed interface DataFile extends SegmentData, StatisticsSource {
 
     long getSizeBytes();
 
+    /** Returns the version of the layout of the Parquet columns. */
+    int getLayoutVersion();
+
     /** Returns null if the file was written before the column was added. */
     @Override
     @Nullable

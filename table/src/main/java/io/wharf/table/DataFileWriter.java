@@ -7,6 +7,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyRange;
@@ -152,6 +153,7 @@ final class DataFileWriter implements AutoCloseable {
 
     private DataFileDescriptor.Builder describeRows(List<RowBatch> batches) {
         DataFileDescriptor.Builder descriptor = DataFileDescriptor.newBuilder()
+                .setLayoutVersion(ParquetFiles.LAYOUT_VERSION)
                 .setRowCount(batches.stream().mapToInt(RowBatch::rowCount).sum())
                 .setStatistics(FileStatisticsEncoding.computeStatistics(table.columns(), batches));
         return table.primaryKey().isEmpty() ? descriptor : descriptor.setKeyIndex(writeKeyIndex(batches));

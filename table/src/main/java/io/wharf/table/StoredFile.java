@@ -107,6 +107,11 @@ final class StoredFile implements DataFile, SegmentRows {
     }
 
     @Override
+    public int getLayoutVersion() {
+        return descriptor.getLayoutVersion();
+    }
+
+    @Override
     public long getSizeBytes() {
         return descriptor.getObject().getSizeBytes();
     }

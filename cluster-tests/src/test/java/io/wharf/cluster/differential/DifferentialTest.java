@@ -2,6 +2,7 @@ package io.wharf.cluster.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.wharf.bench.harness.PostgresServer;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
@@ -24,11 +25,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the same statements on Wharf and on PostgreSQL, and compares rows, column names, types, row counts and SQLSTATEs. */
 class DifferentialTest {
     private static final String NODE = "ingest-0";
+    private static final String SCRIPTS = "queries,writes,schema_changes,parameters,types,dialect,guards,analytics,etl,"
+            + "transactions,copy,constraints,exactness,quotients";
     private static final int GENERATED_STATEMENT_COUNT = 300;
 
     private static TestCluster cluster;
@@ -55,23 +57,12 @@ class DifferentialTest {
         cluster.close();
     }
 
+    static List<String> listScripts() {
+        return Splitter.on(',').splitToList(System.getProperty("wharf.differential.scripts", SCRIPTS));
+    }
+
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "queries",
-                "writes",
-                "schema_changes",
-                "parameters",
-                "types",
-                "dialect",
-                "guards",
-                "analytics",
-                "etl",
-                "transactions",
-                "copy",
-                "constraints",
-                "exactness"
-            })
+    @MethodSource("listScripts")
     void scriptMatchesPostgres(String scriptName) throws Exception {
         compareVariants(Script.readLines(scriptName));
     }

@@ -7,7 +7,6 @@ import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
@@ -62,12 +61,8 @@ final class AggregateSplitter {
 
     /** Returns a plan with the outputs of the original aggregation. */
     Plan createFinalPlan(Plan partialRows) {
-        Plan finished = new Plan.Project(
+        return new Plan.Project(
                 new Plan.Aggregate(partialRows, aggregate.keys(), aggregate.groupingSets(), finalCalls), results);
-        // An aggregation yields an average rounded to DuckDB's 20 digits, but a projection at the top of a plan would
-        // return all digits (see ExactOutputs). The join with one empty row keeps the two results identical.
-        return new Plan.Join(
-                Plan.JoinKind.INNER, finished, new Plan.Values(List.of(), List.of(List.of())), Expressions.TRUE, false);
     }
 
     private static TypeKind getArgumentKind(Plan.AggregateCall call) {

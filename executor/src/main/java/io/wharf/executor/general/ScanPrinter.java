@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 /** Prints the live rows of some segments of a table as a union of Parquet scans and a scan of Java vectors. */
 final class ScanPrinter {
     /** Files that one {@code read_parquet} call can scan with one projection and one filter. */
-    private record FileGroup(Set<Integer> missingColumnIds, boolean hasDeletions) {}
+    private record FileGroup(Set<Integer> missingColumnIds, boolean hasDeletions, int layoutVersion) {}
 
     private static final String FILE_INDEX = "CAST(file_index AS BIGINT)";
 
@@ -99,7 +99,7 @@ final class ScanPrinter {
                 .map(ColumnDefinition::id)
                 .filter(id -> ((DataFile) segment.data()).findStatistics(id) == null)
                 .collect(Collectors.toSet());
-        return new FileGroup(missingIds, hasDeletions(segment));
+        return new FileGroup(missingIds, hasDeletions(segment), ((DataFile) segment.data()).getLayoutVersion());
     }
 
     /** Prints {@code segments}, which are of one {@link FileGroup}, for the query that has {@code fileResources}. */
@@ -111,7 +111,7 @@ final class ScanPrinter {
             items.add(
                     group.missingColumnIds.contains(column.id())
                             ? printMissingValue(column)
-                            : ParquetFiles.formatDecodedColumn("c" + column.id(), column.type()));
+                            : ParquetFiles.formatDecodedColumn("c" + column.id(), column.type(), group.layoutVersion));
         }
         if (needsAddress) {
             items.add("CAST("

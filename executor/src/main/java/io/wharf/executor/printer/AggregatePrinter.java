@@ -7,6 +7,7 @@ import io.wharf.executor.printer.SelectBlock.Clause;
 import io.wharf.sql.function.AggregateForm;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
@@ -45,6 +46,9 @@ final class AggregatePrinter {
             items.add(printCall(
                     call.symbol(),
                     call.function(),
+                    call.distinct()
+                            ? FunctionCatalog.getDistinctAggregateForm(call.function())
+                            : FunctionCatalog.getAggregateForm(call.function()),
                     printArguments(call.arguments(), aggregate.input()),
                     template ->
                             removeEqualElements(insertModifiers(template, call) + printFilter(call.filter()), call)));
@@ -64,6 +68,7 @@ final class AggregatePrinter {
             items.add(printCall(
                     call.symbol(),
                     call.function(),
+                    FunctionCatalog.getAggregateForm(call.function()),
                     printArguments(call.arguments(), window.input()),
                     template -> template + suffix));
         }
@@ -87,12 +92,16 @@ final class AggregatePrinter {
     }
 
     private String printCall(
-            Symbol symbol, AggregateFunction function, List<String> arguments, UnaryOperator<String> addClauses) {
+            Symbol symbol,
+            AggregateFunction function,
+            AggregateForm form,
+            List<String> arguments,
+            UnaryOperator<String> addClauses) {
         List<String> keys = IntStream.range(0, arguments.size())
                 .mapToObj(index -> ExpressionPrinter.printKey(
                         arguments.get(index), function.argumentTypes().get(index)))
                 .toList();
-        AggregateForm form = FunctionCatalog.getAggregateForm(function);
+
         List<Expression> parts = new ArrayList<>();
         for (AggregateForm.Part part : form.parts()) {
             String sql = SqlTemplates.expandTemplate(
@@ -156,11 +165,29 @@ final class AggregatePrinter {
         return (call.partitionBy().isEmpty()
                         ? ""
                         : "PARTITION BY " + ExpressionPrinter.printKeys(call.partitionBy()) + " ")
-                + (call.orderBy().isEmpty() ? "" : "ORDER BY " + ExpressionPrinter.printSortKeys(call.orderBy()) + " ")
-                + frame.unit() + " BETWEEN " + printBound(frame.start()) + " AND " + printBound(frame.end())
+                + (call.orderBy().isEmpty() ? "" : "ORDER BY " + printWindowOrder(call) + " ") + frame.unit()
+                + " BETWEEN " + printBound(frame.start()) + " AND " + printBound(frame.end())
                 + (frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
                         ? ""
                         : " EXCLUDE " + printKeywords(frame.exclusion()));
+    }
+
+    private String printWindowOrder(WindowCall call) {
+        WindowCall.Frame frame = call.frame();
+        if (frame.unit() != WindowCall.FrameUnit.RANGE
+                || (frame.start().offset() == null && frame.end().offset() == null)) {
+            return ExpressionPrinter.printSortKeys(call.orderBy());
+        }
+        SortKey key = call.orderBy().getFirst();
+        return printRangeValue(new Expression.Column(key.symbol())) + ExpressionPrinter.printDirection(key);
+    }
+
+    /** DuckDB adds a RANGE offset to the sort key, so both must be native numbers. */
+    private String printRangeValue(Expression value) {
+        String sql = expressions.printExpression(value);
+        return NumericTypes.isUnconstrained(value.type())
+                ? expressions.printExpression(Lowering.lowerRangeValue(expressions.wrapFragment(sql, value.type())))
+                : sql;
     }
 
     private String printBound(WindowCall.Bound bound) {
@@ -173,7 +200,8 @@ final class AggregatePrinter {
                         SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
             }
         }
-        return (bound.offset() == null ? "" : expressions.printKey(bound.offset()) + " ") + printKeywords(bound.kind());
+        return (bound.offset() == null ? "" : printRangeValue(ComparisonPrinter.narrowNumeric(bound.offset())) + " ")
+                + printKeywords(bound.kind());
     }
 
     private static String printKeywords(Enum<?> constant) {

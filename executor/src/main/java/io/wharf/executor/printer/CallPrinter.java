@@ -91,7 +91,7 @@ final class CallPrinter {
 
     /**
      * Returns {@code call} with the operands that DuckDB evaluates replaced by parameters, and adds those to {@code
-     * arguments}. Adjacent Java calls become one, so that their intermediate numerics keep every digit.
+     * arguments}. Adjacent Java calls become one, so that their intermediate values do not pass through DuckDB.
      */
     private Expression.Call extractJavaBody(Expression.Call call, List<Expression> arguments) {
         List<Expression> operands = new ArrayList<>();

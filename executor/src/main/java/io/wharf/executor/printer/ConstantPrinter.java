@@ -1,15 +1,13 @@
 package io.wharf.executor.printer;
 
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
 import io.wharf.data.DateTimes;
 import io.wharf.data.Interval;
 import io.wharf.data.SqlType;
 import io.wharf.data.format.TextFormat;
 import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.duckdb.NumericFields;
 import io.wharf.sql.function.NumericTypes;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints boxed values as typed DuckDB expressions. This is the only way in which user text enters the SQL. */
 public final class ConstantPrinter {
-    private static final int MAX_DISPLAY_SCALE = 255;
 
     private ConstantPrinter() {}
 
@@ -31,35 +28,20 @@ public final class ConstantPrinter {
         return "CAST(" + sql + " AS " + DuckDbTypes.formatType(type) + ")";
     }
 
-    /** Prints {@code value} as a DECIMAL of its own precision and scale. */
-    static String printDecimal(BigDecimal value) {
-        BigDecimal stripped = roundNumeric(value).stripTrailingZeros();
-        BigDecimal decimal = stripped.setScale(Math.max(stripped.scale(), 0), RoundingMode.UNNECESSARY);
-        int precision = Math.max(decimal.precision(), decimal.scale());
-        if (precision > SqlType.MAX_NUMERIC_PRECISION) {
-            throw new WharfException(
-                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-                    "a numeric constant has more than " + SqlType.MAX_NUMERIC_PRECISION + " digits");
+    /** A value that is out of range fails only if it is evaluated. */
+    private static String printNumeric(BigDecimal numeric) {
+        if (!NumericFields.isInRange(numeric)) {
+            return "error('22003:numeric value " + numeric + " is out of range')";
         }
-        return printConstant(SqlType.createNumeric(precision, decimal.scale()), decimal);
-    }
-
-    /** Rounds a computed unconstrained numeric to the fractional digits that DuckDB holds, unless the rest are zeros. */
-    static BigDecimal roundNumeric(BigDecimal value) {
-        if (value.scale() <= NumericTypes.MAX_STATIC_SCALE) {
-            return value;
-        }
-        BigDecimal rounded = value.setScale(NumericTypes.MAX_STATIC_SCALE, RoundingMode.HALF_UP);
-        return rounded.compareTo(value) == 0 && value.scale() <= MAX_DISPLAY_SCALE ? value : rounded;
+        NumericFields fields = NumericFields.splitNumeric(numeric);
+        return "struct_pack(value := " + printConstant(DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE, fields.value())
+                + ", excess := '" + fields.excess() + "', scale := " + fields.scale() + ")";
     }
 
     private static String printValue(SqlType type, Object value) {
         return switch (value) {
             case String text -> DuckDbTypes.quoteString(text);
-            case BigDecimal decimal
-            when NumericTypes.isUnconstrained(type) ->
-                "struct_pack(value := " + printDecimal(decimal) + ", scale := "
-                        + Math.max(roundNumeric(decimal).scale(), 0) + ")";
+            case BigDecimal decimal when NumericTypes.isUnconstrained(type) -> printNumeric(decimal);
             case BigDecimal decimal -> "'" + decimal.toPlainString() + "'";
             case Long number -> printLong(type, number);
             case Interval interval ->

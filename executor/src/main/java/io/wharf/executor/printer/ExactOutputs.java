@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the unconstrained numerics that a query computes for its result out of DuckDB as text, because DuckDB's form
- * of them has only 18 integer and 20 fractional digits.
+ * of them has only 18 integer digits.
  */
 public final class ExactOutputs {
     private final Plan plan;

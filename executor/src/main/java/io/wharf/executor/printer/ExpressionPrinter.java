@@ -4,16 +4,13 @@ import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
-import io.wharf.sql.function.CastFunctions;
+import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.sql.function.NumericTypes;
-import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
-import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
-import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
@@ -26,16 +23,22 @@ final class ExpressionPrinter {
     /** Matches a JSON string, to keep it, or the zeros at the end of a number's fraction. */
     private static final String JSON_TRAILING_ZEROS = "(\"(?:[^\"\\\\]|\\\\.)*\")|\\.0+\\b|(\\.\\d*[1-9])0+\\b";
 
+    /** A cast between structs drops the fields that the target lacks, here the display scale. */
+    private static final String NUMERIC_KEY_TYPE =
+            "STRUCT(\"value\" " + DuckDbTypes.formatType(DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE) + ", excess VARCHAR)";
+
     /** A guard repeats the text of the preceding operands, so this bounds the growth of nested conditions. */
     private static final int MAX_GUARD_LENGTH = 4000;
 
     private final PlanPrinter plans;
     private final CallPrinter calls;
+    private final ComparisonPrinter comparisons;
     private final Map<Symbol, String> fragments = new HashMap<>();
 
     ExpressionPrinter(PlanPrinter plans, PrintTarget target, ZoneId timeZone) {
         this.plans = plans;
         this.calls = new CallPrinter(target, timeZone, this::printExpression);
+        this.comparisons = new ComparisonPrinter(this, plans);
     }
 
     static String printSymbol(Symbol symbol) {
@@ -50,7 +53,7 @@ final class ExpressionPrinter {
         if (type.kind() == TypeKind.JSONB) {
             return "regexp_replace(" + sql + ", '" + JSON_TRAILING_ZEROS + "', '\\1\\2', 'g')";
         }
-        return needsKey(type) ? "struct_extract(" + sql + ", 'value')" : sql;
+        return needsKey(type) ? "CAST(" + sql + " AS " + NUMERIC_KEY_TYPE + ")" : sql;
     }
 
     static boolean needsKey(SqlType type) {
@@ -91,7 +94,7 @@ final class ExpressionPrinter {
             case Expression.Column column -> fragments.getOrDefault(column.symbol(), printSymbol(column.symbol()));
             case Expression.Call _, Expression.Cast _ -> calls.printCall(expression);
             case Expression.Case conditional -> printCase(conditional);
-            case Expression.Coalesce coalesce -> "coalesce" + printList(coalesce.operands(), ", ");
+            case Expression.Coalesce coalesce -> printCoalesce(coalesce.operands());
             case Expression.ArrayConstructor array ->
                 ConstantPrinter.printCast("list_value" + printList(array.elements(), ", "), array.type());
             case Expression.ScalarSubquery subquery -> "(" + plans.printQuery(subquery.query()) + ")";
@@ -100,29 +103,13 @@ final class ExpressionPrinter {
             case Expression.Or or -> printShortCircuit(or.operands(), false);
             case Expression.Not not -> "(NOT " + printExpression(not.operand()) + ")";
             case Expression.IsNull test -> "(" + printExpression(test.operand()) + " IS NULL)";
-            case Expression.Comparison comparison ->
-                "(" + printKey(comparison.left()) + printOperator(comparison.operator(), comparison.left())
-                        + printKey(comparison.right()) + ")";
-            case Expression.InList in -> "(" + printKey(in.operand()) + " IN (" + printKeyList(in.items()) + "))";
+            case Expression.Comparison comparison -> comparisons.printComparison(comparison);
+            case Expression.InList in -> comparisons.printInList(in);
             case Expression.ArrayComparison comparison -> calls.printCall(Lowering.lowerArrayComparison(comparison));
             case Expression.Exists exists ->
                 "(EXISTS (" + plans.printQuery(new Plan.Project(exists.query(), List.of())) + "))";
-            case Expression.SubqueryComparison comparison -> printSubqueryComparison(comparison);
+            case Expression.SubqueryComparison comparison -> comparisons.printSubqueryComparison(comparison);
         };
-    }
-
-    /** As {@link #printKey(String, SqlType)}, but leaves native numbers native, so that filters reach the scans. */
-    String printKey(Expression expression) {
-        if (NumericTypes.isUnconstrained(expression.type())) {
-            if (expression instanceof Expression.Constant(var _, BigDecimal value)) {
-                return ConstantPrinter.printDecimal(value);
-            }
-            if (expression instanceof Expression.Cast cast
-                    && CastFunctions.isExactNumber(cast.operand().type())) {
-                return printExpression(cast.operand());
-            }
-        }
-        return printKey(printExpression(expression), expression.type());
     }
 
     /** Prints the condition of a filter or a join. There DuckDB skips the later operands of AND and OR by itself. */
@@ -159,12 +146,20 @@ final class ExpressionPrinter {
         return sql.isEmpty() ? "(NOT " + decidingValue + ")" : "(" + sql + ")";
     }
 
-    private String printKeyList(List<Expression> expressions) {
-        return expressions.stream().map(this::printKey).collect(Collectors.joining(", "));
-    }
-
     private String printList(List<Expression> expressions, String separator) {
         return expressions.stream().map(this::printExpression).collect(Collectors.joining(separator, "(", ")"));
+    }
+
+    /** DuckDB computes a repeated subexpression of COALESCE for every row, but one of CASE only where it is needed. */
+    private String printCoalesce(List<Expression> operands) {
+        Expression first = operands.getFirst();
+        String sql = "coalesce" + printList(operands, ", ");
+        if (!Expressions.isRepeatable(first)
+                || sql.length() > MAX_GUARD_LENGTH
+                || operands.stream().skip(1).noneMatch(Expressions::mayRejectInput)) {
+            return sql;
+        }
+        return "(CASE WHEN %1$s IS NULL THEN %2$s ELSE %1$s END)".formatted(printExpression(first), sql);
     }
 
     private String printCase(Expression.Case conditional) {
@@ -190,43 +185,7 @@ final class ExpressionPrinter {
                 && Expressions.getOperands(conditional).contains(new Expression.Constant(conditional.type(), null));
     }
 
-    private String printSubqueryComparison(Expression.SubqueryComparison comparison) {
-        ComparisonOperator operator = comparison.operator();
-        boolean isMembership = operator == (comparison.all() ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL);
-        if (comparison.operands().size() > 1) {
-            if (!isMembership) {
-                throw WharfException.createUnsupported(
-                        "comparing a row with a subquery by an operator other than IN or NOT IN");
-            }
-            if (!Plans.getFreeSymbols(comparison.query()).isEmpty()) {
-                return printExpression(Lowering.lowerRowMembership(comparison));
-            }
-        }
-        String quantifiedOperator = isMembership
-                ? (comparison.all() ? " NOT IN " : " IN ")
-                : printOperator(operator, comparison.operands().getFirst()) + (comparison.all() ? "ALL " : "ANY ");
-        return "((" + printKeyList(comparison.operands()) + ")" + quantifiedOperator + "("
-                + plans.printKeyQuery(comparison.query()) + "))";
-    }
-
-    private static String printOperator(ComparisonOperator operator, Expression operand) {
-        String symbol = switch (operator) {
-            case EQUAL -> " = ";
-            case NOT_EQUAL -> " != ";
-            case LESS -> " < ";
-            case LESS_OR_EQUAL -> " <= ";
-            case GREATER -> " > ";
-            case GREATER_OR_EQUAL -> " >= ";
-            case DISTINCT -> " IS DISTINCT FROM ";
-            case NOT_DISTINCT -> " IS NOT DISTINCT FROM ";
-        };
-        if (symbol.contains("<") || symbol.contains(">")) {
-            checkOrdered(operand.type());
-        }
-        return symbol;
-    }
-
-    private static SqlType checkOrdered(SqlType type) {
+    static SqlType checkOrdered(SqlType type) {
         if (type.kind() == TypeKind.JSONB) {
             throw WharfException.createUnsupported("ordering jsonb values");
         }

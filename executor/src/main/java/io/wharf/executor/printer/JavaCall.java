@@ -5,10 +5,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
-import io.wharf.sql.function.CastFunctions;
-import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.plan.Expression;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -22,16 +19,10 @@ import org.jspecify.annotations.Nullable;
 public record JavaCall(Expression.Call body, List<SqlType> argumentTypes) {
     /** Evaluates the body for each row. The first argument is the column at {@code firstColumnIndex}. */
     public ColumnVector evaluateBatch(RowBatch rows, int firstColumnIndex, SessionContext session) {
-        boolean roundsResult = NumericTypes.isUnconstrained(body.type())
-                && !body.function().name().equals(CastFunctions.NAME);
         IntFunction<@Nullable Object> evaluator = compileExpression(body, rows, firstColumnIndex, session);
         VectorBuilder results = new VectorBuilder(body.type(), rows.rowCount());
         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-            Object result = evaluator.apply(rowIndex);
-            results.appendValue(
-                    roundsResult && result instanceof BigDecimal decimal
-                            ? ConstantPrinter.roundNumeric(decimal)
-                            : result);
+            results.appendValue(evaluator.apply(rowIndex));
         }
         return results.build();
     }

@@ -3,6 +3,7 @@ package io.wharf.executor.printer;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.Values;
+import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -30,6 +31,22 @@ final class Lowering {
                         ? compareWithElements(comparison, values[0], elements)
                         : null);
         return new Expression.Call(function, arguments);
+    }
+
+    /** Converts an unconstrained numeric to a static scale, or fails with 0A000 if that would round it. */
+    static Expression lowerRangeValue(Expression numeric) {
+        ScalarFunction function = new ScalarFunction(
+                "range value",
+                List.of(numeric.type()),
+                DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE,
+                Volatility.IMMUTABLE,
+                true,
+                "CASE WHEN struct_extract({0}, 'excess') <> '' THEN {java} ELSE struct_extract({0}, 'value') END",
+                (_, _) -> {
+                    throw WharfException.createUnsupported(
+                            "a RANGE offset on numerics with more than 20 fractional digits");
+                });
+        return new Expression.Call(function, List.of(numeric));
     }
 
     /** Lowers {@code (a, b) IN (query)} and its negation to EXISTS tests with the same three-valued result. */

@@ -53,15 +53,13 @@ public final class PlanPrinter {
         return (listsOutputs(plan) ? block : block.addClause(Clause.SELECT, printSymbols(plan.outputs()))).printSql();
     }
 
-    /** Returns a query of the outputs of {@code plan} in the form in which they are compared. */
-    String printKeyQuery(Plan plan) {
-        if (plan.getOutputTypes().stream().noneMatch(ExpressionPrinter::needsKey)) {
+    /** Returns a query of {@code keys}, which are SQL over the outputs of {@code plan}. */
+    String printKeyQuery(Plan plan, String keys) {
+        if (keys.equals(printSymbols(plan.outputs()))) {
             return printQuery(plan);
         }
         usedSymbols.addAll(plan.outputs());
-        return printBlock(plan)
-                .addClause(Clause.SELECT, ExpressionPrinter.printKeys(plan.outputs()))
-                .printSql();
+        return printBlock(plan).addClause(Clause.SELECT, keys).printSql();
     }
 
     /** Returns whether the block of {@code plan} has exactly its outputs, in order. */

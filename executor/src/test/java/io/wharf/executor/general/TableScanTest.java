@@ -58,8 +58,8 @@ class TableScanTest {
     @Test
     void refusesInlineNumericThatNoFileCanHold() {
         database.executeStatement("CREATE TABLE ratios (ratio numeric)");
-        assertThatThrownBy(() -> database.executeStatement("INSERT INTO ratios SELECT 1 / 30000.0"))
-                .hasMessage("numeric value 0.000033333333333333333333 is out of range");
+        assertThatThrownBy(() -> database.executeStatement("INSERT INTO ratios SELECT 1e18 / 1.0"))
+                .hasMessage("numeric value 1000000000000000000.0 is out of range");
     }
 
     @Test

@@ -3,16 +3,12 @@ package io.wharf.sql.function;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
-import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.Values;
 import io.wharf.sql.function.AggregateForm.Part;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The general-purpose and ordered-set aggregates. */
@@ -45,6 +41,7 @@ final class AggregateFunctions {
                 .withParts(site -> List.of(collectValues(site, 0)))
                 .withSql("{0}");
         defineSums(registry);
+        NumericSums.defineAll(registry);
         defineIntervalSums(registry);
         defineOrderedSets(registry);
     }
@@ -72,19 +69,6 @@ final class AggregateFunctions {
         defineSameType(registry.define("sum(float4) -> float4"), "sum({0})");
         defineCheckedFloat(registry.define("sum(float8) -> float8"), "sum({0})");
         defineCheckedFloat(registry.define("avg(T) -> float8 for T in float4, float8"), "avg({0})");
-        registry.define("sum(T) -> numeric for T in int8, numeric")
-                .withResultType(site -> NumericTypes.deriveSumType(NumericTypes.findExactType(site.getType(0))))
-                .withParts(site -> createSumParts(site.getType(0)))
-                .withSqlRule(site -> site.argumentTypes().size() == 1
-                        ? "{0}"
-                        : "CASE WHEN {0} IS NOT NULL THEN struct_pack(value := {0}, scale := {1}) END");
-        registry.define("avg(T) -> numeric for T in int2, int4, int8, numeric")
-                .withParts(site -> Stream.concat(Stream.of(COUNT), createSumParts(site.getType(0)).stream())
-                        .toList())
-                .withJava(call -> Numerics.divide(
-                        call.getDecimal(1)
-                                .setScale(call.getInt(2, call.getDecimal(1).scale()), RoundingMode.HALF_UP),
-                        BigDecimal.valueOf(call.getLong(0))));
     }
 
     /** Defines a float8 aggregate that fails with 22003 if all of its inputs are finite and its result is not. */
@@ -113,16 +97,6 @@ final class AggregateFunctions {
         registry.define("avg(interval) -> interval")
                 .withParts(_ -> parts)
                 .withJava(call -> Intervals.scaleInterval(getSum.apply(call), field -> field / call.getLong(0)));
-    }
-
-    /** Returns the sum and, for an unconstrained numeric, the largest display scale. */
-    private static List<Part> createSumParts(SqlType type) {
-        if (!NumericTypes.isUnconstrained(type)) {
-            return List.of(new Part("sum({0})", NumericTypes.deriveSumType(NumericTypes.findExactType(type))));
-        }
-        SqlType sumType = SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, NumericTypes.MAX_STATIC_SCALE);
-        return List.of(
-                new Part("sum({key0})", sumType), new Part("max(struct_extract({0}, 'scale'))", SqlType.INTEGER));
     }
 
     private static void defineOrderedSets(Registry registry) {

@@ -36,7 +36,9 @@ public final class CastFunctions {
             return NATIVE_CAST;
         }
         if (NumericTypes.isUnconstrained(from)) {
-            return isExactNumber(to) ? "struct_extract({0}, 'value')" : null;
+            return isExactNumber(to)
+                    ? Definition.guardTemplate("struct_extract({0}, 'value')", "struct_extract({0}, 'excess') <> ''")
+                    : null;
         }
         return switch (to.kind()) {
             case SMALLINT, INTEGER, BIGINT ->
@@ -61,7 +63,7 @@ public final class CastFunctions {
         int scale = Math.max(from.scale(), 0);
         return scale > NumericTypes.MAX_STATIC_SCALE
                 ? null
-                : "CASE WHEN {0} IS NOT NULL THEN struct_pack(value := {0}, scale := " + scale + ") END";
+                : "CASE WHEN {0} IS NOT NULL THEN struct_pack(value := {0}, excess := '', scale := " + scale + ") END";
     }
 
     private static @Nullable String findDoubleTemplate(SqlType from) {

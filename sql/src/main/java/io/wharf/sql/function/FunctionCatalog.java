@@ -115,6 +115,17 @@ public final class FunctionCatalog {
         return new AggregateForm(parts, definition.createFunction(finisherName, finisherSite, function.resultType()));
     }
 
+    /** Returns the form of {@code function} whose parts each accept DISTINCT. */
+    public static AggregateForm getDistinctAggregateForm(AggregateFunction function) {
+        String name = function.name() + NumericSums.DISTINCT_SUFFIX;
+        return getAggregateForm(
+                isAggregate(name)
+                                && NumericTypes.isUnconstrained(
+                                        function.argumentTypes().getFirst())
+                        ? new AggregateFunction(name, function.argumentTypes(), function.resultType())
+                        : function);
+    }
+
     public static SetFunction resolveTableFunction(String name, List<SqlType> argumentTypes) {
         List<SetFunction.Column> columns = new ArrayList<>();
         for (String columnFunction : SetFunctions.listColumnFunctions(name)) {

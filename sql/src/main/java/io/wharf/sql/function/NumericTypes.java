@@ -5,7 +5,7 @@ import io.wharf.data.TypeKind;
 
 /** The precision and scale of numeric results. A precision is capped at 38; a larger value is error 22003 at run time. */
 public final class NumericTypes {
-    /** The fractional digits that DuckDB holds of an unconstrained numeric. A result type with more is unconstrained. */
+    /** The scale of the field {@code value} of an unconstrained numeric. A capped result type with more is unconstrained. */
     public static final int MAX_STATIC_SCALE = 20;
 
     private NumericTypes() {}

@@ -1,0 +1,65 @@
+package io.wharf.duckdb;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of the struct that holds an unconstrained numeric in DuckDB. The order of {@code (value, excess)} is the
+ * order of the numbers.
+ *
+ * @param value the number rounded toward negative infinity to 20 fractional digits
+ * @param excess the digits of the remainder from the 21st on, without trailing zeros; usually empty
+ * @param scale the display scale
+ */
+public record NumericFields(BigDecimal value, String excess, int scale) {
+    static final List<SqlType> TYPES = List.of(DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE, SqlType.TEXT, SqlType.SMALLINT);
+
+    private static final int VALUE_SCALE = DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE.scale();
+    private static final int MAX_INTEGER_DIGITS = DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE.precision() - VALUE_SCALE;
+
+    /** PostgreSQL has the same limit. */
+    private static final int MAX_SCALE = 16_383;
+
+    /** Throws 22003 if {@code numeric} is out of range. */
+    public static NumericFields splitNumeric(BigDecimal numeric) {
+        checkRange(numeric);
+        BigDecimal value = numeric.setScale(VALUE_SCALE, RoundingMode.FLOOR);
+        String excess = numeric.scale() <= VALUE_SCALE || value.compareTo(numeric) == 0
+                ? ""
+                : numeric.subtract(value).stripTrailingZeros().toPlainString().substring("0.".length() + VALUE_SCALE);
+        return new NumericFields(value, excess, Math.max(0, numeric.scale()));
+    }
+
+    /** Throws 22003 if {@code boxedValue}, an unconstrained numeric or an array of them, is out of range. */
+    static void checkRange(@Nullable Object boxedValue) {
+        if (boxedValue instanceof List<?> elements) {
+            elements.forEach(NumericFields::checkRange);
+        } else if (boxedValue instanceof BigDecimal numeric && !isInRange(numeric)) {
+            throw new WharfException(
+                            SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric value " + numeric + " is out of range")
+                    .withDetail("The limit is %d digits before and %d digits after the decimal point."
+                            .formatted(MAX_INTEGER_DIGITS, MAX_SCALE));
+        }
+    }
+
+    public static boolean isInRange(BigDecimal numeric) {
+        BigDecimal floor = numeric.scale() > VALUE_SCALE && numeric.scale() <= MAX_SCALE
+                ? numeric.setScale(VALUE_SCALE, RoundingMode.FLOOR)
+                : numeric;
+        return numeric.scale() <= MAX_SCALE
+                && (floor.signum() == 0 || floor.precision() - floor.scale() <= MAX_INTEGER_DIGITS);
+    }
+
+    BigDecimal joinFields() {
+        BigDecimal numeric = excess.isEmpty()
+                ? value
+                : value.add(new BigDecimal(new BigInteger(excess), VALUE_SCALE + excess.length()));
+        return numeric.setScale(scale, RoundingMode.UNNECESSARY);
+    }
+}

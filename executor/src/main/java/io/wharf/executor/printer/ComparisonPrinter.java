@@ -1,0 +1,159 @@
+package io.wharf.executor.printer;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.CastContext;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.sql.function.CastFunctions;
+import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Prints comparisons. Numerics stay native wherever that is exact, so that filters reach the scans. */
+final class ComparisonPrinter {
+    /** DuckDB moves a constant across these integer operators, which would skip their overflow check. */
+    private static final Set<String> INVERTIBLE_OPERATORS = Set.of("+", "-", "*");
+
+    /** Compares the fields of a numeric ({@code %1$s}) with a number ({@code %2$s}) that has no excess digits. */
+    private static final Map<ComparisonOperator, String> FIELD_COMPARISONS = Map.of(
+            ComparisonOperator.EQUAL, "(%1$s['value'] = %2$s AND %1$s['excess'] = '')",
+            ComparisonOperator.LESS, "(%1$s['value'] < %2$s)",
+            ComparisonOperator.GREATER_OR_EQUAL, "(%1$s['value'] >= %2$s)",
+            ComparisonOperator.GREATER, "(%1$s['value'] >= %2$s AND (%1$s['value'] > %2$s OR %1$s['excess'] <> ''))",
+            ComparisonOperator.LESS_OR_EQUAL,
+                    "(%1$s['value'] <= %2$s AND (%1$s['value'] < %2$s OR %1$s['excess'] = ''))");
+
+    private final ExpressionPrinter expressions;
+    private final PlanPrinter plans;
+
+    ComparisonPrinter(ExpressionPrinter expressions, PlanPrinter plans) {
+        this.expressions = expressions;
+        this.plans = plans;
+    }
+
+    /** Returns {@code expression} with a static scale if it is a constant or a cast that has one; else unchanged. */
+    static Expression narrowNumeric(Expression expression) {
+        if (!NumericTypes.isUnconstrained(expression.type())) {
+            return expression;
+        }
+        if (expression instanceof Expression.Constant(var _, BigDecimal value)) {
+            BigDecimal decimal =
+                    value.setScale(Math.max(value.stripTrailingZeros().scale(), 0), RoundingMode.UNNECESSARY);
+            int precision = Math.max(decimal.precision(), decimal.scale());
+            return precision > SqlType.MAX_NUMERIC_PRECISION || decimal.scale() > NumericTypes.MAX_STATIC_SCALE
+                    ? expression
+                    : new Expression.Constant(SqlType.createNumeric(precision, decimal.scale()), decimal);
+        }
+        return expression instanceof Expression.Cast cast
+                        && CastFunctions.isExactNumber(cast.operand().type())
+                ? cast.operand()
+                : expression;
+    }
+
+    String printComparison(Expression.Comparison comparison) {
+        String template = FIELD_COMPARISONS.get(comparison.operator());
+        if (template != null
+                && comparison.left() instanceof Expression.Column column
+                && NumericTypes.isUnconstrained(column.type())
+                && narrowNumeric(comparison.right()) instanceof Expression.Constant constant
+                && constant.value() != null
+                && CastFunctions.isExactNumber(constant.type())
+                && constant.type().scale() <= NumericTypes.MAX_STATIC_SCALE) {
+            return template.formatted(expressions.printExpression(column), expressions.printExpression(constant));
+        }
+        List<String> keys = printKeys(List.of(comparison.left(), comparison.right()));
+        return "(" + keys.getFirst() + printOperator(comparison.operator(), comparison.left()) + keys.getLast() + ")";
+    }
+
+    String printInList(Expression.InList in) {
+        List<String> keys = printKeys(Expressions.getOperands(in));
+        return "(" + keys.getFirst() + " IN (" + String.join(", ", keys.subList(1, keys.size())) + "))";
+    }
+
+    String printSubqueryComparison(Expression.SubqueryComparison comparison) {
+        ComparisonOperator operator = comparison.operator();
+        boolean isMembership = operator == (comparison.all() ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL);
+        if (comparison.operands().size() > 1) {
+            if (!isMembership) {
+                throw WharfException.createUnsupported(
+                        "comparing a row with a subquery by an operator other than IN or NOT IN");
+            }
+            if (!Plans.getFreeSymbols(comparison.query()).isEmpty()) {
+                return expressions.printExpression(Lowering.lowerRowMembership(comparison));
+            }
+        }
+        List<String> operandKeys = new ArrayList<>();
+        List<String> queryKeys = new ArrayList<>();
+        for (Symbol output : comparison.query().outputs()) {
+            List<String> keys =
+                    printKeys(List.of(comparison.operands().get(operandKeys.size()), new Expression.Column(output)));
+            operandKeys.add(keys.getFirst());
+            queryKeys.add(keys.getLast());
+        }
+        String quantifiedOperator = isMembership
+                ? (comparison.all() ? " NOT IN " : " IN ")
+                : printOperator(operator, comparison.operands().getFirst()) + (comparison.all() ? "ALL " : "ANY ");
+        return "((" + String.join(", ", operandKeys) + ")" + quantifiedOperator + "("
+                + plans.printKeyQuery(comparison.query(), String.join(", ", queryKeys)) + "))";
+    }
+
+    /** Prints {@code operands} in one form, whose equality and order are PostgreSQL's. */
+    private List<String> printKeys(List<Expression> operands) {
+        List<Expression> narrowed =
+                operands.stream().map(ComparisonPrinter::narrowNumeric).toList();
+        SqlType keyType = narrowed.stream()
+                .map(Expression::type)
+                .filter(ExpressionPrinter::needsKey)
+                .findFirst()
+                .orElse(null);
+        if (keyType == null) {
+            boolean hasConstant = narrowed.stream().anyMatch(Expression.Constant.class::isInstance);
+            return narrowed.stream()
+                    .map(operand -> hasConstant && isInvertible(operand)
+                            ? "greatest(" + expressions.printExpression(operand) + ")"
+                            : expressions.printExpression(operand))
+                    .toList();
+        }
+        return operands.stream()
+                .map(operand -> operand.type().equals(keyType)
+                        ? operand
+                        : new Expression.Cast(keyType, operand, CastContext.IMPLICIT))
+                .map(operand -> ExpressionPrinter.printKey(expressions.printExpression(operand), keyType))
+                .toList();
+    }
+
+    private static boolean isInvertible(Expression operand) {
+        return operand instanceof Expression.Cast cast
+                ? isInvertible(cast.operand())
+                : operand instanceof Expression.Call call
+                        && INVERTIBLE_OPERATORS.contains(call.function().name())
+                        && call.type().kind() != TypeKind.NUMERIC
+                        && CastFunctions.isExactNumber(call.type());
+    }
+
+    private static String printOperator(ComparisonOperator operator, Expression operand) {
+        String symbol = switch (operator) {
+            case EQUAL -> " = ";
+            case NOT_EQUAL -> " != ";
+            case LESS -> " < ";
+            case LESS_OR_EQUAL -> " <= ";
+            case GREATER -> " > ";
+            case GREATER_OR_EQUAL -> " >= ";
+            case DISTINCT -> " IS DISTINCT FROM ";
+            case NOT_DISTINCT -> " IS NOT DISTINCT FROM ";
+        };
+        if (symbol.contains("<") || symbol.contains(">")) {
+            ExpressionPrinter.checkOrdered(operand.type());
+        }
+        return symbol;
+    }
+}

@@ -1,0 +1,100 @@
+package io.wharf.sql.function;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.Numerics;
+import io.wharf.data.SqlType;
+import io.wharf.sql.function.AggregateForm.Part;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Sums and averages whose result is a numeric. Unconstrained numerics are summed field by field, without rounding. */
+final class NumericSums {
+    /** Marks the variant of an aggregate that collects its values, because DISTINCT cannot apply to separate fields. */
+    static final String DISTINCT_SUFFIX = " distinct";
+
+    /** The field {@code excess} is summed in two limbs of this many digits, which leaves room for 10^10 rows. */
+    private static final int LIMB_DIGITS = 28;
+
+    private static final String EXCESS = "struct_extract({0}, 'excess')";
+    private static final SqlType LIMB_TYPE = SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, LIMB_DIGITS);
+
+    private static final List<Part> FIELD_SUMS = List.of(
+            new Part(
+                    "sum(struct_extract({0}, 'value'))",
+                    SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, NumericTypes.MAX_STATIC_SCALE)),
+            createLimbSum(0),
+            createLimbSum(1),
+            new Part("max(struct_extract({0}, 'scale'))", SqlType.INTEGER));
+
+    private NumericSums() {}
+
+    static void defineAll(Registry registry) {
+        registry.define("sum(T) -> numeric for T in int8, numeric")
+                .withResultType(site -> NumericTypes.deriveSumType(NumericTypes.findExactType(site.getType(0))))
+                .withParts(site -> createSumParts(site.getType(0)))
+                .withSql("{0}")
+                .withJava(call -> getSum(call, 0));
+        registry.define("avg(T) -> numeric for T in int2, int4, int8, numeric")
+                .withParts(site -> Stream.concat(
+                                Stream.of(AggregateFunctions.COUNT), createSumParts(site.getType(0)).stream())
+                        .toList())
+                .withJava(call -> Numerics.divide(getSum(call, 1), BigDecimal.valueOf(call.getLong(0))));
+        defineCollecting(registry, "sum")
+                .withJava(call -> streamValues(call).reduce(BigDecimal::add).orElse(null));
+        defineCollecting(registry, "avg")
+                .withJava(call -> streamValues(call)
+                        .reduce(BigDecimal::add)
+                        .map(sum -> Numerics.divide(
+                                sum, BigDecimal.valueOf(streamValues(call).count())))
+                        .orElse(null));
+    }
+
+    private static Definition defineCollecting(Registry registry, String name) {
+        return registry.define(name + DISTINCT_SUFFIX + "(numeric) -> numeric")
+                .withParts(site -> List.of(AggregateFunctions.collectValues(site, 0)));
+    }
+
+    private static Stream<BigDecimal> streamValues(Arguments call) {
+        return call.getList(0).stream().filter(Objects::nonNull).map(BigDecimal.class::cast);
+    }
+
+    private static Part createLimbSum(int limbIndex) {
+        int start = limbIndex * LIMB_DIGITS;
+        return new Part(
+                "sum(CASE WHEN strlen(%1$s) <= %2$d THEN 0 ELSE CAST('0.' || substr(%1$s, %2$d + 1, %3$d) AS DECIMAL(38,%3$d)) END)"
+                        .formatted(EXCESS, start, LIMB_DIGITS),
+                LIMB_TYPE);
+    }
+
+    private static List<Part> createSumParts(SqlType type) {
+        return NumericTypes.isUnconstrained(type)
+                ? FIELD_SUMS
+                : List.of(new Part("sum({0})", NumericTypes.deriveSumType(NumericTypes.findExactType(type))));
+    }
+
+    /** Combines the results of {@link #createSumParts}, which are the arguments from {@code start} on. */
+    private static BigDecimal getSum(Arguments call, int start) {
+        if (call.size() == start + 1) {
+            return call.getDecimal(start);
+        }
+        int scale = call.getInt(start + 3);
+        int maxScale = NumericTypes.MAX_STATIC_SCALE + 2 * LIMB_DIGITS;
+        if (scale > maxScale) {
+            throw new WharfException(
+                            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                            "cannot sum numerics with %d fractional digits; the limit is %d".formatted(scale, maxScale))
+                    .withHint("Round the argument.");
+        }
+        BigDecimal sum = call.getDecimal(start);
+        if (scale > NumericTypes.MAX_STATIC_SCALE) {
+            BigDecimal excess =
+                    call.getDecimal(start + 1).add(call.getDecimal(start + 2).movePointLeft(LIMB_DIGITS));
+            sum = sum.add(excess.movePointLeft(NumericTypes.MAX_STATIC_SCALE));
+        }
+        return sum.setScale(scale, RoundingMode.UNNECESSARY);
+    }
+}
