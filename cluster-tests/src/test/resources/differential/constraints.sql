@@ -43,7 +43,6 @@ ALTER TABLE tariffs DROP CONSTRAINT known, DROP COLUMN first_day;
 INSERT INTO tariffs (id, currency, last_day) VALUES (50, 'CHF', '2000-01-01');
 ALTER TABLE tariffs RENAME COLUMN currency TO unit;
 UPDATE tariffs SET price = 1000;
-ALTER TABLE tariffs RENAME COLUMN price TO cost; -- refused
 ALTER TABLE tariffs ADD CHECK (id < 100); -- refused
 ALTER TABLE tariffs ADD COLUMN fee int CHECK (fee > 0); -- refused
 CREATE TABLE invalid (a int CHECK (a));

@@ -63,7 +63,7 @@ SELECT column_name, data_type, numeric_precision, numeric_scale, character_maxim
 CREATE TABLE ratios AS SELECT id, round(1.0 / id, 12) AS ratio, amount * 1.5 AS raised, 0.5 AS half FROM orders;
 SELECT * FROM ratios WHERE id < 5000;
 UPDATE ratios SET half = 123.456 WHERE id = 7 RETURNING half;
-SELECT id, name INTO names FROM customers; -- refused
+SELECT id, name INTO names FROM customers;
 ALTER TABLE orders ADD COLUMN source text NOT NULL DEFAULT 'legacy', ADD COLUMN fee numeric DEFAULT 1.50, ADD COLUMN tags text[] DEFAULT '{a}';
 INSERT INTO orders (id, ordered_on, source, fee) VALUES (80001, '2024-01-01', 'api', NULL);
 SELECT source, fee, tags, count(*) FROM orders GROUP BY 1, 2, 3;

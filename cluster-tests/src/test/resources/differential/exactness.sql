@@ -54,3 +54,16 @@ ALTER TABLE renamed ADD CONSTRAINT second_key PRIMARY KEY (b);
 ALTER TABLE pair DROP COLUMN b;
 ALTER TABLE pair ADD PRIMARY KEY (a);
 SELECT tablename, indexname FROM pg_indexes WHERE schemaname = 'public';
+
+-- Types that are held in another form.
+CREATE TABLE unbounded (c bpchar); -- refused
+SELECT 'a  '::bpchar; -- refused
+SELECT t::bpchar FROM codes; -- refused
+SELECT 'a'::bpchar;
+SELECT 'a  '::bpchar = 'a', t::bpchar::text FROM codes;
+CREATE TABLE greatest_code AS SELECT max(c) AS c FROM codes;
+SELECT c FROM greatest_code;
+SELECT ARRAY['codes'::regclass]::regclass[]; -- refused
+SELECT 'codes'::regclass = ANY (ARRAY['codes'::regclass]::regclass[]);
+SELECT pg_typeof(c) = 'char'::regtype, pg_typeof(id) IN ('int4'::regtype), pg_typeof(t)::text, pg_typeof(1.5)::oid, pg_typeof(NULL)::text, pg_typeof(ARRAY[id])::text FROM codes;
+SELECT pg_typeof(1) = 'int4';

@@ -1,9 +1,13 @@
 package io.wharf.data;
 
 import java.util.List;
+import java.util.Map;
 
 /** A table or view. Both share one namespace within a schema. */
 public sealed interface RelationDefinition permits TableDefinition, ViewDefinition {
+    /** The key in {@link #comments} of the comment on the relation itself. */
+    int RELATION_COMMENT_KEY = -1;
+
     /** Returns a random positive id that is never reused. */
     long id();
 
@@ -12,4 +16,11 @@ public sealed interface RelationDefinition permits TableDefinition, ViewDefiniti
     String name();
 
     List<ColumnDefinition> columns();
+
+    /** Returns the texts of COMMENT ON, by column id. */
+    Map<Integer, String> comments();
+
+    RelationDefinition withComments(Map<Integer, String> newComments);
+
+    RelationDefinition withName(String newSchemaName, String newName);
 }

@@ -1,7 +1,9 @@
 package io.wharf.data;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param primaryKey the indexes in {@code columns} of the key columns; empty if the table has no primary key
  * @param nextColumnId the id that the next added column gets
- * @param declaredKeyName the name that a CONSTRAINT clause gave the primary key, or null
+ * @param keyName the name of the primary key; null stands for {@code <name>_pkey}
  */
 public record TableDefinition(
         long id,
@@ -20,7 +22,9 @@ public record TableDefinition(
         int nextColumnId,
         List<CheckConstraint> checks,
         List<Identity> identities,
-        @Nullable String declaredKeyName)
+        @Nullable String keyName,
+        List<IndexDefinition> indexes,
+        Map<Integer, String> comments)
         implements RelationDefinition {
     public TableDefinition(
             long id,
@@ -29,7 +33,7 @@ public record TableDefinition(
             List<ColumnDefinition> columns,
             List<Integer> primaryKey,
             int nextColumnId) {
-        this(id, schemaName, name, columns, primaryKey, nextColumnId, List.of(), List.of(), null);
+        this(id, schemaName, name, columns, primaryKey, nextColumnId, List.of(), List.of(), null, List.of(), Map.of());
     }
 
     public Optional<Identity> findIdentity(ColumnDefinition column) {
@@ -43,10 +47,51 @@ public record TableDefinition(
 
     /** Returns the name of the primary key's constraint and index. */
     public String getPrimaryKeyName() {
-        return declaredKeyName == null ? name + "_pkey" : declaredKeyName;
+        return keyName == null ? name + "_pkey" : keyName;
     }
 
     public List<SqlType> getColumnTypes() {
         return columns.stream().map(ColumnDefinition::type).toList();
+    }
+
+    /** Returns the names of the indexes, including that of the primary key. */
+    public List<String> listIndexNames() {
+        return Stream.concat(
+                        primaryKey.isEmpty() ? Stream.empty() : Stream.of(getPrimaryKeyName()),
+                        indexes.stream().map(IndexDefinition::name))
+                .toList();
+    }
+
+    @Override
+    public TableDefinition withComments(Map<Integer, String> newComments) {
+        return new TableDefinition(
+                id,
+                schemaName,
+                name,
+                columns,
+                primaryKey,
+                nextColumnId,
+                checks,
+                identities,
+                keyName,
+                indexes,
+                newComments);
+    }
+
+    /** The primary key keeps its name. */
+    @Override
+    public TableDefinition withName(String newSchemaName, String newName) {
+        return new TableDefinition(
+                id,
+                newSchemaName,
+                newName,
+                columns,
+                primaryKey,
+                nextColumnId,
+                checks,
+                identities,
+                primaryKey.isEmpty() ? null : getPrimaryKeyName(),
+                indexes,
+                comments);
     }
 }

@@ -1,6 +1,7 @@
 package io.wharf.data;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * A view, which the binder expands on each use.
@@ -14,8 +15,19 @@ public record ViewDefinition(
         String name,
         List<ColumnDefinition> columns,
         String querySql,
-        List<Dependency> dependencies)
+        List<Dependency> dependencies,
+        Map<Integer, String> comments)
         implements RelationDefinition {
+    public ViewDefinition(
+            long id,
+            String schemaName,
+            String name,
+            List<ColumnDefinition> columns,
+            String querySql,
+            List<Dependency> dependencies) {
+        this(id, schemaName, name, columns, querySql, dependencies, Map.of());
+    }
+
     /** The relation that {@code writtenName} stands for, with the columns that it had then. */
     public record Dependency(String writtenName, long relationId, List<DependencyColumn> columns) {}
 
@@ -25,5 +37,15 @@ public record ViewDefinition(
     /** Returns the ids of the relations that the query names. */
     public List<Long> dependencyIds() {
         return dependencies.stream().map(Dependency::relationId).distinct().toList();
+    }
+
+    @Override
+    public ViewDefinition withComments(Map<Integer, String> newComments) {
+        return new ViewDefinition(id, schemaName, name, columns, querySql, dependencies, newComments);
+    }
+
+    @Override
+    public ViewDefinition withName(String newSchemaName, String newName) {
+        return new ViewDefinition(id, newSchemaName, newName, columns, querySql, dependencies, comments);
     }
 }

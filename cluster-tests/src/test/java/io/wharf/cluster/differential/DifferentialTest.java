@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DifferentialTest {
     private static final String NODE = "ingest-0";
     private static final String SCRIPTS = "queries,writes,schema_changes,parameters,types,dialect,guards,analytics,etl,"
-            + "transactions,copy,constraints,exactness,quotients";
+            + "transactions,copy,constraints,exactness,quotients,migrations";
     private static final int GENERATED_STATEMENT_COUNT = 300;
 
     private static TestCluster cluster;
@@ -82,7 +82,10 @@ class DifferentialTest {
         List<Step> steps = new ArrayList<>(Script.parseSteps(
                 List.of(
                         "CREATE TABLE t (a int, b text DEFAULT 'x', c numeric(8,2), d varchar(5)[], e timestamptz NOT NULL, PRIMARY KEY (c, a))",
-                        "CREATE VIEW v AS SELECT a, c, c * 2 AS doubled FROM t"),
+                        "CREATE VIEW v AS SELECT a, c, c * 2 AS doubled FROM t",
+                        "CREATE INDEX ON t (e DESC, b)",
+                        "COMMENT ON TABLE t IS 'table comment'",
+                        "COMMENT ON COLUMN v.c IS 'column comment'"),
                 Variant.TAIL_LOCAL));
         steps.addAll(List.of(
                 new Step(
@@ -100,6 +103,14 @@ class DifferentialTest {
                         "getPrimaryKeys",
                         connection ->
                                 Probes.readRows(connection.getMetaData().getPrimaryKeys(null, "public", "t"), true)),
+                // The last four columns include statistics.
+                new Step(
+                        "getIndexInfo",
+                        connection -> Probes.readRows(
+                                        connection.getMetaData().getIndexInfo(null, "public", "t", false, true), true)
+                                .stream()
+                                .map(row -> row.replaceFirst("( \\| [^|]*){4}$", ""))
+                                .toList()),
                 new Step(
                         "getImportedKeys",
                         connection ->
@@ -115,6 +126,7 @@ class DifferentialTest {
     void psqlDescribesObjects() {
         String output = cluster.runPsql(NODE, """
                 CREATE TABLE described (id bigint PRIMARY KEY, label varchar(8) DEFAULT 'none');
+                CREATE INDEX ON described (label DESC);
                 \\l wharf
                 \\dn
                 \\du
@@ -130,7 +142,8 @@ class DifferentialTest {
                         "public|described|table|admin",
                         "id|bigint||not null|",
                         "label|character varying(8)|||'none'::character varying",
-                        "\"described_pkey\" PRIMARY KEY, btree (id)");
+                        "\"described_pkey\" PRIMARY KEY, btree (id)",
+                        "\"described_label_idx\" btree (label DESC)");
     }
 
     @Test

@@ -81,7 +81,12 @@ final class SessionState implements TransactionManager.Listener {
     }
 
     List<SharedStatement> parseStatements(String sql) {
-        return services.statementCache().parseStatements(database.getDatabase().getId(), sql);
+        List<SharedStatement> statements =
+                services.statementCache().parseStatements(database.getDatabase().getId(), sql);
+        if (!statements.isEmpty()) {
+            statements.getFirst().getNotices().forEach(this::sendNotice);
+        }
+        return statements;
     }
 
     BindEnvironment createEnvironment(SchemaCatalog catalog, SettingValues values) {

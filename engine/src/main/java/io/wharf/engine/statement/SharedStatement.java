@@ -36,6 +36,10 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         return syntax.findUtility();
     }
 
+    public List<String> getNotices() {
+        return syntax.notices();
+    }
+
     public boolean createsTemporaryRelation() {
         SchemaSyntax.NewRelation relation = findNewRelation();
         return relation != null && relation.isInTemporarySchema();

@@ -90,7 +90,7 @@ public sealed interface ExpressionSyntax {
 
     record TypeCast(ExpressionSyntax operand, SqlType type, int offset) implements ExpressionSyntax {}
 
-    /** A cast to {@code regclass}, {@code regtype} or another alias of {@code oid}. */
+    /** A cast to {@code regclass}, {@code regtype} or another alias of {@code oid}, or to an array of one. */
     record ObjectIdentifierCast(ExpressionSyntax operand, String typeName, int offset) implements ExpressionSyntax {}
 
     record Collate(ExpressionSyntax operand, String collationName, int offset) implements ExpressionSyntax {}

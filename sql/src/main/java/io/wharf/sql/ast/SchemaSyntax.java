@@ -13,8 +13,8 @@ public sealed interface SchemaSyntax extends StatementSyntax {
         VIEW
     }
 
-    /** A DEFAULT expression with its source text. */
-    record DefaultClause(ExpressionSyntax expression, String sql) {}
+    /** An expression with its source text. */
+    record SourceExpression(ExpressionSyntax expression, String sql) {}
 
     sealed interface TableElement {}
 
@@ -23,7 +23,7 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             SqlType type,
             boolean notNull,
             @Nullable PrimaryKeyElement primaryKey,
-            @Nullable DefaultClause defaultClause,
+            @Nullable SourceExpression defaultClause,
             @Nullable IdentityClause identity,
             List<CheckElement> checks)
             implements TableElement {}
@@ -39,9 +39,10 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     record LikeElement(
             QualifiedName source,
             boolean withDefaults,
-            boolean withPrimaryKey,
+            boolean withIndexes,
             boolean withChecks,
-            boolean withIdentities)
+            boolean withIdentities,
+            boolean withComments)
             implements TableElement {}
 
     record NewRelation(QualifiedName name, boolean temporary, boolean ifNotExists, boolean dropOnCommit) {
@@ -65,8 +66,28 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             NewRelation relation, boolean orReplace, List<Identifier> columnNames, QuerySyntax query, String querySql)
             implements SchemaSyntax {}
 
-    /** A CREATE INDEX that enforces nothing. */
-    record CreateIndex(QualifiedName tableName, List<ExpressionSyntax> keys) implements SchemaSyntax {}
+    record IndexKey(SourceExpression value, String operatorClass, boolean descending, boolean nullsFirst) {}
+
+    record CreateIndex(
+            @Nullable String name,
+            boolean ifNotExists,
+            QualifiedName tableName,
+            String method,
+            List<IndexKey> keys,
+            List<Identifier> includedNames,
+            @Nullable SourceExpression predicate)
+            implements SchemaSyntax {}
+
+    record RenameIndex(QualifiedName name, boolean ifExists, String newName) implements SchemaSyntax {}
+
+    record DropIndex(List<QualifiedName> names, boolean ifExists) implements SchemaSyntax {}
+
+    /** COMMENT ON a relation of {@code kind}, or else on its column {@code columnName}. An empty text removes the comment. */
+    record Comment(
+            @Nullable ObjectKind kind,
+            QualifiedName relationName,
+            @Nullable String columnName,
+            String text) implements SchemaSyntax {}
 
     record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
             implements SchemaSyntax {}
@@ -89,7 +110,7 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     record SetSchema(String schemaName) implements Alteration {}
 
     /** DROP DEFAULT if {@code defaultClause} is null. */
-    record SetDefault(String columnName, @Nullable DefaultClause defaultClause) implements Alteration {}
+    record SetDefault(String columnName, @Nullable SourceExpression defaultClause) implements Alteration {}
 
     record SetNotNull(String columnName, boolean notNull) implements Alteration {}
 
@@ -97,4 +118,6 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     record RestartIdentity(String columnName, @Nullable Long value) implements Alteration {}
 
     record DropConstraint(String constraintName, boolean ifExists) implements Alteration {}
+
+    record RenameConstraint(String constraintName, String newName) implements Alteration {}
 }

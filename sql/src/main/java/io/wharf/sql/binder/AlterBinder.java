@@ -66,24 +66,16 @@ final class AlterBinder {
     }
 
     private RelationDefinition moveRelation(RelationDefinition relation, String schemaName, String name) {
-        if (catalog.findRelation(schemaName, name).isPresent()) {
-            throw CreateBinder.createDuplicateRelationError(name);
+        List<String> newNames = new ArrayList<>(List.of(name));
+        if (relation instanceof TableDefinition table && !schemaName.equals(table.schemaName())) {
+            newNames.addAll(table.listIndexNames());
         }
-        return switch (relation) {
-            case TableDefinition table ->
-                new TableDefinition(
-                        table.id(),
-                        schemaName,
-                        name,
-                        table.columns(),
-                        table.primaryKey(),
-                        table.nextColumnId(),
-                        table.checks(),
-                        table.identities(),
-                        table.declaredKeyName());
-            case ViewDefinition view ->
-                new ViewDefinition(view.id(), schemaName, name, view.columns(), view.querySql(), view.dependencies());
-        };
+        for (String newName : newNames) {
+            if (ObjectNames.findOwner(catalog, schemaName, newName).isPresent()) {
+                throw CreateBinder.createDuplicateRelationError(newName);
+            }
+        }
+        return relation.withName(schemaName, name);
     }
 
     private TableDefinition alterColumns(RelationDefinition relation, List<SchemaSyntax.Alteration> alterations) {
@@ -96,6 +88,8 @@ final class AlterBinder {
                 case SchemaSyntax.AddColumn add -> addColumn(builder, add);
                 case SchemaSyntax.DropColumn drop -> dropColumn(table, builder, drop);
                 case SchemaSyntax.RenameColumn rename -> builder.renameColumn(rename.columnName(), rename.newName());
+                case SchemaSyntax.RenameConstraint rename ->
+                    builder.renameConstraint(rename.constraintName(), rename.newName());
                 case SchemaSyntax.SetDefault set -> builder.setDefault(set.columnName(), set.defaultClause());
                 case SchemaSyntax.RestartIdentity restart ->
                     builder.restartIdentity(restart.columnName(), restart.value());
@@ -120,7 +114,7 @@ final class AlterBinder {
                     "adding a serial or identity column, or one with a CHECK constraint,");
         }
         builder.addColumn(add.column());
-        SchemaSyntax.DefaultClause clause = add.column().defaultClause();
+        SchemaSyntax.SourceExpression clause = add.column().defaultClause();
         if (clause != null) {
             ColumnDefinition column = builder.getColumn(name);
             Object value = evaluateConstant(WriteTarget.bindDefault(context, clause.expression(), column));

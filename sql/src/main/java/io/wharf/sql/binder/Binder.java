@@ -51,7 +51,10 @@ public final class Binder {
             case SchemaSyntax.CreateTable create -> new CreateBinder(context).bindCreateTable(create);
             case SchemaSyntax.CreateTableAs create -> new CreateBinder(context).bindCreateTableAs(create);
             case SchemaSyntax.CreateView create -> new CreateBinder(context).bindCreateView(create);
-            case SchemaSyntax.CreateIndex create -> new CreateBinder(context).bindCreateIndex(create);
+            case SchemaSyntax.CreateIndex create -> new IndexBinder(context).bindCreate(create);
+            case SchemaSyntax.RenameIndex rename -> new IndexBinder(context).bindRename(rename);
+            case SchemaSyntax.DropIndex drop -> new IndexBinder(context).bindDrop(drop);
+            case SchemaSyntax.Comment comment -> CommentBinder.bindComment(context, comment);
             case SchemaSyntax.Drop drop -> new DropBinder(context).bindDrop(drop);
             case SchemaSyntax.Truncate truncate -> new DropBinder(context).bindTruncate(truncate);
             case SchemaSyntax.Alter alter -> new AlterBinder(context).bindAlter(alter);

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ExpressionSyntax.CallModifiers;
 import io.wharf.sql.ast.ExpressionSyntax.FunctionCall;
@@ -110,6 +111,7 @@ final class CallBinder {
             case "coalesce" -> new ConditionalBinder(binder).bindCoalesce(call.arguments());
             case "nullif" -> new ConditionalBinder(binder).createNullIf(binder.bindAll(call.arguments()));
             case "make_interval" -> createFunctionCall(name, bindIntervalArguments(call.arguments()));
+            case "pg_typeof" -> bindTypeOf(binder.bindAll(call.arguments()));
             case "merge_action" ->
                 Optional.ofNullable(clause.mergeAction())
                         .orElseThrow(() -> new WharfException(
@@ -120,11 +122,21 @@ final class CallBinder {
                 CatalogCalls catalogCalls = new CatalogCalls(binder);
                 Expression result = createFunctionCall(
                         name, TEXT_FUNCTIONS.contains(name) ? catalogCalls.convertToNames(arguments) : arguments);
-                yield name.startsWith("to_")
-                        ? catalogCalls.applyAliasType(result, name.substring("to_".length()))
-                        : result;
+                yield catalogCalls.applyAliasType(result, CatalogCalls.getResultAliasName(name));
             }
         };
+    }
+
+    /** The result depends on the type before coercion, which may be unknown or an OID alias type. */
+    private Expression bindTypeOf(List<Expression> arguments) {
+        Expression oid = createFunctionCall("pg_typeof", arguments);
+        SqlType type = arguments.getFirst().type();
+        if (type.kind() == TypeKind.UNKNOWN) {
+            oid = new Expression.Constant(SqlType.OID, (long) type.getOid());
+        } else {
+            context.getTextForms().checkAliasType(type);
+        }
+        return new CatalogCalls(binder).applyAliasType(oid, "regtype");
     }
 
     private List<Expression> bindIntervalArguments(List<ExpressionSyntax> syntaxes) {

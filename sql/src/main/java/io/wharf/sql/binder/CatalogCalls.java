@@ -52,6 +52,11 @@ final class CatalogCalls {
         return ALIAS_TYPES.inverse().get(type);
     }
 
+    /** Returns the OID alias type that the function {@code name} returns, or a text that names no such type. */
+    static String getResultAliasName(String name) {
+        return name.equals("pg_typeof") ? "regtype" : name.startsWith("to_") ? name.substring("to_".length()) : "";
+    }
+
     /** Gives {@code oid} the type {@code aliasName}, or returns it unchanged if there is no such OID alias type. */
     Expression applyAliasType(Expression oid, String aliasName) {
         SqlType type = ALIAS_TYPES.get(aliasName);
@@ -74,9 +79,7 @@ final class CatalogCalls {
     private static ExpressionSyntax convertToName(ExpressionSyntax syntax) {
         String typeName = switch (syntax) {
             case ObjectIdentifierCast cast -> cast.typeName();
-            case FunctionCall call
-            when call.name().getLastPart().startsWith("to_") ->
-                call.name().getLastPart().substring("to_".length());
+            case FunctionCall call -> getResultAliasName(call.name().getLastPart());
             default -> "";
         };
         return OBJECT_KINDS.containsKey(typeName)
@@ -109,6 +112,14 @@ final class CatalogCalls {
     }
 
     Expression bindCast(ObjectIdentifierCast cast) {
+        if (cast.typeName().endsWith("[]")) {
+            SqlType elementType = ALIAS_TYPES.get(cast.typeName().replace("[]", ""));
+            if (elementType == null) {
+                throw WharfException.createUnsupported("type " + cast.typeName());
+            }
+            return binder.bind(
+                    new ExpressionSyntax.TypeCast(cast.operand(), SqlType.createArray(elementType), cast.offset()));
+        }
         Expression operand = binder.bind(cast.operand());
         if (cast.typeName().equals("regproc")) {
             // The catalogs refer to functions by name.

@@ -14,6 +14,7 @@ import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -28,13 +29,7 @@ final class Checks {
             BindContext context, TableDefinition table, SchemaSyntax.CheckElement element) {
         List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
         Expression condition = bindCondition(context, table, element.condition(), Field.referenceSymbols(symbols));
-        if (Expressions.anyMatch(
-                condition, node -> Expressions.getSubquery(node) != null || node instanceof Expression.Parameter)) {
-            throw context.createError(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "cannot use subquery or parameter in check constraint",
-                    element.condition().offset());
-        }
+        rejectSubqueries(condition, "check constraint");
         List<ColumnDefinition> columns = Expressions.getReferencedSymbols(condition).stream()
                 .map(symbol -> table.columns().get(symbols.indexOf(symbol)))
                 .toList();
@@ -42,12 +37,8 @@ final class Checks {
                 table.checks().stream().map(CheckConstraint::name).collect(Collectors.toSet());
         String name = element.name();
         if (name == null) {
-            String baseName = table.name()
-                    + (columns.size() == 1 ? "_" + columns.getFirst().name() : "") + "_check";
-            name = baseName;
-            for (int suffix = 1; usedNames.contains(name); suffix++) {
-                name = baseName + suffix;
-            }
+            name = ObjectNames.generateName(
+                    table.name(), columns.size() == 1 ? columns.getFirst().name() : "", "check", usedNames::contains);
         } else if (usedNames.contains(name)) {
             throw new WharfException(SqlState.DUPLICATE_OBJECT, "check constraint \"" + name + "\" already exists");
         }
@@ -55,17 +46,43 @@ final class Checks {
                 name, element.sql(), columns.stream().map(ColumnDefinition::id).toList());
     }
 
+    /** Throws 0A000 if {@code expression}, which is stored as part of {@code subject}, has a subquery or a parameter. */
+    static void rejectSubqueries(Expression expression, String subject) {
+        if (Expressions.anyMatch(
+                expression, node -> Expressions.getSubquery(node) != null || node instanceof Expression.Parameter)) {
+            throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "cannot use subquery or parameter in " + subject);
+        }
+    }
+
+    /** Returns {@code check} of {@code table} with the text {@code sql}, which must mean the same for {@code renamed}. */
+    static CheckConstraint replaceText(
+            BindContext context, TableDefinition table, CheckConstraint check, TableDefinition renamed, String sql) {
+        List<Expression> row = Field.referenceSymbols(context.createSymbols(table.getColumnTypes()));
+        if (!bindText(context, table, check.sql(), row).equals(bindText(context, renamed, sql, row))) {
+            throw WharfException.createUnsupported("renaming this column in check constraint \"" + check.name() + "\"");
+        }
+        return new CheckConstraint(check.name(), sql, check.columnIds());
+    }
+
+    private static Expression bindText(BindContext context, TableDefinition table, String sql, List<Expression> row) {
+        return context.bindStoredText(() -> bindCondition(context, table, Parser.parseExpression(sql), row));
+    }
+
     /** Returns an expression that is true unless {@code row} violates a constraint of {@code table}, which is error 23514. */
     static Expression createTest(BindContext context, TableDefinition table, List<Expression> row) {
-        return WriteTarget.selectValue(
-                table.checks().stream()
-                        .sorted(Comparator.comparing(CheckConstraint::name))
-                        .map(check -> new Expression.When(
-                                new Expression.Not(context.bindStoredText(
-                                        () -> bindCondition(context, table, Parser.parseExpression(check.sql()), row))),
-                                createViolation(table, check)))
-                        .toList(),
-                Expressions.TRUE);
+        List<Expression.When> whens = new ArrayList<>();
+        // NOT NULL takes precedence, and the table writer reports it.
+        for (int index = 0; index < row.size(); index++) {
+            if (table.columns().get(index).notNull()) {
+                whens.add(new Expression.When(new Expression.IsNull(row.get(index)), Expressions.TRUE));
+            }
+        }
+        table.checks().stream()
+                .sorted(Comparator.comparing(CheckConstraint::name))
+                .forEach(check -> whens.add(new Expression.When(
+                        new Expression.Not(bindText(context, table, check.sql(), row)),
+                        createViolation(table, check))));
+        return WriteTarget.selectValue(whens, Expressions.TRUE);
     }
 
     private static Expression bindCondition(

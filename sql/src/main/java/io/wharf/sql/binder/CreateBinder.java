@@ -13,7 +13,6 @@ import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
-import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Plan;
@@ -22,6 +21,10 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Binds CREATE SCHEMA, CREATE TABLE and CREATE VIEW. */
 final class CreateBinder {
@@ -96,7 +99,8 @@ final class CreateBinder {
 
     /** Returns the command that creates {@code relation}, or that skips it if its name is taken. */
     private Command.ChangeSchema createRelation(String commandTag, RelationDefinition relation, boolean ifNotExists) {
-        if (catalog.findRelation(relation.schemaName(), relation.name()).isPresent()) {
+        if (ObjectNames.findOwner(catalog, relation.schemaName(), relation.name())
+                .isPresent()) {
             return skipExisting(commandTag, ifNotExists, createDuplicateRelationError(relation.name()));
         }
         SchemaChange create = new SchemaChange.CreateRelation(relation);
@@ -122,6 +126,13 @@ final class CreateBinder {
 
     Command bindCreateTable(SchemaSyntax.CreateTable create) {
         TableBuilder builder = startTable(create.relation());
+        String tableName = create.relation().name().getLastPart();
+        if (create.relation().ifNotExists()
+                && ObjectNames.findOwner(catalog, builder.getSchemaName(), tableName)
+                        .isPresent()) {
+            return skipExisting("CREATE TABLE", true, createDuplicateRelationError(tableName));
+        }
+
         List<SchemaSyntax.PrimaryKeyElement> keys = new ArrayList<>();
         List<SchemaSyntax.CheckElement> checks = new ArrayList<>();
         for (SchemaSyntax.TableElement element : create.elements()) {
@@ -137,7 +148,7 @@ final class CreateBinder {
         }
         checks.forEach(builder::addCheck);
         keys.forEach(builder::setPrimaryKey);
-        return createRelation("CREATE TABLE", builder.build(), create.relation().ifNotExists());
+        return createRelation("CREATE TABLE", builder.build(), false);
     }
 
     private void copyColumns(SchemaSyntax.LikeElement like, TableBuilder builder) {
@@ -148,8 +159,22 @@ final class CreateBinder {
                         column.type(),
                         column.notNull(),
                         like.withDefaults() ? column.defaultSql() : null));
+        Map<Integer, Integer> copiedIds = source.columns().stream()
+                .collect(Collectors.toMap(
+                        ColumnDefinition::id,
+                        column -> builder.getColumn(column.name()).id()));
+        if (like.withComments()) {
+            source.comments()
+                    .forEach((id, text) -> Optional.ofNullable(copiedIds.get(id))
+                            .ifPresent(copiedId -> builder.setComment(copiedId, text)));
+        }
         if (source instanceof TableDefinition table) {
             copyConstraints(like, table, builder);
+            if (like.withIndexes()) {
+                table.indexes()
+                        .forEach(index -> IndexBinder.addUnnamedIndex(
+                                catalog, builder, index.mapColumns(copiedIds::get, UnaryOperator.identity())));
+            }
         }
     }
 
@@ -170,7 +195,7 @@ final class CreateBinder {
                     .forEach(check -> builder.addCheck(new SchemaSyntax.CheckElement(
                             check.name(), Parser.parseExpression(check.sql()), check.sql())));
         }
-        if (like.withPrimaryKey() && !table.primaryKey().isEmpty()) {
+        if (like.withIndexes() && !table.primaryKey().isEmpty()) {
             int offset = like.source().offset();
             builder.setPrimaryKey(new SchemaSyntax.PrimaryKeyElement(
                     null,
@@ -210,18 +235,6 @@ final class CreateBinder {
                         : null);
     }
 
-    /** An index changes no answer, and tools such as pandas create one unasked, so it is checked and then skipped. */
-    Command bindCreateIndex(SchemaSyntax.CreateIndex create) {
-        DropBinder.checkKind(relations.resolveRelation(create.tableName()), SchemaSyntax.ObjectKind.TABLE);
-        Namespace columns = new FromBinder(context, Scope.EMPTY)
-                .bindTables(List.of(new TableSyntax.NamedTable(create.tableName(), null)))
-                .namespace();
-        new ExpressionBinder(context, Scope.EMPTY.createChild(columns), Clause.of("index expressions"))
-                .bindAll(create.keys());
-        return new Command.ChangeSchema(
-                "CREATE INDEX", List.of(), List.of("no index was created: tables have no secondary indexes"));
-    }
-
     Command bindCreateView(SchemaSyntax.CreateView create) {
         BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
         Plan plan = query.toPlan(context);
@@ -245,7 +258,8 @@ final class CreateBinder {
                 shape.name(),
                 shape.columns(),
                 create.querySql(),
-                relations.getDependencies().listDependencies());
+                relations.getDependencies().listDependencies(),
+                replaced == null ? Map.of() : replaced.comments());
         if (replaced == null) {
             return createRelation("CREATE VIEW", view, false);
         }

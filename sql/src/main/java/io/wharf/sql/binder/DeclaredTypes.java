@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
@@ -10,10 +11,12 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Finds the types that CREATE TABLE AS gives its columns. As in PostgreSQL, a column keeps a precision or length only
  * if it comes unchanged from a table column or an explicit cast; one that the binder inferred must not constrain later rows.
+ * A {@code char(n)} always keeps its length, which determines the padding.
  */
 final class DeclaredTypes {
     private final Map<Symbol, List<Expression>> definitions = new HashMap<>();
@@ -26,6 +29,9 @@ final class DeclaredTypes {
         Plans.forEachNode(query, types::recordDefinitions);
         return query.outputs().stream()
                 .map(symbol -> types.isDeclared(new Expression.Column(symbol))
+                                || Objects.requireNonNullElse(symbol.type().elementType(), symbol.type())
+                                                .kind()
+                                        == TypeKind.CHAR
                         ? symbol.type()
                         : Coercions.removeModifiers(symbol.type()))
                 .toList();

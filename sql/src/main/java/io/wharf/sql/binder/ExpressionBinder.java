@@ -175,6 +175,7 @@ final class ExpressionBinder {
     }
 
     private Expression bindCast(ExpressionSyntax.TypeCast cast) {
+        context.getTextForms().recordExplicitCast(cast.operand(), cast.type());
         SqlType elementType = cast.type().elementType();
         if (cast.operand() instanceof ExpressionSyntax.ArrayLiteral array && elementType != null) {
             return bindArray(array, elementType);

@@ -5,18 +5,22 @@ import io.wharf.common.WharfException;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.parser.ColumnRenaming;
 import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.Expressions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table definition that CREATE TABLE or ALTER TABLE is editing. */
@@ -28,8 +32,10 @@ final class TableBuilder {
     private final List<ColumnDefinition> columns;
     private final List<CheckConstraint> checks;
     private final List<Identity> identities;
+    private final List<IndexDefinition> indexes;
+    private final Map<Integer, String> comments;
     private List<Integer> keyColumnIds;
-    private @Nullable String declaredKeyName;
+    private @Nullable String keyName;
     private int nextColumnId;
 
     TableBuilder(BindContext context, TableDefinition original) {
@@ -41,7 +47,9 @@ final class TableBuilder {
         this.keyColumnIds = original.primaryKey().stream()
                 .map(index -> original.columns().get(index).id())
                 .toList();
-        this.declaredKeyName = original.declaredKeyName();
+        this.indexes = new ArrayList<>(original.indexes());
+        this.comments = new HashMap<>(original.comments());
+        this.keyName = original.primaryKey().isEmpty() ? null : original.getPrimaryKeyName();
         this.nextColumnId = original.nextColumnId();
     }
 
@@ -59,7 +67,13 @@ final class TableBuilder {
                 nextColumnId,
                 List.copyOf(checks),
                 List.copyOf(identities),
-                declaredKeyName);
+                keyName,
+                List.copyOf(indexes),
+                Map.copyOf(comments));
+    }
+
+    String getSchemaName() {
+        return original.schemaName();
     }
 
     Optional<ColumnDefinition> findColumn(String name) {
@@ -96,6 +110,11 @@ final class TableBuilder {
     }
 
     void addColumn(SchemaSyntax.ColumnElement element) {
+        if (TextForms.isUnboundedChar(element.type())) {
+            throw WharfException.createUnsupported("a column of type bpchar without a length")
+                    .withHint("Use text or char(n).");
+        }
+
         addColumn(element.name().name(), element.type(), element.notNull(), null);
         setDefault(element.name().name(), element.defaultClause());
         if (element.identity() != null) {
@@ -153,6 +172,8 @@ final class TableBuilder {
     void dropColumn(String name) {
         ColumnDefinition column = getColumn(name);
         columns.remove(column);
+        comments.remove(column.id());
+        indexes.removeIf(index -> index.columnIds().contains(column.id()));
         checks.removeIf(check -> check.columnIds().contains(column.id()));
         identities.removeIf(identity -> identity.columnId() == column.id());
         if (keyColumnIds.contains(column.id())) {
@@ -166,11 +187,9 @@ final class TableBuilder {
     }
 
     void renameColumn(String name, String newName) {
+        TableDefinition previous = build();
         replaceColumn(name, column -> {
             checkNameIsFree(newName);
-            if (checks.stream().anyMatch(check -> check.columnIds().contains(column.id()))) {
-                throw WharfException.createUnsupported("renaming a column that a CHECK constraint reads");
-            }
             return new ColumnDefinition(
                     column.id(),
                     newName,
@@ -179,6 +198,10 @@ final class TableBuilder {
                     column.defaultSql(),
                     column.missingValueText());
         });
+        UnaryOperator<String> rename = sql -> ColumnRenaming.renameColumn(sql, name, newName);
+        indexes.replaceAll(index -> index.mapColumns(UnaryOperator.identity(), rename));
+        TableDefinition renamed = build();
+        checks.replaceAll(check -> Checks.replaceText(context, previous, check, renamed, rename.apply(check.sql())));
     }
 
     void setNotNull(String name, boolean notNull) {
@@ -194,7 +217,7 @@ final class TableBuilder {
                         column.id(), name, column.type(), notNull, column.defaultSql(), column.missingValueText()));
     }
 
-    void setDefault(String name, SchemaSyntax.@Nullable DefaultClause clause) {
+    void setDefault(String name, SchemaSyntax.@Nullable SourceExpression clause) {
         rejectIdentity(name);
         int columnId = getColumn(name).id();
         identities.removeIf(identity -> identity.columnId() == columnId);
@@ -212,7 +235,7 @@ final class TableBuilder {
                         column.missingValueText()));
     }
 
-    private void checkDefault(SchemaSyntax.DefaultClause clause, ColumnDefinition column) {
+    private void checkDefault(SchemaSyntax.SourceExpression clause, ColumnDefinition column) {
         Expression value;
         try {
             value = WriteTarget.bindDefault(context, clause.expression(), column);
@@ -222,13 +245,7 @@ final class TableBuilder {
                             SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression", error)
                     : error;
         }
-        if (Expressions.anyMatch(
-                value, node -> Expressions.getSubquery(node) != null || node instanceof Expression.Parameter)) {
-            throw context.createError(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "cannot use subquery or parameter in DEFAULT expression",
-                    clause.expression().offset());
-        }
+        Checks.rejectSubqueries(value, "DEFAULT expression");
     }
 
     void setMissingValue(String name, @Nullable String valueText) {
@@ -244,7 +261,7 @@ final class TableBuilder {
 
     void dropPrimaryKey() {
         keyColumnIds = List.of();
-        declaredKeyName = null;
+        keyName = null;
     }
 
     void setPrimaryKey(SchemaSyntax.PrimaryKeyElement key) {
@@ -275,7 +292,63 @@ final class TableBuilder {
             columnIds.add(column.id());
             setNotNull(name.name(), true);
         }
+        keyName = key.name() == null
+                ? ObjectNames.generateName(original.name(), "", "pkey", this::isIndexNameUsed)
+                : checkIndexName(key.name());
         keyColumnIds = columnIds;
-        declaredKeyName = key.name();
+    }
+
+    private boolean isIndexNameUsed(String name) {
+        return ObjectNames.isUsed(context.getEnvironment().catalog(), build(), name);
+    }
+
+    private String checkIndexName(String name) {
+        if (isIndexNameUsed(name)) {
+            throw CreateBinder.createDuplicateRelationError(name);
+        }
+        return name;
+    }
+
+    void addIndex(IndexDefinition index) {
+        indexes.add(index.withName(checkIndexName(index.name())));
+    }
+
+    void renameIndex(String name, String newName) {
+        String checkedName = checkIndexName(newName);
+        keyName = name.equals(keyName) ? checkedName : keyName;
+        indexes.replaceAll(index -> index.name().equals(name) ? index.withName(checkedName) : index);
+    }
+
+    void dropIndex(String name) {
+        if (name.equals(keyName)) {
+            throw new WharfException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop index " + name + " because constraint " + name + " on table " + original.name()
+                            + " requires it");
+        }
+        indexes.removeIf(index -> index.name().equals(name));
+    }
+
+    void renameConstraint(String name, String newName) {
+        List<String> names = Stream.concat(
+                        Stream.ofNullable(keyName), checks.stream().map(CheckConstraint::name))
+                .toList();
+        if (!names.contains(name)) {
+            throw new WharfException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "constraint \"" + name + "\" for table \"" + original.name() + "\" does not exist");
+        } else if (names.contains(newName)) {
+            throw new WharfException(
+                    SqlState.DUPLICATE_OBJECT,
+                    "constraint \"" + newName + "\" for relation \"" + original.name() + "\" already exists");
+        } else if (name.equals(keyName)) {
+            renameIndex(name, newName);
+        }
+        checks.replaceAll(check ->
+                check.name().equals(name) ? new CheckConstraint(newName, check.sql(), check.columnIds()) : check);
+    }
+
+    void setComment(int columnId, String text) {
+        comments.put(columnId, text);
     }
 }

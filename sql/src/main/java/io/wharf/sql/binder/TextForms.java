@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.sql.ast.ExpressionSyntax;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -25,6 +26,17 @@ final class TextForms {
                 && getScalarType(target).equals(UNBOUNDED_CHAR);
     }
 
+    /** Records an explicit cast of {@code operand}. One to {@code bpchar} drops trailing spaces, which PostgreSQL keeps. */
+    void recordExplicitCast(ExpressionSyntax operand, SqlType target) {
+        hasLostPadding |= isUnboundedChar(target)
+                && !(operand instanceof ExpressionSyntax.UntypedLiteral literal
+                        && (literal.value() == null || !literal.value().contains(" ")));
+    }
+
+    static boolean isUnboundedChar(SqlType type) {
+        return getScalarType(type).equals(UNBOUNDED_CHAR);
+    }
+
     /** Throws 0A000 if the function or operator {@code name} reads an inexact text form of an argument. */
     void checkArguments(String name, List<SqlType> argumentTypes) {
         if (FORMATTING_FUNCTIONS.contains(name) || name.contains("json") || name.contains("~")) {
@@ -45,10 +57,16 @@ final class TextForms {
     void checkType(SqlType type) {
         SqlType scalarType = getScalarType(type);
         if (hasLostPadding && scalarType.equals(UNBOUNDED_CHAR)) {
-            throw WharfException.createUnsupported("the padding of a char(n) value that is mixed with another length")
+            throw WharfException.createUnsupported(
+                            "the padding of a bpchar value, or of a char(n) value that is mixed with another length,")
                     .withHint("Cast the expression to text or to char(n).");
         }
-        String aliasName = CatalogCalls.findAliasName(scalarType);
+        checkAliasType(type);
+    }
+
+    /** Throws 0A000 if {@code type} is an OID alias type or an array of one. */
+    void checkAliasType(SqlType type) {
+        String aliasName = CatalogCalls.findAliasName(getScalarType(type));
         if (aliasName != null) {
             throw WharfException.createUnsupported("this use of a " + aliasName + " value")
                     .withHint("Cast the value to text or to oid.");

@@ -173,7 +173,7 @@ public final class FunctionCatalog {
                 .withHint("You might need to add explicit type casts.");
     }
 
-    static String formatTypeName(SqlType type) {
+    private static String formatTypeName(SqlType type) {
         return type.elementType() == null ? type.kind().getDisplayName() : formatTypeName(type.elementType()) + "[]";
     }
 }

@@ -21,9 +21,8 @@ final class SystemFunctions {
         registry.define("num_nonnulls(any...) -> int4")
                 .withNullArguments()
                 .withJava(call -> call.size() - countNulls(call));
-        registry.define("pg_typeof(any) -> text")
-                .withNullArguments()
-                .withJava(call -> FunctionCatalog.formatTypeName(call.getType(0)));
+        registry.define("pg_typeof(any) -> oid").withNullArguments().withJava(call ->
+                (long) call.getType(0).getOid());
         registry.define("gen_random_uuid, uuidv4() -> uuid")
                 .withVolatility(Volatility.VOLATILE)
                 .withSql("uuid()")

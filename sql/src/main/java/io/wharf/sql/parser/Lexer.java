@@ -19,16 +19,18 @@ final class Lexer {
     private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
 
     private final String source;
+    private final List<String> notices;
     private int index;
     private int tokenOffset;
 
-    private Lexer(String source) {
+    private Lexer(String source, List<String> notices) {
+        this.notices = notices;
         this.source = source;
     }
 
-    /** Returns the tokens of {@code source}; the last is END. */
-    static List<Token> tokenize(String source) {
-        Lexer lexer = new Lexer(source);
+    /** Returns the tokens of {@code source}; the last is END. Adds to {@code notices} for each truncated identifier. */
+    static List<Token> tokenize(String source, List<String> notices) {
+        Lexer lexer = new Lexer(source, notices);
         List<Token> tokens = new ArrayList<>(Math.min(source.length() / 3 + 4, 1 << 15));
         Token token;
         do {
@@ -176,13 +178,17 @@ final class Lexer {
         return createToken(TokenKind.QUOTED_IDENTIFIER, truncateIdentifier(name));
     }
 
-    private static String truncateIdentifier(String name) {
+    private String truncateIdentifier(String name) {
         if (name.length() * 3 <= MAX_IDENTIFIER_BYTES) {
             return name;
         }
         CharBuffer characters = CharBuffer.wrap(name);
         StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(MAX_IDENTIFIER_BYTES), true);
-        return name.substring(0, characters.position());
+        String truncated = name.substring(0, characters.position());
+        if (characters.hasRemaining()) {
+            notices.add("identifier \"" + name + "\" will be truncated to \"" + truncated + "\"");
+        }
+        return truncated;
     }
 
     /** Reads text between two {@code quote} characters, in which a doubled one stands for itself. */

@@ -19,7 +19,7 @@ import java.util.function.Function;
  */
 public final class Parser {
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.splitWords(
-            "call cluster comment do import listen load lock notify reassign refresh reindex security unlisten");
+            "call cluster do import listen load lock notify reassign refresh reindex security unlisten");
     private static final Set<String> IGNORED_EXPLAIN_OPTIONS =
             Set.of("verbose", "costs", "settings", "buffers", "wal", "timing", "summary", "memory");
     private static final Set<String> FALSE_WORDS = Set.of("false", "off", "0");
@@ -40,11 +40,16 @@ public final class Parser {
         while (tokens.peek().kind() != TokenKind.END) {
             if (!tokens.accept(";")) {
                 int startOffset = tokens.getOffset();
-                StatementSyntax syntax = parser.parseStatement();
+                StatementSyntax syntax = parser.queries.applyIntoClause(parser.parseStatement());
                 if (!tokens.isAtStatementEnd()) {
                     throw tokens.createSyntaxError();
                 }
-                statements.add(new ParsedStatement(syntax, sql, startOffset, tokens.getEndOffset()));
+                statements.add(new ParsedStatement(
+                        syntax,
+                        sql,
+                        startOffset,
+                        tokens.getEndOffset(),
+                        statements.isEmpty() ? List.copyOf(tokens.getNotices()) : List.of()));
             }
         }
         return statements;
@@ -92,6 +97,8 @@ public final class Parser {
             return new SchemaParser(tokens, queries).parseAlter();
         } else if (tokens.accept("truncate")) {
             return new SchemaParser(tokens, queries).parseTruncate();
+        } else if (tokens.accept("comment")) {
+            return new SchemaParser(tokens, queries).parseComment();
         } else if (tokens.accept("copy")) {
             return new CopyParser(tokens, queries).parseCopy();
         } else if (tokens.accept("explain")) {

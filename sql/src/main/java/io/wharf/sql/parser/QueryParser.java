@@ -7,6 +7,8 @@ import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.QuerySyntax.SelectItem;
 import io.wharf.sql.ast.QuerySyntax.SortItem;
 import io.wharf.sql.ast.QuerySyntax.WithClause;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.ast.WindowSyntax;
 import io.wharf.sql.plan.Plan;
@@ -31,6 +33,7 @@ final class QueryParser {
     private final ExpressionParser expressions;
     private final FromParser tables;
     private int lastRowLength;
+    private SchemaSyntax.@Nullable NewRelation intoTarget;
 
     QueryParser(TokenStream tokens) {
         this.tokens = tokens;
@@ -44,6 +47,21 @@ final class QueryParser {
 
     FromParser getFromParser() {
         return tables;
+    }
+
+    /** Returns {@code statement}, which was just parsed, as CREATE TABLE AS if it has an INTO clause. */
+    StatementSyntax applyIntoClause(StatementSyntax statement) {
+        SchemaSyntax.NewRelation target = intoTarget;
+        intoTarget = null;
+        if (target == null) {
+            return statement;
+        } else if (statement instanceof QuerySyntax query) {
+            return new SchemaSyntax.CreateTableAs(target, List.of(), query, true);
+        }
+        throw tokens.createError(
+                SqlState.SYNTAX_ERROR,
+                "SELECT ... INTO is not allowed here",
+                target.name().offset());
     }
 
     /** Returns whether the next parenthesis encloses a query, as opposed to an expression or join that starts with one. */
@@ -164,10 +182,11 @@ final class QueryParser {
             tokens.accept("using", "<");
         }
         tokens.rejectFeature("ORDER BY with this operator", "using");
-        return new SortItem(
-                expression,
-                descending,
-                tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending));
+        return new SortItem(expression, descending, parseNullsFirst(descending));
+    }
+
+    boolean parseNullsFirst(boolean descending) {
+        return tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
     }
 
     private QuerySyntax parseUnion() {
@@ -239,8 +258,10 @@ final class QueryParser {
                 || tokens.peek().matchesAny(QUERY_CONTINUATIONS)
                 || tokens.peek().matchesAny(CLAUSES_AFTER_SELECT_LIST);
         List<SelectItem> items = hasNoItems && distinctOn == null ? List.of() : parseSelectItems();
-        if (tokens.isAt("into")) {
-            throw tokens.createUnsupported("SELECT INTO").withHint("Use CREATE TABLE AS.");
+        if (intoTarget == null && !tokens.isNested() && tokens.accept("into")) {
+            boolean temporary = !tokens.accept("unlogged") && tokens.acceptAny("temporary", "temp");
+            tokens.accept("table");
+            intoTarget = new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, false);
         }
         List<TableSyntax> from = tables.parseOptionalTables("from");
         ExpressionSyntax where = expressions.parseOptionalClause("where");

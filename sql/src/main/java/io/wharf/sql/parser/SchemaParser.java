@@ -2,7 +2,6 @@ package io.wharf.sql.parser;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
@@ -15,7 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
-/** Parses CREATE, DROP, ALTER and TRUNCATE, each after its first keyword. */
+/** Parses CREATE, DROP, ALTER, COMMENT and TRUNCATE, each after its first keyword. */
 final class SchemaParser {
     private static final Set<String> UNSUPPORTED_OBJECTS = Keywords.splitWords("""
             access aggregate cast collation constraint conversion database default domain event extension foreign
@@ -49,7 +48,7 @@ final class SchemaParser {
             return new SchemaSyntax.CreateSchema(name, ifNotExists);
         }
         if (tokens.accept("index")) {
-            return parseIndex();
+            return new IndexParser(tokens, queries).parseCreate();
         }
         boolean orReplace = tokens.accept("or", "replace");
         tokens.acceptAny("global", "local");
@@ -72,22 +71,6 @@ final class SchemaParser {
         String object =
                 tokens.peek().text() + (tokens.isAt("materialized") ? " view" : tokens.isAt("unique") ? " index" : "");
         return tokens.createUnsupported(verb + " " + object.toUpperCase(Locale.ROOT));
-    }
-
-    private StatementSyntax parseIndex() {
-        tokens.accept("concurrently");
-        if (tokens.accept("if", "not", "exists") || !tokens.isAt("on")) {
-            tokens.parseName();
-        }
-        tokens.expect("on");
-        QualifiedName tableName = queries.getFromParser().parseTableName();
-        if (tokens.accept("using")) {
-            tokens.parseName();
-        }
-        List<ExpressionSyntax> keys =
-                tokens.parseParenthesizedList(() -> queries.parseSortItem().expression());
-        tokens.rejectFeature("this clause of CREATE INDEX", "include", "nulls", "with", "tablespace", "where");
-        return new SchemaSyntax.CreateIndex(tableName, keys);
     }
 
     private StatementSyntax parseView(SchemaSyntax.NewRelation relation, boolean orReplace) {
@@ -153,6 +136,9 @@ final class SchemaParser {
             tokens.accept("(", "force", ")");
             return new UtilityStatement(new Command.DropDatabase(name, ifExists));
         }
+        if (tokens.accept("index")) {
+            return new IndexParser(tokens, queries).parseDrop();
+        }
         ObjectKind kind = tokens.accept("schema") ? ObjectKind.SCHEMA : parseRelationKind("DROP");
         boolean ifExists = tokens.accept("if", "exists");
         return new SchemaSyntax.Drop(
@@ -177,6 +163,9 @@ final class SchemaParser {
             tokens.expect(tokens.isAt("to") ? "to" : "=");
             return new UtilityStatement(new Command.SetOwnerGroup(name, tokens.parseOptionValue()));
         }
+        if (tokens.accept("index")) {
+            return new IndexParser(tokens, queries).parseAlter();
+        }
         ObjectKind kind = parseRelationKind("ALTER");
         boolean ifExists = tokens.accept("if", "exists");
         return new SchemaSyntax.Alter(
@@ -190,5 +179,24 @@ final class SchemaParser {
         // No table has foreign keys, so CASCADE has no effect.
         elements.parseCascade();
         return new SchemaSyntax.Truncate(names, restartsIdentities);
+    }
+
+    StatementSyntax parseComment() {
+        tokens.expect("on");
+        ObjectKind kind = tokens.accept("column") ? null : parseRelationKind("COMMENT ON");
+        QualifiedName name = tokens.parseQualifiedName();
+        tokens.expect("is");
+        String text =
+                tokens.accept("null") ? "" : tokens.expectKind(TokenKind.STRING).text();
+        if (kind != null) {
+            return new SchemaSyntax.Comment(kind, name, null, text);
+        } else if (name.getQualifier() == null) {
+            throw tokens.createError(SqlState.SYNTAX_ERROR, "column name must be qualified", name.offset());
+        }
+        return new SchemaSyntax.Comment(
+                null,
+                new QualifiedName(name.parts().subList(0, name.parts().size() - 1), name.offset()),
+                name.getLastPart(),
+                text);
     }
 }

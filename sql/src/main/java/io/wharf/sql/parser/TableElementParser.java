@@ -19,7 +19,8 @@ final class TableElementParser {
     private static final Set<String> CONSTRAINT_KEYWORDS =
             Set.of("constraint", "primary", "unique", "check", "foreign");
 
-    private static final Set<String> LIKE_PROPERTIES = Set.of("defaults", "indexes", "constraints", "identity");
+    private static final Set<String> LIKE_PROPERTIES =
+            Set.of("defaults", "indexes", "constraints", "identity", "comments");
 
     private final TokenStream tokens;
     private final ExpressionParser expressions;
@@ -60,7 +61,8 @@ final class TableElementParser {
                 included.contains("defaults"),
                 included.contains("indexes"),
                 included.contains("constraints"),
-                included.contains("identity"));
+                included.contains("identity"),
+                included.contains("comments"));
     }
 
     /** Returns the constraint's name, or null if it has none. */
@@ -113,7 +115,7 @@ final class TableElementParser {
         boolean notNull = false;
         boolean nullable = false;
         SchemaSyntax.PrimaryKeyElement primaryKey = null;
-        SchemaSyntax.DefaultClause defaultClause = null;
+        SchemaSyntax.SourceExpression defaultClause = null;
         while (!tokens.isAt(",") && !tokens.isAt(")") && !tokens.isAtStatementEnd()) {
             int offset = tokens.getOffset();
             String constraintName = parseConstraintPrefix();
@@ -157,9 +159,9 @@ final class TableElementParser {
                 name, type, notNull || identity != null, primaryKey, defaultClause, identity, checks);
     }
 
-    private SchemaSyntax.DefaultClause parseDefault() {
+    private SchemaSyntax.SourceExpression parseDefault() {
         int offset = tokens.getOffset();
-        return new SchemaSyntax.DefaultClause(expressions.parseDefault(), tokens.getTextSince(offset));
+        return new SchemaSyntax.SourceExpression(expressions.parseDefault(), tokens.getTextSince(offset));
     }
 
     List<SchemaSyntax.Alteration> parseAlterations() {
@@ -170,11 +172,13 @@ final class TableElementParser {
             return List.of(new SchemaSyntax.SetSchema(tokens.parseName()));
         }
         if (tokens.accept("rename")) {
-            tokens.rejectFeature("RENAME CONSTRAINT", "constraint");
-            tokens.accept("column");
-            String columnName = tokens.parseName();
+            boolean isConstraint = !tokens.accept("column") && tokens.accept("constraint");
+            String name = tokens.parseName();
             tokens.expect("to");
-            return List.of(new SchemaSyntax.RenameColumn(columnName, tokens.parseName()));
+            return List.of(
+                    isConstraint
+                            ? new SchemaSyntax.RenameConstraint(name, tokens.parseName())
+                            : new SchemaSyntax.RenameColumn(name, tokens.parseName()));
         }
         return tokens.parseList(this::parseAlteration);
     }

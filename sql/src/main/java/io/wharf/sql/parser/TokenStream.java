@@ -14,12 +14,13 @@ final class TokenStream {
 
     private final String source;
     private final Token[] tokens;
+    private final List<String> notices = new ArrayList<>();
     private int index;
     private int nestingDepth;
 
     TokenStream(String source) {
         this.source = source;
-        this.tokens = Lexer.tokenize(source).toArray(Token[]::new);
+        this.tokens = Lexer.tokenize(source, notices).toArray(Token[]::new);
     }
 
     Token peek() {
@@ -191,6 +192,15 @@ final class TokenStream {
             case DECIMAL, STRING, WORD, QUOTED_IDENTIFIER -> sign + next().text();
             default -> throw createSyntaxError();
         };
+    }
+
+    boolean isNested() {
+        return nestingDepth > 0;
+    }
+
+    /** Returns the notices about the identifiers in the source that were truncated. */
+    List<String> getNotices() {
+        return notices;
     }
 
     /** Runs {@code parser} one nesting level deeper. */

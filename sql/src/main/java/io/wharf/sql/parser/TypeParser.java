@@ -58,10 +58,8 @@ final class TypeParser {
         if (tokens.peek().isLabel()
                 && OBJECT_IDENTIFIER_TYPES.contains(tokens.peek().text())) {
             String typeName = tokens.next().text();
-            if (tokens.accept("[", "]")) {
-                return new ExpressionSyntax.TypeCast(operand, SqlType.createArray(SqlType.OID), offset);
-            }
-            return new ExpressionSyntax.ObjectIdentifierCast(operand, typeName, offset);
+            return new ExpressionSyntax.ObjectIdentifierCast(
+                    operand, tokens.accept("[", "]") ? typeName + "[]" : typeName, offset);
         }
         return new ExpressionSyntax.TypeCast(operand, parseType(), offset);
     }

@@ -3,6 +3,7 @@ package io.wharf.sql.system;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
@@ -15,7 +16,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** The rows that describe schemas, relations, columns and constraints. A primary key appears as an index. */
 final class SchemaRows {
     private static final long HEAP_METHOD_OID = 2;
-    private static final long BTREE_METHOD_OID = 403;
 
     private final SchemaCatalog catalog;
     private final List<String> searchPath;
@@ -160,6 +161,20 @@ final class SchemaRows {
 
     private void addRelation(RelationDefinition relation) {
         long oid = oids.getRelationOid(relation);
+        List<Integer> columnIds =
+                relation.columns().stream().map(ColumnDefinition::id).toList();
+        relation.comments()
+                .forEach((columnId, text) -> addRow(
+                        "pg_description",
+                        Map.of(
+                                "objoid",
+                                oid,
+                                "classoid",
+                                oids.getRelationOid(SystemCatalog.getTable("pg_catalog.pg_class")),
+                                "objsubid",
+                                columnIds.indexOf(columnId) + 1,
+                                "description",
+                                text)));
         switch (relation) {
             case ViewDefinition view ->
                 addClass(view, oid, view.name(), view.columns(), Map.of("definition", " " + view.querySql() + ";"))
@@ -178,9 +193,14 @@ final class SchemaRows {
                                 "relchecks",
                                 table.checks().size(),
                                 "relhasindex",
-                                !table.primaryKey().isEmpty()));
+                                !table.listIndexNames().isEmpty()));
                 IntStream.range(0, table.columns().size()).forEach(index -> addColumnConstraints(table, index));
                 table.checks().forEach(check -> addCheck(table, check));
+                table.indexes()
+                        .forEach(index -> addIndex(
+                                new IndexColumns(table, index),
+                                oids.getPartOid(table, "index " + index.name()),
+                                false));
                 if (!table.primaryKey().isEmpty()) {
                     addPrimaryKey(table);
                 }
@@ -255,49 +275,75 @@ final class SchemaRows {
 
     private void addPrimaryKey(TableDefinition table) {
         long indexOid = oids.getIndexOid(table);
-        String name = table.getPrimaryKeyName();
-        List<ColumnDefinition> columns = table.primaryKey().stream()
-                .map(table.columns()::get)
-                .map(column -> new ColumnDefinition(column.id(), column.name(), column.type(), false))
-                .toList();
-        String columnList = columns.stream()
-                .map(column -> Keywords.quoteIdentifier(column.name()))
-                .collect(Collectors.joining(", ", "(", ")"));
-        List<Long> columnNumbers =
-                table.primaryKey().stream().map(index -> index + 1L).toList();
-        List<Long> zeros = Collections.nCopies(columns.size(), 0L);
+        IndexColumns columns = IndexColumns.describePrimaryKey(table);
+        addIndex(columns, indexOid, true);
+        addConstraint(table, "primary key", table.getPrimaryKeyName(), "PRIMARY KEY " + columns.formatKeys())
+                .putAll(Map.of(
+                        "contype",
+                        "p",
+                        "conindid",
+                        indexOid,
+                        "conkey",
+                        columns.listColumnNumbers(),
+                        "connoinherit",
+                        true));
+    }
+
+    private void addIndex(IndexColumns description, long oid, boolean isPrimary) {
+        TableDefinition table = description.table();
+        IndexDefinition index = description.index();
+        List<ColumnDefinition> columns = description.listColumns();
+        String definition = "CREATE %sINDEX %s ON %s %s"
+                .formatted(
+                        isPrimary ? "UNIQUE " : "",
+                        Keywords.quoteIdentifier(index.name()),
+                        qualifyName(table, table.name()),
+                        description.formatClauses());
         addClass(
                         table,
-                        indexOid,
-                        name,
+                        oid,
+                        index.name(),
                         columns,
-                        Map.of(
-                                "definition",
-                                "CREATE UNIQUE INDEX " + Keywords.quoteIdentifier(name) + " ON "
-                                        + qualifyName(table, table.name()) + " USING btree " + columnList))
-                .putAll(Map.of("relkind", "i", "relam", BTREE_METHOD_OID));
-        addRow(
+                        Map.of("definition", definition, "index_columns", description.listTexts()))
+                .putAll(Map.of(
+                        "relkind",
+                        "i",
+                        "relam",
+                        Objects.requireNonNull(SystemCatalog.INDEX_METHOD_OIDS.get(index.method()))));
+        int keyCount = index.keys().size();
+        Map<String, Object> row = addRow(
                 "pg_index",
                 Map.of(
                         "indexrelid",
-                        indexOid,
+                        oid,
                         "indrelid",
                         oids.getRelationOid(table),
                         "indnatts",
                         columns.size(),
                         "indnkeyatts",
-                        columns.size(),
+                        keyCount,
+                        "indisunique",
+                        isPrimary,
+                        "indisprimary",
+                        isPrimary,
                         "indkey",
-                        columnNumbers,
+                        description.listColumnNumbers(),
                         "indclass",
-                        zeros,
+                        Collections.nCopies(keyCount, 0L),
                         "indoption",
-                        zeros,
+                        index.keys().stream()
+                                .map(key -> (key.descending() ? 1L : 0L) + (key.nullsFirst() ? 2L : 0L))
+                                .toList(),
                         "indcollation",
                         columns.stream()
+                                .limit(keyCount)
                                 .map(column -> TypeRows.getCollationOid(column.type()))
                                 .toList()));
-        addConstraint(table, "primary key", name, "PRIMARY KEY " + columnList)
-                .putAll(Map.of("contype", "p", "conindid", indexOid, "conkey", columnNumbers, "connoinherit", true));
+        Optional.ofNullable(index.predicateSql()).ifPresent(sql -> row.put("indpred", "(" + sql + ")"));
+        index.keys().stream()
+                .map(IndexDefinition.Key::expressionSql)
+                .filter(Objects::nonNull)
+                .reduce((left, right) -> left + ", " + right)
+                .ifPresent(sql -> row.put("indexprs", sql));
     }
 }

@@ -32,6 +32,10 @@ public final class SystemCatalog {
     public static final String CATALOG_SCHEMA = "pg_catalog";
     public static final String INFORMATION_SCHEMA = "information_schema";
 
+    /** The OIDs of the rows of {@code pg_am} that describe index methods. */
+    public static final Map<String, Long> INDEX_METHOD_OIDS =
+            Map.of("btree", 403L, "hash", 405L, "gist", 783L, "gin", 2742L, "brin", 3580L, "spgist", 4000L);
+
     /** A function that stands for {@code body}, a query with one output, in which {@code $1} is the first argument. */
     public record Macro(List<SqlType> parameterTypes, QuerySyntax body) {}
 
@@ -87,7 +91,7 @@ public final class SystemCatalog {
     }
 
     private static ColumnDefinition defineColumn(int id, SchemaSyntax.ColumnElement column) {
-        SchemaSyntax.DefaultClause clause = column.defaultClause();
+        SchemaSyntax.SourceExpression clause = column.defaultClause();
         String valueText = clause == null
                 ? null
                 : clause.expression() instanceof ExpressionSyntax.UntypedLiteral literal

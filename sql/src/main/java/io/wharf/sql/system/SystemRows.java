@@ -19,7 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** Computes the rows of the system tables for one execution of a statement. Thread-safe. */
 public final class SystemRows {
     private static final Set<String> SCHEMA_TABLES = Set.of(
-            "pg_namespace", "pg_class", "pg_attribute", "pg_attrdef", "pg_index", "pg_constraint", "wharf_objects");
+            "pg_namespace",
+            "pg_class",
+            "pg_attribute",
+            "pg_attrdef",
+            "pg_index",
+            "pg_constraint",
+            "pg_description",
+            "wharf_objects");
 
     private final SchemaCatalog catalog;
     private final List<String> searchPath;

@@ -18,8 +18,11 @@ PREPARE pg_get_constraintdef (oid, bool) AS SELECT pg_get_constraintdef($1);
 PREPARE pg_get_indexdef (oid) AS SELECT definition FROM wharf_objects WHERE oid = $1;
 PREPARE pg_get_indexdef (oid, int, bool) AS
 SELECT CASE WHEN $2 = 0 THEN pg_get_indexdef($1)
-            ELSE (SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = $1 AND attnum = $2) END;
+            ELSE (SELECT coalesce(index_columns[$2], '') FROM wharf_objects WHERE oid = $1) END;
 
+PREPARE col_description (oid, int) AS SELECT description FROM pg_description WHERE objoid = $1 AND objsubid = $2;
+PREPARE obj_description (oid) AS SELECT col_description($1, 0);
+PREPARE obj_description (oid, name) AS SELECT CASE WHEN $2 = 'pg_class' THEN col_description($1, 0) END;
 PREPARE pg_table_size (oid) AS SELECT size_bytes FROM wharf_objects WHERE oid = $1;
 PREPARE pg_relation_size (oid) AS SELECT pg_table_size($1);
 PREPARE pg_total_relation_size (oid) AS SELECT pg_table_size($1);
@@ -69,10 +72,7 @@ PREPARE wharf_format_oid (oid) AS SELECT CASE WHEN $1 = 0 THEN '-' ELSE $1::text
 PREPARE _pg_expandarray (int[]) AS SELECT ARRAY[unnest($1), generate_subscripts($1, 1)];
 
 -- These describe objects that Wharf does not have.
-PREPARE obj_description (oid) AS SELECT NULL::text;
-PREPARE obj_description (oid, name) AS SELECT NULL::text;
 PREPARE shobj_description (oid, name) AS SELECT NULL::text;
-PREPARE col_description (oid, int) AS SELECT NULL::text;
 PREPARE pg_get_serial_sequence (text, text) AS SELECT NULL::text;
 PREPARE pg_tablespace_location (oid) AS SELECT ''::text;
 PREPARE pg_get_partkeydef (oid) AS SELECT NULL::text;

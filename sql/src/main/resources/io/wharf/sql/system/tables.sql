@@ -17,10 +17,11 @@ CREATE TABLE pg_attribute (
     attidentity "char" DEFAULT '', attgenerated "char" DEFAULT '', attisdropped bool DEFAULT false,
     attislocal bool DEFAULT true, attinhcount smallint DEFAULT 0, attcollation oid, attstattarget smallint,
     attacl text[], attoptions text[], attfdwoptions text[]);
+CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int, description text);
 CREATE TABLE pg_attrdef (oid oid, adrelid oid, adnum smallint, adbin text);
 CREATE TABLE pg_index (
-    indexrelid oid, indrelid oid, indnatts smallint, indnkeyatts smallint, indisunique bool DEFAULT true,
-    indnullsnotdistinct bool DEFAULT false, indisprimary bool DEFAULT true, indisexclusion bool DEFAULT false,
+    indexrelid oid, indrelid oid, indnatts smallint, indnkeyatts smallint, indisunique bool,
+    indnullsnotdistinct bool DEFAULT false, indisprimary bool, indisexclusion bool DEFAULT false,
     indimmediate bool DEFAULT true, indisclustered bool DEFAULT false, indisvalid bool DEFAULT true,
     indisready bool DEFAULT true, indislive bool DEFAULT true, indisreplident bool DEFAULT false, indkey smallint[],
     indcollation oid[], indclass oid[], indoption smallint[], indexprs text, indpred text);
@@ -40,7 +41,8 @@ CREATE TABLE pg_type (
 CREATE TABLE pg_get_keywords (word text);
 -- What the catalog functions look up about a relation or constraint. display_name is its text as a regclass.
 CREATE TABLE wharf_objects (
-    oid oid, qualified_name text, display_name text, is_visible bool, definition text, size_bytes bigint DEFAULT 0);
+    oid oid, qualified_name text, display_name text, is_visible bool, definition text, size_bytes bigint DEFAULT 0,
+    index_columns text[]);
 
 -- Supplied through ClusterInformation.listRows.
 CREATE TABLE pg_database (
@@ -82,7 +84,6 @@ CREATE TABLE wharf_table_storage (
     unflushed_bytes bigint DEFAULT 0);
 
 -- Always empty, because Wharf has no such objects.
-CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int, description text);
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);
 CREATE TABLE pg_available_extensions (name name, default_version text, installed_version text, comment text);
 CREATE TABLE pg_default_acl (oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl text[]);

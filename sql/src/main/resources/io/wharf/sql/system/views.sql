@@ -1,6 +1,7 @@
 -- The system views. An unqualified name is in pg_catalog.
 CREATE VIEW pg_am AS
-SELECT * FROM (VALUES (2::oid, 'heap'::name, 't'::"char"), (403, 'btree', 'i')) methods (oid, amname, amtype);
+SELECT * FROM (VALUES (2::oid, 'heap'::name, 't'::"char"), (403, 'btree', 'i'), (405, 'hash', 'i'),
+    (783, 'gist', 'i'), (2742, 'gin', 'i'), (3580, 'brin', 'i'), (4000, 'spgist', 'i')) methods (oid, amname, amtype);
 
 CREATE VIEW pg_collation AS
 SELECT oid, collname, 11::oid AS collnamespace

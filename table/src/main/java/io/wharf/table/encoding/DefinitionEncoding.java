@@ -5,6 +5,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
@@ -18,6 +19,8 @@ import io.wharf.table.proto.TypeRecord;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Converts types, relation definitions and schema changes to and from their stored records. */
@@ -54,7 +57,8 @@ public final class DefinitionEncoding {
         RelationRecord.Builder builder = RelationRecord.newBuilder()
                 .setId(relation.id())
                 .setSchemaName(relation.schemaName())
-                .setName(relation.name());
+                .setName(relation.name())
+                .putAllComments(new TreeMap<>(relation.comments()));
         relation.columns().forEach(column -> builder.addColumns(encodeColumn(column)));
         switch (relation) {
             case TableDefinition table -> encodeTable(table, builder.getTableBuilder());
@@ -87,9 +91,11 @@ public final class DefinitionEncoding {
                     relation.getTable().getIdentitiesList().stream()
                             .map(DefinitionEncoding::decodeIdentity)
                             .toList(),
-                    relation.getTable().hasDeclaredKeyName()
-                            ? relation.getTable().getDeclaredKeyName()
-                            : null);
+                    relation.getTable().hasKeyName() ? relation.getTable().getKeyName() : null,
+                    relation.getTable().getIndexesList().stream()
+                            .map(DefinitionEncoding::decodeIndex)
+                            .toList(),
+                    Map.copyOf(relation.getCommentsMap()));
         }
         RelationRecord.View view = relation.getView();
         return new ViewDefinition(
@@ -100,19 +106,21 @@ public final class DefinitionEncoding {
                 view.getQuerySql(),
                 view.getDependenciesList().stream()
                         .map(DefinitionEncoding::decodeDependency)
-                        .toList());
+                        .toList(),
+                Map.copyOf(relation.getCommentsMap()));
     }
 
     private static void encodeTable(TableDefinition table, RelationRecord.Table.Builder builder) {
         builder.addAllPrimaryKey(table.primaryKey()).setNextColumnId(table.nextColumnId());
-        if (table.declaredKeyName() != null) {
-            builder.setDeclaredKeyName(table.declaredKeyName());
+        if (table.keyName() != null) {
+            builder.setKeyName(table.keyName());
         }
         table.checks()
                 .forEach(check -> builder.addChecksBuilder()
                         .setName(check.name())
                         .setSql(check.sql())
                         .addAllColumnIds(check.columnIds()));
+        table.indexes().forEach(index -> encodeIndex(index, builder.addIndexesBuilder()));
         table.identities()
                 .forEach(identity -> builder.addIdentitiesBuilder()
                         .setColumnId(identity.columnId())
@@ -121,6 +129,39 @@ public final class DefinitionEncoding {
                         .setStart(identity.start())
                         .setRestart(identity.restart())
                         .setIncrement(identity.increment()));
+    }
+
+    private static void encodeIndex(IndexDefinition index, RelationRecord.Index.Builder builder) {
+        builder.setName(index.name())
+                .setMethod(index.method())
+                .addAllIncludedColumnIds(index.includedColumnIds())
+                .addAllColumnIds(index.columnIds());
+        Optional.ofNullable(index.predicateSql()).ifPresent(builder::setPredicateSql);
+        for (IndexDefinition.Key key : index.keys()) {
+            RelationRecord.IndexKey.Builder keyBuilder = builder.addKeysBuilder()
+                    .setColumnId(key.columnId())
+                    .setOperatorClass(key.operatorClass())
+                    .setDescending(key.descending())
+                    .setNullsFirst(key.nullsFirst());
+            Optional.ofNullable(key.expressionSql()).ifPresent(keyBuilder::setExpressionSql);
+        }
+    }
+
+    private static IndexDefinition decodeIndex(RelationRecord.Index index) {
+        return new IndexDefinition(
+                index.getName(),
+                index.getMethod(),
+                index.getKeysList().stream()
+                        .map(key -> new IndexDefinition.Key(
+                                key.getColumnId(),
+                                key.hasExpressionSql() ? key.getExpressionSql() : null,
+                                key.getOperatorClass(),
+                                key.getDescending(),
+                                key.getNullsFirst()))
+                        .toList(),
+                List.copyOf(index.getIncludedColumnIdsList()),
+                index.hasPredicateSql() ? index.getPredicateSql() : null,
+                List.copyOf(index.getColumnIdsList()));
     }
 
     private static Identity decodeIdentity(RelationRecord.Identity identity) {

@@ -1,0 +1,56 @@
+package io.wharf.data;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index that CREATE INDEX declared. It is metadata only: it enforces nothing, and no query reads it.
+ *
+ * @param predicateSql the text of the WHERE condition, or null
+ * @param columnIds every column that the keys, the included columns or the predicate read
+ */
+public record IndexDefinition(
+        String name,
+        String method,
+        List<Key> keys,
+        List<Integer> includedColumnIds,
+        @Nullable String predicateSql,
+        List<Integer> columnIds) {
+    /** The column {@code columnId}, or an expression if {@code expressionSql} is present. {@code operatorClass} may be empty. */
+    public record Key(
+            int columnId,
+            @Nullable String expressionSql,
+            String operatorClass,
+            boolean descending,
+            boolean nullsFirst) {}
+
+    public IndexDefinition withName(String newName) {
+        return new IndexDefinition(newName, method, keys, includedColumnIds, predicateSql, columnIds);
+    }
+
+    /** Returns this index with {@code idMapper} applied to each column id, and {@code sqlMapper} to each text. */
+    public IndexDefinition mapColumns(UnaryOperator<Integer> idMapper, UnaryOperator<String> sqlMapper) {
+        return new IndexDefinition(
+                name,
+                method,
+                keys.stream()
+                        .map(key -> key.expressionSql == null
+                                ? new Key(
+                                        idMapper.apply(key.columnId),
+                                        null,
+                                        key.operatorClass,
+                                        key.descending,
+                                        key.nullsFirst)
+                                : new Key(
+                                        key.columnId,
+                                        sqlMapper.apply(key.expressionSql),
+                                        key.operatorClass,
+                                        key.descending,
+                                        key.nullsFirst))
+                        .toList(),
+                includedColumnIds.stream().map(idMapper).toList(),
+                predicateSql == null ? null : sqlMapper.apply(predicateSql),
+                columnIds.stream().map(idMapper).toList());
+    }
+}

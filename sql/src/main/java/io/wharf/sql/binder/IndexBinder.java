@@ -1,0 +1,172 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.IndexDefinition;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.system.IndexColumns;
+import io.wharf.sql.system.SystemCatalog;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Binds CREATE, ALTER and DROP INDEX, which change only the definition of the table. */
+final class IndexBinder {
+    private final BindContext context;
+    private final SchemaCatalog catalog;
+    private final Map<Long, TableBuilder> buildersByTableId = new LinkedHashMap<>();
+    private final List<String> notices = new ArrayList<>();
+
+    IndexBinder(BindContext context) {
+        this.context = context;
+        this.catalog = context.getEnvironment().catalog();
+    }
+
+    /** Adds {@code index} under the name that PostgreSQL gives an unnamed one. */
+    static void addUnnamedIndex(SchemaCatalog catalog, TableBuilder builder, IndexDefinition index) {
+        TableDefinition table = builder.build();
+        List<String> names = new ArrayList<>();
+        for (ColumnDefinition column : new IndexColumns(table, index).listColumns()) {
+            String name = column.name();
+            for (int number = 1; names.contains(name); number++) {
+                name = column.name() + number;
+            }
+            names.add(name);
+        }
+        builder.addIndex(index.withName(ObjectNames.generateName(
+                table.name(), String.join("_", names), "idx", name -> ObjectNames.isUsed(catalog, table, name))));
+    }
+
+    Command bindCreate(SchemaSyntax.CreateIndex create) {
+        RelationDefinition relation = context.getRelations().resolveRelation(create.tableName());
+        DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.TABLE);
+        TableDefinition table = (TableDefinition) relation;
+        IndexDefinition index = defineIndex(table, create);
+        if (create.name() == null) {
+            addUnnamedIndex(catalog, editTable(table), index);
+        } else if (create.ifNotExists() && ObjectNames.isUsed(catalog, table, create.name())) {
+            notices.add(CreateBinder.createDuplicateRelationError(create.name()).getMessage() + ", skipping");
+        } else {
+            editTable(table).addIndex(index.withName(create.name()));
+        }
+        return createCommand("CREATE INDEX");
+    }
+
+    private IndexDefinition defineIndex(TableDefinition table, SchemaSyntax.CreateIndex create) {
+        if (!SystemCatalog.INDEX_METHOD_OIDS.containsKey(create.method())) {
+            throw new WharfException(
+                    SqlState.UNDEFINED_OBJECT, "access method \"" + create.method() + "\" does not exist");
+        }
+        List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
+        List<Field> fields = Field.createAll(Field.getColumnNames(table), Field.referenceSymbols(symbols));
+        ExpressionBinder binder = new ExpressionBinder(
+                context, Scope.EMPTY.createChild(Namespace.of(table.name(), fields)), Clause.of("index expressions"));
+        Function<Symbol, Integer> getColumnId =
+                symbol -> table.columns().get(symbols.indexOf(symbol)).id();
+        List<Expression> expressions = new ArrayList<>();
+        List<IndexDefinition.Key> keys = new ArrayList<>();
+        for (SchemaSyntax.IndexKey key : create.keys()) {
+            expressions.add(binder.bindTyped(key.value().expression()));
+            Integer columnId = expressions.getLast() instanceof Expression.Column column
+                    ? getColumnId.apply(column.symbol())
+                    : null;
+            keys.add(new IndexDefinition.Key(
+                    columnId == null ? 0 : columnId,
+                    columnId == null ? key.value().sql() : null,
+                    key.operatorClass(),
+                    key.descending(),
+                    key.nullsFirst()));
+        }
+        SchemaSyntax.SourceExpression predicate = create.predicate();
+        if (predicate != null) {
+            expressions.add(binder.bindCondition(predicate.expression(), "WHERE"));
+        }
+        expressions.forEach(IndexBinder::checkExpression);
+        List<Integer> includedIds = create.includedNames().stream()
+                .map(name ->
+                        new TableBuilder(context, table).getColumn(name.name()).id())
+                .toList();
+        Stream<Integer> readIds = expressions.stream()
+                .flatMap(expression -> Expressions.getReferencedSymbols(expression).stream())
+                .map(getColumnId);
+        return new IndexDefinition(
+                "",
+                create.method(),
+                keys,
+                includedIds,
+                predicate == null ? null : predicate.sql(),
+                Stream.concat(readIds, includedIds.stream()).distinct().toList());
+    }
+
+    private static void checkExpression(Expression expression) {
+        Checks.rejectSubqueries(expression, "index expression");
+        if (Expressions.getVolatility(expression) != Volatility.IMMUTABLE) {
+            throw new WharfException(
+                    SqlState.INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
+        }
+    }
+
+    Command bindRename(SchemaSyntax.RenameIndex rename) {
+        findTable(rename.name(), rename.ifExists(), SqlState.UNDEFINED_TABLE)
+                .ifPresent(table -> editTable(table).renameIndex(rename.name().getLastPart(), rename.newName()));
+        return createCommand("ALTER INDEX");
+    }
+
+    Command bindDrop(SchemaSyntax.DropIndex drop) {
+        for (QualifiedName name : drop.names()) {
+            findTable(name, drop.ifExists(), SqlState.UNDEFINED_OBJECT)
+                    .ifPresent(table -> editTable(table).dropIndex(name.getLastPart()));
+        }
+        return createCommand("DROP INDEX");
+    }
+
+    /** Returns the table of the index {@code name}. If there is none, fails with {@code missingState} unless {@code ifExists}. */
+    private Optional<TableDefinition> findTable(QualifiedName name, boolean ifExists, SqlState missingState) {
+        String schemaName = context.getRelations().findSchemaName(name);
+        String indexName = name.getLastPart();
+        Optional<RelationDefinition> owner = (schemaName == null
+                        ? context.getEnvironment().searchPath()
+                        : List.of(schemaName))
+                .stream()
+                        .flatMap(candidate -> ObjectNames.findOwner(catalog, candidate, indexName).stream())
+                        .findFirst();
+        if (owner.isEmpty()) {
+            String message = "index \"" + indexName + "\" does not exist";
+            if (!ifExists) {
+                throw new WharfException(missingState, message);
+            }
+            notices.add(message + ", skipping");
+        } else if (owner.get().name().equals(indexName)) {
+            throw new WharfException(SqlState.WRONG_OBJECT_TYPE, "\"" + indexName + "\" is not an index");
+        }
+        return owner.map(TableDefinition.class::cast);
+    }
+
+    private TableBuilder editTable(TableDefinition table) {
+        return buildersByTableId.computeIfAbsent(table.id(), _ -> new TableBuilder(context, table));
+    }
+
+    private Command createCommand(String commandTag) {
+        return new Command.ChangeSchema(
+                commandTag,
+                buildersByTableId.values().stream()
+                        .<SchemaChange>map(builder -> new SchemaChange.AlterRelation(builder.build()))
+                        .toList(),
+                notices);
+    }
+}

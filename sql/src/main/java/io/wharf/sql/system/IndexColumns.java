@@ -1,0 +1,100 @@
+package io.wharf.sql.system;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.IndexDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.parser.Parser;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Describes the keys and included columns of {@code index}, an index of {@code table}, as the catalogs show them. */
+public record IndexColumns(TableDefinition table, IndexDefinition index) {
+    /** Describes the index that stands for the primary key of {@code table}. */
+    static IndexColumns describePrimaryKey(TableDefinition table) {
+        List<Integer> columnIds = table.primaryKey().stream()
+                .map(position -> table.columns().get(position).id())
+                .toList();
+        List<IndexDefinition.Key> keys = columnIds.stream()
+                .map(id -> new IndexDefinition.Key(id, null, "", false, false))
+                .toList();
+        return new IndexColumns(
+                table, new IndexDefinition(table.getPrimaryKeyName(), "btree", keys, List.of(), null, columnIds));
+    }
+
+    /** Returns the keys, then the included columns. An expression is named after its function, and has the type text. */
+    public List<ColumnDefinition> listColumns() {
+        return Stream.concat(
+                        index.keys().stream().map(this::describeKey),
+                        index.includedColumnIds().stream().map(this::getColumn))
+                .map(column -> new ColumnDefinition(column.id(), column.name(), column.type(), false))
+                .toList();
+    }
+
+    /** Returns the column number of each of {@link #listColumns}, or 0 for an expression. */
+    List<Long> listColumnNumbers() {
+        List<Integer> columnIds =
+                table.columns().stream().map(ColumnDefinition::id).toList();
+        return listColumns().stream()
+                .map(column -> columnIds.indexOf(column.id()) + 1L)
+                .toList();
+    }
+
+    /** Returns the text of each of {@link #listColumns}, without options. */
+    List<String> listTexts() {
+        return Stream.concat(
+                        index.keys().stream().map(this::formatValue),
+                        index.includedColumnIds().stream().map(this::quoteColumn))
+                .toList();
+    }
+
+    String formatKeys() {
+        return index.keys().stream()
+                .map(key -> formatValue(key)
+                        + (key.operatorClass().isEmpty() ? "" : " " + Keywords.quoteIdentifier(key.operatorClass()))
+                        + (key.descending() ? " DESC" : "")
+                        + (key.nullsFirst() == key.descending()
+                                ? ""
+                                : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+                .collect(Collectors.joining(", ", "(", ")"));
+    }
+
+    /** Returns the part of CREATE INDEX from USING on. */
+    String formatClauses() {
+        return "USING " + index.method() + " " + formatKeys()
+                + (index.includedColumnIds().isEmpty()
+                        ? ""
+                        : index.includedColumnIds().stream()
+                                .map(this::quoteColumn)
+                                .collect(Collectors.joining(", ", " INCLUDE (", ")")))
+                + (index.predicateSql() == null ? "" : " WHERE (" + index.predicateSql() + ")");
+    }
+
+    private ColumnDefinition describeKey(IndexDefinition.Key key) {
+        if (key.expressionSql() == null) {
+            return getColumn(key.columnId());
+        }
+        String name = Parser.parseExpression(key.expressionSql()) instanceof ExpressionSyntax.FunctionCall call
+                ? call.name().getLastPart()
+                : "expr";
+        return new ColumnDefinition(-1, name, SqlType.TEXT, false);
+    }
+
+    private String formatValue(IndexDefinition.Key key) {
+        return key.expressionSql() == null ? quoteColumn(key.columnId()) : key.expressionSql();
+    }
+
+    private String quoteColumn(int columnId) {
+        return Keywords.quoteIdentifier(getColumn(columnId).name());
+    }
+
+    private ColumnDefinition getColumn(int columnId) {
+        return table.columns().stream()
+                .filter(column -> column.id() == columnId)
+                .findFirst()
+                .orElseThrow();
+    }
+}
