@@ -12,6 +12,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
     </dependency>

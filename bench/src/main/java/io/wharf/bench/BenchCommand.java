@@ -9,7 +9,7 @@ import io.wharf.bench.writes.CopyCommand;
 import io.wharf.bench.writes.MergeCommand;
 import picocli.CommandLine.Command;
 
-/** The {@code wharf bench} command. Its workloads use only JDBC, so each runs on Wharf and on PostgreSQL. */
+/** The {@code wharf bench} command. Its workloads send SQL through JDBC, so all but {@code faults} run on PostgreSQL too. */
 @Command(
         name = "bench",
         description = "Runs a workload against Wharf or PostgreSQL and checks its answers.",

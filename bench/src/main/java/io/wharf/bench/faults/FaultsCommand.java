@@ -1,5 +1,6 @@
 package io.wharf.bench.faults;
 
+import com.google.common.io.Closer;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
@@ -19,6 +20,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -50,6 +52,12 @@ public final class FaultsCommand extends WorkloadCommand {
 
     @Option(names = "--seconds", description = "With --cluster-file: how long the load runs.")
     private int seconds = 60;
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "With --cluster-file: the nodes' configuration, to check the storage nodes directly too.")
+    private @Nullable Path configurationFile;
 
     @Option(names = "--max-gap-seconds", description = "How long a database may complete no write or no read.")
     private int maxGapSeconds = 15;
@@ -84,7 +92,10 @@ public final class FaultsCommand extends WorkloadCommand {
         Map<History, Ledger> ledgers = createDatabases(run);
         List<Fault> faults = new ArrayList<>();
         Interval period;
-        try (OutcomeLookups lookups = new OutcomeLookups(run, groups)) {
+        Verdicts verdicts = (promise, violation) -> run.findings().reportAnswer(promise.name(), violation);
+        try (OutcomeLookups lookups = new OutcomeLookups(run, groups);
+                Closer closer = Closer.create()) {
+            Optional<StoreCheck> storeCheck = startStoreCheck(closer);
             try (var _ = new FaultLoad(run, listRoles(ledgers, groups), lookups)) {
                 Clock.sleep(SETTLING_TIME);
                 long startTime = Clock.getNanos();
@@ -92,11 +103,21 @@ public final class FaultsCommand extends WorkloadCommand {
                 period = new Interval(startTime, Clock.getNanos());
             }
             ledgers.forEach((history, ledger) -> readOnAllGroups(run, groups, history, ledger, lookups));
+            storeCheck.ifPresent(check -> check.checkHistories(run, verdicts));
         }
         run.printProgress("Checking the history");
         writeHistory(ledgers.keySet(), faults);
-        checkHistories(run, ledgers, faults, period);
+        checkHistories(run, ledgers, faults, period, verdicts);
         reportReplies(run.report(), ledgers.keySet());
+    }
+
+    private Optional<StoreCheck> startStoreCheck(Closer closer) throws IOException {
+        Path directory = getClusterDirectory();
+        Path file = directory == null ? configurationFile : directory.resolve("wharf.toml");
+        return file == null
+                ? Optional.empty()
+                : Optional.of(
+                        StoreCheck.startClients((StoreProvider) getSpec().root().userObject(), file, closer));
     }
 
     /** Returns the main database first. */
@@ -174,9 +195,9 @@ public final class FaultsCommand extends WorkloadCommand {
         });
     }
 
-    private void checkHistories(Run run, Map<History, Ledger> ledgers, List<Fault> faults, Interval period)
+    private void checkHistories(
+            Run run, Map<History, Ledger> ledgers, List<Fault> faults, Interval period, Verdicts verdicts)
             throws SQLException {
-        Verdicts verdicts = (promise, violation) -> run.findings().reportAnswer(promise.name(), violation);
         List<AvailabilityChecker> availabilities = new ArrayList<>();
         for (Map.Entry<History, Ledger> entry : ledgers.entrySet()) {
             History history = entry.getKey();

@@ -29,6 +29,7 @@ class FaultBenchmarkTest {
         }
         JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
         assertThat(report.path("faults")).hasSize(2);
+        assertThat(report.path("store_operations").asLong()).isPositive();
         assertThat(report.path("reads").path("etl").path("count").asLong()).isPositive();
         assertThat(report.path("writes").has("TRANSFER committed")).isTrue();
     }

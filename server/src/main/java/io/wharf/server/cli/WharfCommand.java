@@ -1,13 +1,21 @@
 package io.wharf.server.cli;
 
+import com.google.common.io.Closer;
 import io.wharf.bench.BenchCommand;
+import io.wharf.bench.faults.StoreProvider;
 import io.wharf.common.WharfException;
 import io.wharf.server.UsageException;
+import io.wharf.server.config.Configuration;
+import io.wharf.server.config.ConfigurationFile;
+import io.wharf.server.node.StoreConnection;
+import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -27,7 +35,7 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         version = "Wharf 0.1.0",
         scope = CommandLine.ScopeType.INHERIT)
-public final class WharfCommand {
+public final class WharfCommand implements StoreProvider {
     private WharfCommand() {}
 
     public static void main(String[] arguments) {
@@ -35,6 +43,17 @@ public final class WharfCommand {
         System.setProperty("jdk.pollerMode", "SYSTEM_THREADS");
         HeapTarget.startUpdates();
         System.exit(createCommandLine().execute(arguments));
+    }
+
+    @Override
+    public Optional<ObjectStore> openStore(Path configurationFile, Closer closer) throws IOException {
+        Configuration configuration = ConfigurationFile.readConfiguration(configurationFile);
+        if (configuration.storage().s3() != null) {
+            return Optional.empty();
+        }
+        StoreConnection connection = new StoreConnection(configuration);
+        closer.register(connection::close);
+        return Optional.of(connection.getStore());
     }
 
     static CommandLine createCommandLine() {

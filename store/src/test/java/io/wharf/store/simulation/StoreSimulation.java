@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.history.RecordingClient;
+import io.wharf.store.history.RegisterHistory;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.PaxosObjectStore;
 import io.wharf.store.protocol.ShardLayout;

@@ -1,7 +1,7 @@
-package io.wharf.store.simulation;
+package io.wharf.store.history;
 
-import static io.wharf.store.simulation.RegisterHistory.ABSENT;
-import static io.wharf.store.simulation.RegisterHistory.IMPOSSIBLE;
+import static io.wharf.store.history.RegisterHistory.ABSENT;
+import static io.wharf.store.history.RegisterHistory.IMPOSSIBLE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -21,21 +21,21 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /** Calls a store and records each call in the history of its key. Every write has a unique number as its content. */
-final class RecordingClient {
+public final class RecordingClient {
     private static final ByteString BLOB_PADDING = ByteString.copyFrom(new byte[PaxosObjectStore.MAX_INLINE_BYTES]);
 
     private final ObjectStore store;
     private final Map<String, RegisterHistory> histories;
     private final AtomicInteger logicalClock;
 
-    RecordingClient(ObjectStore store, Map<String, RegisterHistory> histories, AtomicInteger logicalClock) {
+    public RecordingClient(ObjectStore store, Map<String, RegisterHistory> histories, AtomicInteger logicalClock) {
         this.store = store;
         this.histories = histories;
         this.logicalClock = logicalClock;
     }
 
     @CanIgnoreReturnValue
-    Optional<StoredObject> readKey(String key) {
+    public Optional<StoredObject> readKey(String key) {
         int startTime = logicalClock.incrementAndGet();
         Optional<StoredObject> object = store.getObject(key);
         int number = object.map(RecordingClient::decodeNumber).orElse(ABSENT);
@@ -44,7 +44,7 @@ final class RecordingClient {
     }
 
     /** A listing is not a snapshot, but each key's presence is a linearizable read. */
-    void listKeys() {
+    public void listKeys() {
         int startTime = logicalClock.incrementAndGet();
         List<String> keys = List.copyOf(histories.keySet());
         List<String> listedKeys =
@@ -56,11 +56,11 @@ final class RecordingClient {
         }
     }
 
-    void putKey(String key, int paddingBytes) {
+    public void putKey(String key, int paddingBytes) {
         writeKey(key, "put", _ -> true, paddingBytes, content -> Optional.of(store.putObject(key, content)));
     }
 
-    void createKey(String key, int paddingBytes) {
+    public void createKey(String key, int paddingBytes) {
         writeKey(
                 key,
                 "create",
@@ -69,7 +69,7 @@ final class RecordingClient {
                 content -> store.putObjectIfAbsent(key, content));
     }
 
-    void replaceKey(String key, int paddingBytes) {
+    public void replaceKey(String key, int paddingBytes) {
         readKey(key)
                 .ifPresent(current -> writeKey(
                         key,
@@ -79,7 +79,7 @@ final class RecordingClient {
                         content -> store.putObjectIfMatch(key, current.etag(), content)));
     }
 
-    void deleteKey(String key) {
+    public void deleteKey(String key) {
         recordWrite(key, "delete", _ -> true, ABSENT, () -> {
             store.deleteObject(key);
             return true;

@@ -1,10 +1,10 @@
-package io.wharf.store.simulation;
+package io.wharf.store.history;
 
-import static io.wharf.store.simulation.RegisterHistory.IMPOSSIBLE;
-import static io.wharf.store.simulation.RegisterHistory.UNKNOWN_END;
+import static io.wharf.store.history.RegisterHistory.IMPOSSIBLE;
+import static io.wharf.store.history.RegisterHistory.UNKNOWN_END;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.store.simulation.RegisterHistory.Operation;
+import io.wharf.store.history.RegisterHistory.Operation;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 

@@ -1,4 +1,4 @@
-package io.wharf.store.simulation;
+package io.wharf.store.history;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 
 /** The operations on one key, and a search for a linearization of them. A state is a write's number, or ABSENT. */
-final class RegisterHistory {
+public final class RegisterHistory {
     static final int ABSENT = 0;
     static final int IMPOSSIBLE = -1;
 
@@ -17,7 +17,7 @@ final class RegisterHistory {
     static final long UNKNOWN_END = Long.MAX_VALUE;
 
     /** {@code transition} maps a state to the next one, or to IMPOSSIBLE if the operation's result contradicts it. */
-    record Operation(String description, long startTime, long endTime, IntUnaryOperator transition) {
+    public record Operation(String description, long startTime, long endTime, IntUnaryOperator transition) {
         @Override
         public String toString() {
             return "\n[" + startTime + ", " + (endTime == UNKNOWN_END ? "unknown" : endTime) + "] " + description;
@@ -32,11 +32,11 @@ final class RegisterHistory {
         operations.add(operation);
     }
 
-    List<Operation> getOperations() {
+    public List<Operation> getOperations() {
         return operations;
     }
 
-    boolean isLinearizable() {
+    public boolean isLinearizable() {
         operations.sort(Comparator.comparingLong(Operation::endTime));
         return findLinearization(new BitSet(), ABSENT, new HashSet<>());
     }
