@@ -12,6 +12,9 @@ public non-sealed interface DataFile extends SegmentData, StatisticsSource {
     /** Returns the version of the layout of the Parquet columns. */
     int getLayoutVersion();
 
+    /** Returns whether {@link DataFileCache#readRows} decodes only the pages of the chosen rows, instead of the whole file. */
+    boolean isPaged();
+
     /** Returns null if the file was written before the column was added. */
     @Override
     @Nullable

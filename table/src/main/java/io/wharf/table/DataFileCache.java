@@ -4,9 +4,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A node's bounded local cache of data files. A file that storage no longer has is error 72000. */
@@ -40,21 +38,6 @@ public interface DataFileCache {
     /** Reads {@code columns} at all positions, in order. A column that was added later yields its missing value. */
     RowStream readColumns(DataFile file, List<ColumnDefinition> columns);
 
-    /** Reads {@code columns} at the ascending {@code positions}. */
-    default RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
-        List<RowBatch> parts = new ArrayList<>();
-        try (RowStream stream = readColumns(file, columns)) {
-            for (int batchStart = 0, nextIndex = 0; nextIndex < positions.length; ) {
-                RowBatch batch = Objects.requireNonNull(stream.readBatch());
-                int[] rowIndexes = new int[positions.length - nextIndex];
-                int count = 0;
-                while (nextIndex < positions.length && positions[nextIndex] < batchStart + batch.rowCount()) {
-                    rowIndexes[count++] = positions[nextIndex++] - batchStart;
-                }
-                parts.add(batch.gather(rowIndexes, count));
-                batchStart += batch.rowCount();
-            }
-        }
-        return RowBatch.concatenate(ColumnLists.listColumnTypes(columns), parts);
-    }
+    /** Like {@link #readColumns}, for only the rows at {@code positions}, which ascend and may repeat. */
+    RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions);
 }

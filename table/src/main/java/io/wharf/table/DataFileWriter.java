@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -11,12 +12,14 @@ import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyRange;
+import io.wharf.table.parquet.ParquetWriter;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -115,8 +118,9 @@ final class DataFileWriter implements AutoCloseable {
         List<RowBatch> batches = takeBufferedBatches();
         files.add(submitStep(() -> writeParquetFile(batches))
                 .thenCombine(
-                        submitStep(() -> describeRows(batches)),
-                        (object, descriptor) -> descriptor.setObject(object).build())
+                        submitStep(() -> writeKeyIndex(batches)),
+                        (descriptor, keyIndex) ->
+                                (keyIndex.isEmpty() ? descriptor : descriptor.setKeyIndex(keyIndex.get())).build())
                 .whenComplete((_, _) -> releaseBuffer.run()));
     }
 
@@ -140,30 +144,37 @@ final class DataFileWriter implements AutoCloseable {
         });
     }
 
-    private ObjectReference writeParquetFile(List<RowBatch> batches) {
-        return storage.createObject(
-                scope.createDataKey("parquet"),
-                path -> storage.getParquetFiles()
-                        .writeFile(
-                                path,
-                                ParquetFileCache.listColumnNames(table.columns()),
-                                table.getColumnTypes(),
-                                RowStream.of(batches)));
-    }
-
-    private DataFileDescriptor.Builder describeRows(List<RowBatch> batches) {
-        DataFileDescriptor.Builder descriptor = DataFileDescriptor.newBuilder()
+    private DataFileDescriptor.Builder writeParquetFile(List<RowBatch> batches) {
+        List<String> names = ParquetFileCache.listColumnNames(table.columns());
+        List<SqlType> types = table.getColumnTypes();
+        boolean paged = ParquetWriter.supportsTypes(types);
+        List<RowBatch> rowGroupBounds = new ArrayList<>();
+        ObjectReference object = storage.createObject(scope.createDataKey("parquet"), path -> {
+            if (paged) {
+                rowGroupBounds.addAll(ParquetWriter.writeFile(path, names, types, batches));
+            } else {
+                storage.getParquetFiles().writeFile(path, names, types, RowStream.of(batches));
+            }
+        });
+        return DataFileDescriptor.newBuilder()
+                .setObject(object)
+                .setPaged(paged)
                 .setLayoutVersion(ParquetFiles.LAYOUT_VERSION)
                 .setRowCount(batches.stream().mapToInt(RowBatch::rowCount).sum())
-                .setStatistics(FileStatisticsEncoding.computeStatistics(table.columns(), batches));
-        return table.primaryKey().isEmpty() ? descriptor : descriptor.setKeyIndex(writeKeyIndex(batches));
+                .setStatistics(
+                        paged
+                                ? FileStatisticsEncoding.computeStatistics(table.columns(), batches, rowGroupBounds)
+                                : FileStatisticsEncoding.computeStatistics(table.columns(), batches));
     }
 
-    private KeyIndexDescriptor writeKeyIndex(List<RowBatch> batches) {
+    private Optional<KeyIndexDescriptor> writeKeyIndex(List<RowBatch> batches) {
+        if (table.primaryKey().isEmpty()) {
+            return Optional.empty();
+        }
         List<ColumnDefinition> keyColumns = ColumnLists.listKeyColumns(table);
         KeyBatch keys = KeyBatch.encodeKeys(ColumnLists.concatenateKeys(table, batches));
         KeyRange range = keys.computeRange();
-        return KeyIndexDescriptor.newBuilder()
+        return Optional.of(KeyIndexDescriptor.newBuilder()
                 .setObject(storage.createObject(
                         scope.createDataKey("keys"), path -> Files.write(path, KeyIndexEncoder.encodeIndex(keys))))
                 .addAllColumnIds(ColumnLists.listColumnIds(keyColumns))
@@ -171,6 +182,6 @@ final class DataFileWriter implements AutoCloseable {
                 .setLowerLow(range.lowerLow())
                 .setUpperHigh(range.upperHigh())
                 .setUpperLow(range.upperLow())
-                .build();
+                .build());
     }
 }

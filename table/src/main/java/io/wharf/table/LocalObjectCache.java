@@ -237,7 +237,7 @@ final class LocalObjectCache {
         return exception instanceof WharfException error && error.getSqlState() == SqlState.DISK_FULL;
     }
 
-    private static WharfException createIoError(Path path, IOException cause) {
+    static WharfException createIoError(Path path, IOException cause) {
         // Java exposes ENOSPC only through its message.
         boolean diskFull = String.valueOf(cause.getMessage()).contains("No space left on device");
         return new WharfException(

@@ -2,12 +2,16 @@ package io.wharf.table;
 
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.table.parquet.ParquetWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads data files from a node's object cache. */
@@ -42,13 +46,13 @@ final class ParquetFileCache implements DataFileCache {
 
     @Override
     public RowStream readColumns(DataFile file, List<ColumnDefinition> columns) {
-        List<ColumnDefinition> storedColumns = columns.stream()
-                .filter(column -> file.findStatistics(column.id()) != null)
-                .distinct()
-                .toList();
+        List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
         if (storedColumns.isEmpty()) {
             return RowStream.of(
                     List.of(addMissingColumns(new RowBatch(List.of(), file.getRowCount()), storedColumns, columns)));
+        }
+        if (file.isPaged()) {
+            return streamPages(file, columns);
         }
         LocalFile localFile = openFile(file);
         RowStream source;
@@ -76,6 +80,59 @@ final class ParquetFileCache implements DataFileCache {
                 }
             }
         };
+    }
+
+    @Override
+    public RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
+        if (file.isPaged()) {
+            try (PagedFile pages = new PagedFile(openFile(file))) {
+                return readPages(file, pages, columns, positions);
+            }
+        }
+        List<RowBatch> parts = new ArrayList<>();
+        try (RowStream rows = readColumns(file, columns)) {
+            for (int start = 0, batchPosition = 0; start < positions.length; ) {
+                RowBatch batch = Objects.requireNonNull(rows.readBatch());
+                IntArrayList indexes = new IntArrayList();
+                for (; start < positions.length && positions[start] < batchPosition + batch.rowCount(); start++) {
+                    indexes.add(positions[start] - batchPosition);
+                }
+                parts.add(batch.gather(indexes.elements(), indexes.size()));
+                batchPosition += batch.rowCount();
+            }
+        }
+        return RowBatch.concatenate(ColumnLists.listColumnTypes(columns), parts);
+    }
+
+    private RowStream streamPages(DataFile file, List<ColumnDefinition> columns) {
+        PagedFile pages = new PagedFile(openFile(file));
+        return new RowStream() {
+            private int position;
+
+            @Override
+            public @Nullable RowBatch readBatch() {
+                int start = position;
+                position = Math.min(file.getRowCount(), start + ParquetWriter.PAGE_ROW_COUNT);
+                return start == position ? null : readPages(file, pages, columns, Indexes.createRange(start, position));
+            }
+
+            @Override
+            public void close() {
+                pages.close();
+            }
+        };
+    }
+
+    private static RowBatch readPages(DataFile file, PagedFile pages, List<ColumnDefinition> columns, int[] positions) {
+        List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
+        return addMissingColumns(pages.readRows(storedColumns, positions), storedColumns, columns);
+    }
+
+    private static List<ColumnDefinition> listStoredColumns(DataFile file, List<ColumnDefinition> columns) {
+        return columns.stream()
+                .filter(column -> file.findStatistics(column.id()) != null)
+                .distinct()
+                .toList();
     }
 
     private static RowBatch addMissingColumns(

@@ -112,6 +112,11 @@ final class StoredFile implements DataFile, SegmentRows {
     }
 
     @Override
+    public boolean isPaged() {
+        return descriptor.getPaged();
+    }
+
+    @Override
     public long getSizeBytes() {
         return descriptor.getObject().getSizeBytes();
     }

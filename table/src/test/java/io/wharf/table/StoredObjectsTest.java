@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data files, checkpoints and the cache, as a second node sees them. */
 class StoredObjectsTest {
@@ -81,6 +83,33 @@ class StoredObjectsTest {
                             .sum())
                     .isEqualTo(reader.storage.getCacheSizeBytes());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void readsChosenRowsOfBothLayouts(boolean paged) {
+        SqlType keyType = paged ? SqlType.createNumeric(18, 0) : SqlType.createNumeric(30, 0);
+        TableDefinition table = TestDatabase.defineTable(TABLE_ID, "t", List.of(keyType));
+        writer.createTable(table);
+        RowBatch rows = RowBatch.of(
+                table.getColumnTypes(),
+                LongStream.range(0, 5000)
+                        .mapToObj(key -> List.of(BigDecimal.valueOf(key), -key))
+                        .toList());
+        writer.commitWorkspace(TestDatabase.insertRows(writer.beginTransaction(), rows));
+        DataFile file = getFirstFile(writer);
+        List<ColumnDefinition> columns =
+                List.of(table.columns().getLast(), new ColumnDefinition(7, "added", SqlType.TEXT, false));
+
+        RowBatch chosen = writer.storage.getFileCache().readRows(file, columns, new int[] {0, 2048, 2048, 4999});
+
+        assertThat(file.isPaged()).isEqualTo(paged);
+        assertThat(IntStream.range(0, chosen.rowCount()).mapToObj(chosen::getRow))
+                .containsExactly(
+                        Arrays.asList(0L, null),
+                        Arrays.asList(-2048L, null),
+                        Arrays.asList(-2048L, null),
+                        Arrays.asList(-4999L, null));
     }
 
     @Test

@@ -51,13 +51,7 @@ public abstract sealed class ColumnVector permits LongVector, DoubleVector, Byte
     /** Returns the values at the first {@code count} entries of {@code indexes}. A negative index yields NULL. */
     public final ColumnVector gather(int[] indexes, int count) {
         VectorBuilder builder = new VectorBuilder(type, count);
-        for (int index = 0; index < count; index++) {
-            if (indexes[index] < 0) {
-                builder.appendNull();
-            } else {
-                builder.appendFrom(this, indexes[index]);
-            }
-        }
+        builder.appendSelected(this, indexes, 0, count);
         return builder.build();
     }
 

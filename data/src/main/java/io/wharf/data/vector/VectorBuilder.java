@@ -138,6 +138,29 @@ public final class VectorBuilder {
         size += count;
     }
 
+    /** Appends the values of {@code source} at the entries {@code [start, end)} of {@code indexes}. A negative index yields NULL. */
+    public void appendSelected(ColumnVector source, int[] indexes, int start, int end) {
+        reserveValues(end - start);
+        int signBits = 0;
+        for (int entry = start; entry < end; entry++) {
+            signBits |= indexes[entry];
+        }
+        boolean mayHaveNulls = signBits < 0 || source.getNulls() != null;
+        if (!mayHaveNulls && source instanceof LongVector vector) {
+            copySelectedLongs(vector.getValues(), indexes, start, end);
+        } else if (!mayHaveNulls && source instanceof BytesVector vector) {
+            copySelectedBytes(vector, indexes, start, end);
+        } else {
+            for (int entry = start; entry < end; entry++) {
+                if (indexes[entry] < 0) {
+                    appendNull();
+                } else {
+                    appendFrom(source, indexes[entry]);
+                }
+            }
+        }
+    }
+
     public ColumnVector build() {
         return switch (vectorKind) {
             case LONG -> new LongVector(type, size, nulls, longs);
@@ -145,6 +168,31 @@ public final class VectorBuilder {
             case BYTES -> new BytesVector(type, size, nulls, offsets, bytes);
             case OBJECT -> new ObjectVector(type, size, nulls, objects);
         };
+    }
+
+    private void copySelectedLongs(long[] source, int[] indexes, int start, int end) {
+        long[] target = longs;
+        int shift = size - start;
+        for (int entry = start; entry < end; entry++) {
+            target[shift + entry] = source[indexes[entry]];
+        }
+        size += end - start;
+    }
+
+    private void copySelectedBytes(BytesVector source, int[] indexes, int start, int end) {
+        int[] sourceOffsets = source.getOffsets();
+        long byteCount = 0;
+        for (int entry = start; entry < end; entry++) {
+            byteCount += sourceOffsets[indexes[entry] + 1] - sourceOffsets[indexes[entry]];
+        }
+        reserveBytes(Math.toIntExact(byteCount));
+        int offset = offsets[size];
+        for (int entry = start; entry < end; entry++) {
+            int length = source.getLength(indexes[entry]);
+            System.arraycopy(source.getBytes(), sourceOffsets[indexes[entry]], bytes, offset, length);
+            offset += length;
+            offsets[++size] = offset;
+        }
     }
 
     private void copyByteRange(BytesVector source, int startIndex, int count) {

@@ -1,20 +1,26 @@
 package io.wharf.table.encoding;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Reads what {@link ByteWriter} wrote. */
-final class ByteReader {
+public final class ByteReader {
     private final ByteBuffer buffer;
+
+    /** Reads from the position of {@code buffer}, and advances it. */
+    public ByteReader(ByteBuffer buffer) {
+        this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
+    }
 
     /** Reads and checks the leading version byte. */
     ByteReader(ByteString bytes, String formatName, int supportedVersion) {
-        buffer = bytes.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        this(bytes.asReadOnlyByteBuffer());
         FormatVersions.checkVersion(formatName, readByte(), supportedVersion);
     }
 
-    ByteBuffer getBuffer() {
+    public ByteBuffer getBuffer() {
         return buffer;
     }
 
@@ -28,7 +34,7 @@ final class ByteReader {
         return bytes;
     }
 
-    long readVarint() {
+    public long readVarint() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             byte next = buffer.get();
@@ -39,12 +45,20 @@ final class ByteReader {
         }
     }
 
-    long readSignedVarint() {
+    public long readSignedVarint() {
         long zigzag = readVarint();
         return (zigzag >>> 1) ^ -(zigzag & 1);
     }
 
     int readCount() {
         return Math.toIntExact(readVarint());
+    }
+
+    /** Returns the offset of the first skipped byte. */
+    @CanIgnoreReturnValue
+    public int skipBytes(int byteCount) {
+        int offset = buffer.position();
+        buffer.position(offset + byteCount);
+        return offset;
     }
 }

@@ -6,17 +6,17 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** A growing little-endian output buffer. */
-final class ByteWriter {
+public final class ByteWriter {
     private static final int MAX_VARINT_BYTES = 10;
 
     private ByteBuffer buffer;
 
-    ByteWriter(int expectedSizeBytes) {
+    public ByteWriter(int expectedSizeBytes) {
         buffer = ByteBuffer.allocate(expectedSizeBytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Returns the buffer, with at least {@code byteCount} bytes remaining. It is valid until the next call. */
-    ByteBuffer reserveBytes(int byteCount) {
+    public ByteBuffer reserveBytes(int byteCount) {
         if (buffer.remaining() < byteCount) {
             int capacity = Math.max(Math.addExact(buffer.position(), byteCount), buffer.capacity() * 2);
             buffer =
@@ -25,11 +25,11 @@ final class ByteWriter {
         return buffer;
     }
 
-    void writeByte(int value) {
+    public void writeByte(int value) {
         reserveBytes(1).put((byte) value);
     }
 
-    void writeVarint(long value) {
+    public void writeVarint(long value) {
         ByteBuffer output = reserveBytes(MAX_VARINT_BYTES);
         long remainingBits = value;
         while ((remainingBits & ~0x7FL) != 0) {
@@ -39,12 +39,21 @@ final class ByteWriter {
         output.put((byte) remainingBits);
     }
 
-    void writeSignedVarint(long value) {
+    public void writeSignedVarint(long value) {
         writeVarint((value << 1) ^ (value >> 63));
     }
 
     /** Returns the written bytes without a copy. The writer must not be used afterwards. */
-    ByteString finishBytes() {
+    public ByteString finishBytes() {
         return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, buffer.position());
+    }
+
+    public int getSize() {
+        return buffer.position();
+    }
+
+    /** Returns a view of the written bytes. */
+    public ByteBuffer getContent() {
+        return buffer.duplicate().flip();
     }
 }

@@ -1,0 +1,70 @@
+package io.wharf.table.parquet;
+
+import io.wharf.table.encoding.ByteReader;
+import io.wharf.table.encoding.ByteWriter;
+import java.nio.ByteBuffer;
+
+/** Parquet's bit packing: values of one width, least significant bit first. Widths are at most 57, or exactly 64. */
+final class BitPacking {
+    /** {@link #unpackValue} may read this many bytes beyond the last value. */
+    static final int PADDING_BYTES = Long.BYTES;
+
+    private BitPacking() {}
+
+    static int computeWidth(long maximum) {
+        return Long.SIZE - Long.numberOfLeadingZeros(maximum);
+    }
+
+    static int computeByteCount(int valueCount, int width) {
+        return (int) Math.ceilDiv((long) valueCount * width, Byte.SIZE);
+    }
+
+    /** Writes the low {@code width} bits of the values in {@code [start, end)}, and then zeros up to {@code slotCount} values. */
+    static void packValues(long[] values, int start, int end, int width, int slotCount, ByteWriter writer) {
+        int byteCount = computeByteCount(slotCount, width);
+        ByteBuffer output = writer.reserveBytes(byteCount + PADDING_BYTES);
+        int offset = output.position();
+        int endOffset = offset + byteCount;
+        long mask = computeMask(width);
+        long word = 0;
+        int bitCount = 0;
+        for (int index = start; index < end; index++) {
+            long value = values[index] & mask;
+            word |= value << bitCount;
+            bitCount += width;
+            if (bitCount >= Long.SIZE) {
+                output.putLong(offset, word);
+                offset += Long.BYTES;
+                bitCount -= Long.SIZE;
+                word = value >>> 1 >>> (width - bitCount - 1);
+            }
+        }
+        for (; offset < endOffset; offset += Long.BYTES) {
+            output.putLong(offset, word);
+            word = 0;
+        }
+        output.position(endOffset);
+    }
+
+    /** Returns value number {@code index} of those that begin at byte {@code offset}. */
+    static long unpackValue(ByteBuffer input, int offset, int index, int width) {
+        int bitOffset = index * width;
+        return input.getLong(offset + (bitOffset >>> 3)) >>> (bitOffset & 7) & computeMask(width);
+    }
+
+    /** Writes the values as a single bit-packed run of the RLE hybrid encoding, which allows random access. */
+    static void writeRun(long[] values, int start, int end, int width, ByteWriter writer) {
+        int groupCount = Math.ceilDiv(end - start, Byte.SIZE);
+        writer.writeVarint((long) groupCount << 1 | 1);
+        packValues(values, start, end, width, groupCount * Byte.SIZE, writer);
+    }
+
+    /** Skips a run of {@link #writeRun}, and returns the offset of its first value. */
+    static int skipRun(ByteReader reader, int width) {
+        return reader.skipBytes((int) (reader.readVarint() >>> 1) * width);
+    }
+
+    private static long computeMask(int width) {
+        return width == Long.SIZE ? -1 : (1L << width) - 1;
+    }
+}

@@ -1,0 +1,183 @@
+package io.wharf.table.parquet;
+
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DoubleVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.table.encoding.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one column of one row group as uncompressed pages, in the smallest encoding that suits its values. */
+final class ChunkEncoder {
+    /** The header lacks the sizes. */
+    record Page(PageHeader header, ByteWriter content) {}
+
+    /** Dictionary indexes allow random access and differences do not, so the latter must save this many bits a value. */
+    private static final int MIN_DELTA_SAVED_BITS = 2;
+
+    private static final int PAGE_HEADROOM_BYTES = 1024;
+
+    private final ColumnVector column;
+    private final boolean optional;
+    private final Type type;
+
+    /** The non-NULL values, in physical form. */
+    private final ColumnVector values;
+
+    private final ColumnVector bounds;
+    private final @Nullable Dictionary dictionary;
+    private final Encoding encoding;
+
+    /** If {@code optional}, the pages have definition levels. */
+    ChunkEncoder(ColumnVector column, boolean optional) {
+        this.column = column;
+        this.optional = optional;
+        type = ParquetTypes.getPhysicalType(column.getType());
+        ColumnVector nonNullValues = removeNulls(column);
+        values = ParquetTypes.convertToPhysical(nonNullValues);
+        Dictionary candidate = type == Type.BOOLEAN ? null : Dictionary.buildDictionary(values);
+        bounds = ColumnBounds.findBounds(candidate == null ? nonNullValues : candidate.gatherEntries(nonNullValues));
+        encoding = chooseEncoding(candidate);
+        dictionary = encoding == Encoding.RLE_DICTIONARY ? candidate : null;
+    }
+
+    /** Returns the result of {@link ColumnBounds#findBounds}. */
+    ColumnVector getBounds() {
+        return bounds;
+    }
+
+    Encoding getEncoding() {
+        return encoding;
+    }
+
+    /** Floats get no bounds, because readers disagree on how NaN compares with them. */
+    Statistics describeValues() {
+        Statistics statistics = new Statistics().setNull_count(column.size() - values.size());
+        ColumnVector storedBounds = ColumnBounds.removeLongStrings(bounds);
+        if (!(bounds instanceof DoubleVector) && !storedBounds.isNull(0) && !storedBounds.isNull(1)) {
+            statistics
+                    .setMin_value(encodeBound(0))
+                    .setMax_value(encodeBound(1))
+                    .setIs_min_value_exact(true)
+                    .setIs_max_value_exact(true);
+        }
+        return statistics;
+    }
+
+    /** Returns the dictionary page if there is one, and then the data pages. */
+    List<Page> encodePages() {
+        List<Page> pages = new ArrayList<>();
+        if (dictionary != null) {
+            ColumnVector entries = dictionary.gatherEntries(values);
+            ByteWriter content = new ByteWriter((int) entries.getSizeBytes() + PAGE_HEADROOM_BYTES);
+            PlainEncoding.encodeValues(type, entries, 0, entries.size(), content);
+            pages.add(new Page(
+                    new PageHeader()
+                            .setType(PageType.DICTIONARY_PAGE)
+                            .setDictionary_page_header(new DictionaryPageHeader(entries.size(), Encoding.PLAIN)),
+                    content));
+        }
+        int valueStart = 0;
+        for (int start = 0; start < column.size(); start += ParquetWriter.PAGE_ROW_COUNT) {
+            int rowCount = Math.min(ParquetWriter.PAGE_ROW_COUNT, column.size() - start);
+            ByteWriter content = new ByteWriter(PAGE_HEADROOM_BYTES
+                    + (start == 0 ? 0 : pages.getLast().content.getSize()));
+            int valueCount = optional ? encodeLevels(start, rowCount, content) : rowCount;
+            encodeValues(valueStart, valueStart + valueCount, content);
+            valueStart += valueCount;
+            pages.add(new Page(
+                    new PageHeader()
+                            .setType(PageType.DATA_PAGE)
+                            .setData_page_header(new DataPageHeader(rowCount, encoding, Encoding.RLE, Encoding.RLE)),
+                    content));
+        }
+        return pages;
+    }
+
+    private static ColumnVector removeNulls(ColumnVector column) {
+        boolean[] nulls = column.getNulls();
+        if (nulls == null) {
+            return column;
+        }
+        int[] indexes = new int[column.size()];
+        int count = 0;
+        for (int index = 0; index < indexes.length; index++) {
+            indexes[count] = index;
+            count += nulls[index] ? 0 : 1;
+        }
+        return count == column.size() ? column : column.gather(indexes, count);
+    }
+
+    private Encoding chooseEncoding(@Nullable Dictionary candidate) {
+        if (values.size() > 0 && (type == Type.INT32 || type == Type.INT64)) {
+            int width = ParquetTypes.getWidth(type);
+            double otherWidth = candidate == null
+                    ? width
+                    : candidate.getWidth() + (double) width * candidate.getEntryCount() / values.size();
+            long[] boundValues = ((LongVector) bounds).getValues();
+            if (DeltaEncoding.canEncode(boundValues[0], boundValues[1], width)
+                    && DeltaEncoding.estimateWidth(((LongVector) values).getValues(), values.size())
+                                    + MIN_DELTA_SAVED_BITS
+                            <= otherWidth) {
+                return Encoding.DELTA_BINARY_PACKED;
+            }
+        }
+        if (candidate != null) {
+            return Encoding.RLE_DICTIONARY;
+        }
+        return type == Type.BYTE_ARRAY ? Encoding.DELTA_LENGTH_BYTE_ARRAY : Encoding.PLAIN;
+    }
+
+    /** Returns the number of non-NULL values. */
+    private int encodeLevels(int start, int rowCount, ByteWriter content) {
+        long[] levels = new long[rowCount];
+        int valueCount = 0;
+        for (int index = 0; index < rowCount; index++) {
+            levels[index] = column.isNull(start + index) ? 0 : 1;
+            valueCount += (int) levels[index];
+        }
+        content.reserveBytes(Integer.BYTES).putInt(0);
+        BitPacking.writeRun(levels, 0, rowCount, 1, content);
+        content.reserveBytes(0).putInt(0, content.getSize() - Integer.BYTES);
+        return valueCount;
+    }
+
+    private void encodeValues(int start, int end, ByteWriter content) {
+        switch (encoding) {
+            case RLE_DICTIONARY -> Objects.requireNonNull(dictionary).encodeValues(start, end, content);
+            case DELTA_BINARY_PACKED ->
+                DeltaEncoding.encodeValues(((LongVector) values).getValues(), start, end, content);
+            case DELTA_LENGTH_BYTE_ARRAY -> encodeStrings((BytesVector) values, start, end, content);
+            default -> PlainEncoding.encodeValues(type, values, start, end, content);
+        }
+    }
+
+    private static void encodeStrings(BytesVector strings, int start, int end, ByteWriter content) {
+        long[] lengths = new long[end - start];
+        for (int index = 0; index < lengths.length; index++) {
+            lengths[index] = strings.getLength(start + index);
+        }
+        DeltaEncoding.encodeValues(lengths, 0, lengths.length, content);
+        int[] offsets = strings.getOffsets();
+        content.reserveBytes(offsets[end] - offsets[start])
+                .put(strings.getBytes(), offsets[start], offsets[end] - offsets[start]);
+    }
+
+    private byte[] encodeBound(int index) {
+        ByteWriter writer = new ByteWriter(ParquetTypes.UUID_BYTES);
+        PlainEncoding.encodeValues(type, bounds, index, index + 1, writer);
+        return writer.finishBytes()
+                .substring(type == Type.BYTE_ARRAY ? Integer.BYTES : 0)
+                .toByteArray();
+    }
+}

@@ -1,0 +1,120 @@
+package io.wharf.table.parquet;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.table.encoding.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The distinct values of a column chunk, and for each value of the chunk its index among them. */
+final class Dictionary {
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
+    private static final int MIN_VALUES_PER_ENTRY = 8;
+    private static final int SLOTS_PER_ENTRY = 4;
+
+    /** Each holds an entry's number plus 1, or 0. */
+    private final int[] slots;
+
+    /** For each entry: its value, or the hash of its string. */
+    private final long[] codes;
+
+    /** For each entry: the index of its first occurrence. */
+    private final int[] firstIndexes;
+
+    private final long[] entryNumbers;
+    private int entryCount;
+
+    private Dictionary(int valueCount) {
+        int maxEntryCount = valueCount / MIN_VALUES_PER_ENTRY;
+        slots = new int[HashCommon.nextPowerOfTwo(SLOTS_PER_ENTRY * maxEntryCount)];
+        codes = new long[maxEntryCount];
+        firstIndexes = new int[maxEntryCount];
+        entryNumbers = new long[valueCount];
+    }
+
+    /** Returns null if too many of {@code values}, a LONG or BYTES vector without NULLs, are distinct. */
+    static @Nullable Dictionary buildDictionary(ColumnVector values) {
+        if (values.size() < MIN_VALUES_PER_ENTRY) {
+            return null;
+        }
+        Dictionary dictionary = new Dictionary(values.size());
+        boolean fits = values instanceof LongVector longs
+                ? dictionary.addLongs(longs.getValues())
+                : dictionary.addStrings((BytesVector) values);
+        return fits ? dictionary : null;
+    }
+
+    /** Returns the entries, from a vector with the same order and duplicates as the one that built this dictionary. */
+    ColumnVector gatherEntries(ColumnVector values) {
+        return values.gather(firstIndexes, entryCount);
+    }
+
+    int getEntryCount() {
+        return entryCount;
+    }
+
+    int getWidth() {
+        return Math.max(1, BitPacking.computeWidth(entryCount - 1));
+    }
+
+    /** Writes the values in {@code [start, end)} in the RLE_DICTIONARY encoding. */
+    void encodeValues(int start, int end, ByteWriter writer) {
+        writer.writeByte(getWidth());
+        BitPacking.writeRun(entryNumbers, start, end, getWidth(), writer);
+    }
+
+    private boolean addLongs(long[] values) {
+        int slotMask = slots.length - 1;
+        for (int index = 0; index < entryNumbers.length; index++) {
+            long code = values[index];
+            int slot = (int) HashCommon.mix(code) & slotMask;
+            while (slots[slot] != 0 && codes[slots[slot] - 1] != code) {
+                slot = (slot + 1) & slotMask;
+            }
+            if (slots[slot] == 0 && !addEntry(slot, code, index)) {
+                return false;
+            }
+            entryNumbers[index] = slots[slot] - 1L;
+        }
+        return true;
+    }
+
+    private boolean addStrings(BytesVector values) {
+        int slotMask = slots.length - 1;
+        byte[] bytes = values.getBytes();
+        int[] offsets = values.getOffsets();
+        for (int index = 0; index < entryNumbers.length; index++) {
+            long code = HASHER.hashBytesToLong(bytes, offsets[index], values.getLength(index));
+            int slot = (int) code & slotMask;
+            while (slots[slot] != 0
+                    && !(codes[slots[slot] - 1] == code
+                            && areEqual(bytes, offsets, index, firstIndexes[slots[slot] - 1]))) {
+                slot = (slot + 1) & slotMask;
+            }
+            if (slots[slot] == 0 && !addEntry(slot, code, index)) {
+                return false;
+            }
+            entryNumbers[index] = slots[slot] - 1L;
+        }
+        return true;
+    }
+
+    private static boolean areEqual(byte[] bytes, int[] offsets, int left, int right) {
+        return Arrays.equals(bytes, offsets[left], offsets[left + 1], bytes, offsets[right], offsets[right + 1]);
+    }
+
+    /** Returns false if the dictionary is full. */
+    private boolean addEntry(int slot, long code, int index) {
+        if (entryCount == codes.length) {
+            return false;
+        }
+        codes[entryCount] = code;
+        firstIndexes[entryCount] = index;
+        slots[slot] = ++entryCount;
+        return true;
+    }
+}

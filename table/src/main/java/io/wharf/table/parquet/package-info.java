@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.table.parquet;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,202 @@
+package io.wharf.table.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.duckdb.DuckDbConnection;
+import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.duckdb.ParquetFiles;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Every type in every encoding, read back by {@link ParquetReader} and by DuckDB. */
+class PagedLayoutTest {
+    private static final int PAGE = ParquetWriter.PAGE_ROW_COUNT;
+
+    /** Functions from a row number to a value's seed, or to null, which lead the writer to each of its encodings. */
+    private static final List<LongFunction<@Nullable Long>> DISTRIBUTIONS = List.of(
+            row -> 7L,
+            row -> row,
+            row -> 1_000_000 - 3 * row - row / 300,
+            HashCommon::mix,
+            row -> HashCommon.mix(row) >>> 44,
+            row -> HashCommon.mix(row) >> 9,
+            row -> HashCommon.mix(HashCommon.mix(row) & 127),
+            row -> (row & 1) == 0 ? Long.MAX_VALUE : Long.MIN_VALUE + row % 3,
+            row -> null,
+            row -> row % 3 == 0 ? null : HashCommon.mix(row),
+            row -> row < PAGE + 1 ? null : row,
+            row -> row / PAGE == 1 || row % 64 == 63 ? null : HashCommon.mix(row) & 15);
+
+    @TempDir
+    static Path directory;
+
+    private static DuckDbInstance duckDb;
+
+    @BeforeAll
+    static void openDuckDb() {
+        duckDb = DuckDbInstance.open(
+                new DuckDbSettings(1, 1L << 30, directory.resolve("spill"), List.of(directory), false));
+    }
+
+    @AfterAll
+    static void closeDuckDb() {
+        duckDb.close();
+    }
+
+    static Stream<Arguments> listFiles() {
+        Stream<SqlType> types = Stream.of(
+                SqlType.BOOLEAN,
+                SqlType.SMALLINT,
+                SqlType.INTEGER,
+                SqlType.BIGINT,
+                SqlType.OID,
+                SqlType.REAL,
+                SqlType.DOUBLE,
+                SqlType.createNumeric(4, 2),
+                SqlType.createNumeric(9, 0),
+                SqlType.createNumeric(18, 3),
+                SqlType.DATE,
+                SqlType.TIME,
+                SqlType.TIMESTAMP,
+                SqlType.TIMESTAMPTZ,
+                SqlType.TEXT,
+                SqlType.JSON,
+                SqlType.BYTEA,
+                SqlType.UUID);
+        return Stream.concat(
+                types.flatMap(type -> Stream.of(Arguments.of(type, 1), Arguments.of(type, 2 * PAGE + 258))),
+                Stream.of(Arguments.of(SqlType.INTEGER, 7 * PAGE + 1), Arguments.of(SqlType.TEXT, 7 * PAGE)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFiles")
+    void bothReadersReturnTheWrittenValues(SqlType type, int rowCount) throws IOException {
+        List<String> names = IntStream.range(0, DISTRIBUTIONS.size())
+                .mapToObj(index -> "c" + index)
+                .toList();
+        List<SqlType> types = Collections.nCopies(names.size(), type);
+        RowBatch rows = new RowBatch(
+                DISTRIBUTIONS.stream()
+                        .map(distribution -> createColumn(type, rowCount, distribution))
+                        .toList(),
+                rowCount);
+        Path file = directory.resolve(UUID.randomUUID().toString());
+        ParquetWriter.writeFile(
+                file,
+                names,
+                types,
+                List.of(
+                        selectRows(rows, Indexes.createRange(0, rowCount / 3)),
+                        selectRows(rows, Indexes.createRange(rowCount / 3, rowCount))));
+
+        RowBatch scanned = RowBatch.concatenate(
+                types, new ParquetFiles(duckDb).readColumns(file, names, types).readAllBatches());
+        int[] sample = new Random(1).ints(300, 0, rowCount).sorted().toArray();
+        try (ParquetReader reader = new ParquetReader(file)) {
+            for (int index = 0; index < names.size(); index++) {
+                ColumnVector expected = rows.getColumn(index);
+                assertSameValues(scanned.getColumn(index), expected);
+                assertSameValues(reader.readColumn(names.get(index), type, Indexes.createRange(0, rowCount)), expected);
+                assertSameValues(
+                        reader.readColumn(names.get(index), type, sample), expected.gather(sample, sample.length));
+                assertFilterFindsBounds(file, names.get(index), expected);
+            }
+        }
+        Files.delete(file);
+    }
+
+    /** DuckDB skips row groups by their statistics, so wrong ones would lose these rows. */
+    private static void assertFilterFindsBounds(Path file, String name, ColumnVector column) {
+        try (DuckDbConnection connection = duckDb.connect()) {
+            String scan = "read_parquet(" + DuckDbTypes.quoteString(file.toString()) + ")";
+            String boundsSql = "SELECT CAST(min(v) AS VARCHAR), CAST(max(v) AS VARCHAR) FROM (SELECT [" + name
+                    + "][1] AS v FROM " + scan + ")";
+            for (Object bound : queryRow(connection, boundsSql, List.of(SqlType.TEXT, SqlType.TEXT))) {
+                if (bound != null) {
+                    String sql = "SELECT count(*) > 0 FROM %s WHERE %s = CAST(%s AS %s)"
+                            .formatted(
+                                    scan,
+                                    name,
+                                    DuckDbTypes.quoteString((String) bound),
+                                    DuckDbTypes.formatType(column.getType()));
+                    assertThat(queryRow(connection, sql, List.of(SqlType.BOOLEAN)))
+                            .as(sql)
+                            .containsExactly(true);
+                }
+            }
+        }
+    }
+
+    private static List<@Nullable Object> queryRow(DuckDbConnection connection, String sql, List<SqlType> types) {
+        return connection.query(sql, types).readAllBatches().getFirst().getRow(0);
+    }
+
+    private static RowBatch selectRows(RowBatch rows, int[] indexes) {
+        return rows.gather(indexes, indexes.length);
+    }
+
+    private static void assertSameValues(ColumnVector actual, ColumnVector expected) {
+        assertThat(actual.getType()).isEqualTo(expected.getType());
+        assertThat(actual.size()).isEqualTo(expected.size());
+        assertThat(IntStream.range(0, expected.size())
+                        .filter(index -> !Objects.deepEquals(actual.getValue(index), expected.getValue(index)))
+                        .findFirst())
+                .as("the first index with another value")
+                .isEmpty();
+    }
+
+    private static ColumnVector createColumn(SqlType type, int rowCount, LongFunction<@Nullable Long> distribution) {
+        VectorBuilder builder = new VectorBuilder(type, rowCount);
+        for (long row = 0; row < rowCount; row++) {
+            Long seed = distribution.apply(row);
+            builder.appendValue(seed == null ? null : createValue(type, seed));
+        }
+        return builder.build();
+    }
+
+    private static Object createValue(SqlType type, long seed) {
+        return switch (type.kind()) {
+            case BOOLEAN -> (seed & 1) == 1;
+            case SMALLINT -> (long) (short) seed;
+            case INTEGER -> (long) (int) seed;
+            case OID -> Integer.toUnsignedLong((int) seed);
+            case REAL -> seed % 5 == 0 ? Double.NaN : (double) (float) (1.0 / seed);
+            case DOUBLE -> seed % 7 == 0 ? -0.0 : seed % 11 == 0 ? Double.NaN : seed / 3.0;
+            case NUMERIC -> BigDecimal.valueOf(seed % Math.powExact(10L, type.precision()), type.scale());
+            case DATE -> seed == Long.MAX_VALUE ? Integer.MAX_VALUE : seed % 700_000;
+            case TIME -> Math.floorMod(seed, 86_400_000_000L);
+            case TIMESTAMP, TIMESTAMPTZ -> seed == Long.MAX_VALUE ? seed : seed % (1L << 55);
+            case UUID -> new UUID(seed, ~seed);
+            case BYTEA -> BigInteger.valueOf(seed).toByteArray();
+            case TEXT, JSON ->
+                seed % 9 == 0 ? "" : (seed % 2 == 0 ? "größe " : "x").repeat(seed % 1001 == 1 ? 200 : 1) + seed;
+            default -> seed;
+        };
+    }
+}
