@@ -2,6 +2,7 @@ package io.wharf.bench;
 
 import io.wharf.bench.faults.FaultsCommand;
 import io.wharf.bench.mixed.MixedCommand;
+import io.wharf.bench.mixed.ReadsCommand;
 import io.wharf.bench.overload.OverloadCommand;
 import io.wharf.bench.tpch.TpchCommand;
 import io.wharf.bench.writes.CommitsCommand;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         subcommands = {
             MixedCommand.class,
+            ReadsCommand.class,
             MergeCommand.class,
             CommitsCommand.class,
             CopyCommand.class,

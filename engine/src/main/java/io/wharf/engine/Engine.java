@@ -22,6 +22,7 @@ import io.wharf.engine.statement.StatementCache;
 import io.wharf.engine.transaction.SessionDatabase;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.WriteSplitter;
 import io.wharf.store.StoreUnavailableException;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,12 @@ public final class Engine implements SqlService, AutoCloseable {
     private final NodeServices services;
     private final WriteCombiners combiners = new WriteCombiners();
 
-    public Engine(Catalog catalog, CommitService commitService, QueryExecutor executor, EngineOptions options) {
+    public Engine(
+            Catalog catalog,
+            CommitService commitService,
+            QueryExecutor executor,
+            WriteSplitter writeSplitter,
+            EngineOptions options) {
         timer = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name("statement-timer").daemon().factory());
         timer.setRemoveOnCancelPolicy(true);
@@ -46,6 +52,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 catalog,
                 commitService,
                 executor,
+                writeSplitter,
                 new StatementCache(executor),
                 new WriteAdmission(options.writeLimits()),
                 new SessionMemory(options.sessionLimits()),

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -44,9 +45,14 @@ abstract class EngineTestBase {
         return SessionMemory.Limits.createDefault();
     }
 
+    @Nullable
+    TestWriteGroup getWriteGroup() {
+        return null;
+    }
+
     @BeforeAll
     void startCluster(@TempDir Path directory) {
-        cluster = new TestCluster(directory, getWriteLimits(), getSessionLimits());
+        cluster = new TestCluster(directory, getWriteLimits(), getSessionLimits(), getWriteGroup());
     }
 
     @AfterAll

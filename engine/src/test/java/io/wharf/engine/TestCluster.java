@@ -13,6 +13,7 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
+import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.LocalExecutor;
@@ -28,6 +29,8 @@ import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Two compute nodes in this process on one in-memory store. Node 0, of group ingest, owns the databases. */
 final class TestCluster implements AutoCloseable {
@@ -49,11 +52,18 @@ final class TestCluster implements AutoCloseable {
         }
     });
     private final Catalog catalog = new Catalog(store);
+    private final @Nullable TestWriteGroup group;
     private final Closer closer = Closer.create();
     private final List<CommitService> commitServices = new ArrayList<>();
     private final List<Engine> engines = new ArrayList<>();
 
-    TestCluster(Path directory, WriteLimits writeLimits, SessionMemory.Limits sessionLimits) {
+    /** With {@code group}, node 1 divides its writes among that group's workers, and files are small. */
+    TestCluster(
+            Path directory,
+            WriteLimits writeLimits,
+            SessionMemory.Limits sessionLimits,
+            @Nullable TestWriteGroup group) {
+        this.group = group;
         catalog.putRole(new Role(ADMIN_NAME, true, ScramVerifier.createFromPassword("password")));
         GROUP_NAMES.forEach(
                 groupName -> startNode(directory.resolve(groupName), groupName, writeLimits, sessionLimits));
@@ -87,8 +97,12 @@ final class TestCluster implements AutoCloseable {
         DuckDbInstance duckDb = DuckDbInstance.open(
                 new DuckDbSettings(1, MEMORY_BYTES, directory.resolve("writer-spill"), List.of(fileDirectory), false));
         closer.register(duckDb::close);
-        TableStorage storage =
-                new TableStorage(store, duckDb, TableStorage.Options.createDefault(fileDirectory, MEMORY_BYTES));
+        TableStorage storage = new TableStorage(
+                store,
+                duckDb,
+                group == null
+                        ? TableStorage.Options.createDefault(fileDirectory, MEMORY_BYTES)
+                        : TestWriteGroup.createOptions(fileDirectory));
         closer.register(storage::close);
         RpcTransport transport = new RpcTransport(nodeId, 1, "secret");
         closer.register(transport::close);
@@ -105,8 +119,15 @@ final class TestCluster implements AutoCloseable {
                 storage.getFileCache(),
                 ColumnCache.Settings.createDefault(fileDirectory.resolve("columns"), MEMORY_BYTES));
         closer.register(executor::close);
+        WriteSplitter splitter = group == null || engines.isEmpty()
+                ? (_, _) -> Optional.empty()
+                : group.startWorkers(general, storage, transport);
         Engine engine = new Engine(
-                catalog, commitService, executor, new EngineOptions(nodeId, groupName, writeLimits, sessionLimits));
+                catalog,
+                commitService,
+                executor,
+                splitter,
+                new EngineOptions(nodeId, groupName, writeLimits, sessionLimits));
         closer.register(engine::close);
         commitServices.add(commitService);
         engines.add(engine);

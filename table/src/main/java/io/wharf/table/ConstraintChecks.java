@@ -55,6 +55,16 @@ final class ConstraintChecks {
         }
     }
 
+    /** Throws 23505, or 21000 if {@code policy} says so, if a row of {@code newFiles} has the key of another live row. */
+    static void checkNewKeys(
+            TableStorage storage, TableState table, List<TableSegment> newFiles, TableWriter.RepeatedKeyPolicy policy) {
+        findDuplicateKey(storage, table, newFiles).ifPresent(duplicate -> {
+            throw duplicate.bothUnchecked() && policy == TableWriter.RepeatedKeyPolicy.CARDINALITY_VIOLATION
+                    ? TableErrors.createCardinalityViolation()
+                    : TableErrors.createUniqueViolation(table, duplicate.address());
+        });
+    }
+
     /** Searches for a live row of {@code unchecked}, segments of {@code table}, whose key another live row has. */
     static Optional<Duplicate> findDuplicateKey(TableStorage storage, TableState table, List<TableSegment> unchecked) {
         KeyRange range = unchecked.stream()

@@ -99,9 +99,7 @@ final class DataFileWriter implements AutoCloseable {
 
     /** Writes the buffered rows too, and returns all files in order once they are uploaded. */
     List<DataFileDescriptor> finishFiles() {
-        if (bufferedRowCount > 0) {
-            endFile();
-        }
+        endFile();
         return files.stream().map(WorkerPool::awaitResult).toList();
     }
 
@@ -112,7 +110,11 @@ final class DataFileWriter implements AutoCloseable {
         takeBufferedBatches();
     }
 
-    private void endFile() {
+    /** Ends the current file, unless it has no rows. */
+    void endFile() {
+        if (bufferedRowCount == 0) {
+            return;
+        }
         files.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(WorkerPool::awaitResult);
         Runnable releaseBuffer = storage.reserveWriteBuffer(bufferedBytes);
         List<RowBatch> batches = takeBufferedBatches();

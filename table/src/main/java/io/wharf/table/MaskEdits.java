@@ -27,6 +27,19 @@ final class MaskEdits {
         return edit.editor.setPosition((int) (address - edit.firstAddress));
     }
 
+    /** Returns false as soon as one of the rows was deleted already. */
+    boolean deleteRows(RowIdSet addresses) {
+        for (int slot = 0; slot < addresses.getSlotCount(); slot++) {
+            long firstAddress = addresses.getWordIndex(slot) * Long.SIZE;
+            for (long bits = addresses.getWord(slot); bits != 0; bits &= bits - 1) {
+                if (!deleteRow(firstAddress + Long.numberOfTrailingZeros(bits))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     void restoreRow(long address) {
         SegmentEdit edit = findEdit(address);
         edit.editor.clearPosition((int) (address - edit.firstAddress));
@@ -55,6 +68,19 @@ final class MaskEdits {
             }
         }
         return ids.build();
+    }
+
+    /** Returns the addresses of the rows that {@code masked} deletes and {@code unmasked}, with the same rows, has. */
+    static RowIdSet findDeletedAddresses(TableState masked, TableState unmasked) {
+        RowIdSet.Builder addresses = new RowIdSet.Builder();
+        for (TableSegment segment : masked.getTree().subtractTree(unmasked.getTree())) {
+            long firstAddress = segment.getFirstRowId();
+            for (int position : segment.getMask()
+                    .subtractMask(unmasked.getSegmentOfAddress(firstAddress).getMask())) {
+                addresses.addId(firstAddress + position);
+            }
+        }
+        return addresses.build();
     }
 
     private SegmentEdit findEdit(long address) {

@@ -4,13 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableSubset;
 import java.util.List;
 
 /**
  * Builds snapshots from chosen segments of another snapshot, on the same node or on another. Such a snapshot serves only
- * scans: it has no catalog and no keys. Its files stay readable for as long as the original is pinned.
+ * scans: it has no catalog. Its files stay readable for as long as the original is pinned.
  */
 public final class TableSubsets {
     private TableSubsets() {}
@@ -25,18 +26,27 @@ public final class TableSubsets {
         return state.withTable(state.getTableState(tableId).withTree(tree));
     }
 
-    /** Encodes file descriptors, deletion masks and in-memory rows. Row addresses are preserved. */
+    /** Encodes file descriptors, deletion masks and in-memory rows. Row addresses are preserved, but row ids are not. */
     public static ByteString encodeSubset(TableDefinition table, List<Segment> segments) {
         // Without a primary key, the receiver builds no key index for the in-memory rows.
+        boolean hasMemoryRows = segments.stream().anyMatch(segment -> segment.data() instanceof MemoryRows);
         TableSubset.Builder subset = TableSubset.newBuilder()
-                .setDefinition(DefinitionEncoding.encodeRelation(new TableDefinition(
-                        table.id(),
-                        table.schemaName(),
-                        table.name(),
-                        table.columns(),
-                        List.of(),
-                        table.nextColumnId())));
-        segments.forEach(segment -> subset.addSegments(Checkpoint.encodeSegment(table, unwrapSegment(segment))));
+                .setDefinition(DefinitionEncoding.encodeRelation(
+                        hasMemoryRows
+                                ? new TableDefinition(
+                                        table.id(),
+                                        table.schemaName(),
+                                        table.name(),
+                                        table.columns(),
+                                        List.of(),
+                                        table.nextColumnId())
+                                : table));
+        for (Segment segment : segments) {
+            RowIdSet addresses = RowIdSet.createRange(
+                    segment.data().getFirstRowId(), segment.data().getRowCount());
+            subset.addSegments(Checkpoint.encodeSegment(table, unwrapSegment(segment)).toBuilder()
+                    .setRowIds(addresses.encodeSet()));
+        }
         return subset.build().toByteString();
     }
 
@@ -44,16 +54,20 @@ public final class TableSubsets {
             throws InvalidProtocolBufferException {
         DatabaseState state = DatabaseState.createEmpty(storage, "");
         for (ByteString bytes : subsets) {
-            TableSubset subset = TableSubset.parseFrom(bytes);
-            TableState table =
-                    TableState.createEmpty((TableDefinition) DefinitionEncoding.decodeRelation(subset.getDefinition()));
-            SegmentTree tree = SegmentTree.EMPTY;
-            for (SegmentRecord segment : subset.getSegmentsList()) {
-                tree = tree.putSegment(Checkpoint.decodeSegment(storage, table, segment));
-            }
-            state = state.withTable(table.withTree(tree));
+            state = state.withTable(decodeTable(storage, bytes));
         }
         return state;
+    }
+
+    static TableState decodeTable(TableStorage storage, ByteString bytes) throws InvalidProtocolBufferException {
+        TableSubset subset = TableSubset.parseFrom(bytes);
+        TableState table =
+                TableState.createEmpty((TableDefinition) DefinitionEncoding.decodeRelation(subset.getDefinition()));
+        SegmentTree tree = SegmentTree.EMPTY;
+        for (SegmentRecord segment : subset.getSegmentsList()) {
+            tree = tree.putSegment(Checkpoint.decodeSegment(storage, table, segment));
+        }
+        return table.withTree(tree);
     }
 
     private static TableSegment unwrapSegment(Segment segment) {

@@ -1,12 +1,13 @@
 package io.wharf.table;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.WrittenPart;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * The changes of one statement to one table. One thread uses it. Keys are checked at the end of the statement, after all
@@ -106,6 +107,21 @@ public final class TableWriter implements AutoCloseable {
         return workspace.withWrite(table, MaskEdits.findDeletedIds(masked, original));
     }
 
+    /** Ends the current file, so that later rows go to the next one. */
+    public void endFile() {
+        fileWriter.endFile();
+    }
+
+    /** Uploads all rows, and returns the changes for {@link PartAssembler#addPart}. It does not check the keys. */
+    public ByteString finishPart() {
+        return WrittenPart.newBuilder()
+                .addAllFiles(fileWriter.finishFiles())
+                .setDeletedAddresses(MaskEdits.findDeletedAddresses(deletes.buildTable(), original)
+                        .encodeSet())
+                .build()
+                .toByteString();
+    }
+
     /** Abandons the write if it is not finished. */
     @Override
     public void close() {
@@ -168,13 +184,11 @@ public final class TableWriter implements AutoCloseable {
     }
 
     private void checkFileKeys(TableState table) {
-        List<TableSegment> newFiles =
-                table.getTree().listSegments(original.getCounters().nextStagedId(), RowIdSpace.STAGED.endId);
-        ConstraintChecks.findDuplicateKey(storage, table, newFiles).ifPresent(duplicate -> {
-            throw duplicate.bothUnchecked() && policy == RepeatedKeyPolicy.CARDINALITY_VIOLATION
-                    ? TableErrors.createCardinalityViolation()
-                    : TableErrors.createUniqueViolation(table, duplicate.address());
-        });
+        ConstraintChecks.checkNewKeys(
+                storage,
+                table,
+                table.getTree().listSegments(original.getCounters().nextStagedId(), RowIdSpace.STAGED.endId),
+                policy);
     }
 
     private TableState stageFiles(TableState table) {

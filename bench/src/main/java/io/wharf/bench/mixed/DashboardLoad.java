@@ -38,9 +38,10 @@ public final class DashboardLoad {
     private final Histogram stalenessMicros = new ConcurrentHistogram(2);
     private final AtomicLong requestCount = new AtomicLong();
 
-    public DashboardLoad(Run run, String database, TableModel model, HotKeys hotKeys, int connectionCount) {
+    public DashboardLoad(
+            Run run, String database, TableModel model, HotKeys hotKeys, int connectionCount, int reachedRowCount) {
         this.run = run;
-        this.queries = new DashboardQueries(model, hotKeys);
+        this.queries = new DashboardQueries(model, hotKeys, reachedRowCount);
         this.checker = new AnswerChecker(model);
         this.clients = Client.connectClients(run.target(), Group.DASHBOARDS, database, connectionCount);
         this.recorder = run.createRecorder(Group.DASHBOARDS.getName());

@@ -48,21 +48,24 @@ final class DashboardQueries {
 
     private final TableModel model;
     private final HotKeys hotKeys;
+    private final int firstPosition;
     private final List<Template> templates;
     private final List<Template> weightedTemplates;
 
-    DashboardQueries(TableModel model, HotKeys hotKeys) {
+    /** Lookups and past windows reach {@code reachedRowCount} rows into the history. */
+    DashboardQueries(TableModel model, HotKeys hotKeys, int reachedRowCount) {
+        this.firstPosition = Math.max(0, model.getDataset().getHistoryEnd() - reachedRowCount);
         this.model = model;
         this.hotKeys = hotKeys;
         this.templates = List.of(
-                new Template(SHIPMENT, 12, random -> lookUpRows(random.nextInt(getNow()))),
+                new Template(SHIPMENT, 12, random -> lookUpRows(random.nextInt(firstPosition, getNow()))),
                 new Template(TRACKED_SHIPMENT, 12, this::lookUpHotKey),
                 new Template(NEW_SHIPMENT_ROUTE, 8, random -> lookUpRows(getNow() - 1 - random.nextInt(5 * MINUTE))),
                 new Template(
                         WATCH_LIST,
                         4,
-                        random -> lookUpRows(
-                                random.ints(WATCH_LIST_SIZE, 0, getNow()).toArray())),
+                        random -> lookUpRows(random.ints(WATCH_LIST_SIZE, firstPosition, getNow())
+                                .toArray())),
                 new Template(CUSTOMER_TOTALS, 10, random -> selectCustomerWindow(random, getNow(), DAY)),
                 new Template(CUSTOMER_STATUSES, 8, this::selectCustomerPastDay),
                 new Template(CUSTOMER_HOURS, 6, random -> selectCustomerWindow(random, getNow(), DAY / 4)),
@@ -127,7 +130,7 @@ final class DashboardQueries {
 
     private Query selectCarrierWindow(SplittableRandom random) {
         int carrierId = 1 + random.nextInt(Dimensions.CARRIER_COUNT);
-        int end = random.nextInt(getNow());
+        int end = random.nextInt(firstPosition, getNow());
         int start = end - 10 * MINUTE;
         Selection selection = Selection.selectRange(start, end)
                 .filterRows(model.getDataset(), row -> row.getCarrierId() == carrierId);

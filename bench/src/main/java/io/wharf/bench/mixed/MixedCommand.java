@@ -14,6 +14,7 @@ import io.wharf.bench.harness.WorkloadCommand;
 import io.wharf.bench.model.TableModel;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.DatasetOptions;
+import io.wharf.bench.shipments.SetupOptions;
 import io.wharf.bench.shipments.ShipmentTables;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -43,6 +44,9 @@ public final class MixedCommand extends WorkloadCommand {
 
     @Mixin
     private final DatasetOptions datasetOptions = new DatasetOptions();
+
+    @Mixin
+    private final SetupOptions setupOptions = new SetupOptions();
 
     @Mixin
     private final ReferenceLoad.Options loadOptions = new ReferenceLoad.Options();
@@ -80,10 +84,14 @@ public final class MixedCommand extends WorkloadCommand {
     @Option(names = "--other-databases", description = "The number of other databases with light load.")
     private int otherDatabaseCount = 39;
 
+    @Option(names = "--other-rows", description = "The shipments that each other database holds besides its events.")
+    private int otherRowCount;
+
     @Override
     protected void validateOptions() {
         requireOption(datasetOptions.isValid(mergeRowCount) && mergeRowCount > 0, DatasetOptions.LIMITS);
-        requireOption(loadOptions.isValid(), "--multiple and --connections must be positive");
+        requireOption(loadOptions.isValid(), ReferenceLoad.Options.LIMITS);
+        requireOption(setupOptions.isValid(), SetupOptions.LIMITS);
         requireOption(
                 IntStream.of(
                                 mergedHotKeyCount,
@@ -93,7 +101,8 @@ public final class MixedCommand extends WorkloadCommand {
                                 burstCount,
                                 closedLoopSeconds,
                                 scanCount,
-                                otherDatabaseCount)
+                                otherDatabaseCount,
+                                otherRowCount)
                         .allMatch(value -> value >= 0),
                 "counts and durations must not be negative");
     }
@@ -102,7 +111,12 @@ public final class MixedCommand extends WorkloadCommand {
     protected void runWorkload(Run run) throws SQLException {
         Dataset dataset = datasetOptions.createDataset(run, mergeRowCount, mergeAlone);
         ShipmentTables tables = new ShipmentTables(run, DATABASE, dataset);
-        tables.createTables(ShipmentTables.DASHBOARD_INDEXES);
+        tables.setUpTables(setupOptions, ShipmentTables.DASHBOARD_INDEXES);
+        OtherDatabasesLoad otherDatabases = new OtherDatabasesLoad(run, DATABASE, otherDatabaseCount, otherRowCount);
+        otherDatabases.setUpDatabases(setupOptions);
+        if (!setupOptions.runsWorkload()) {
+            return;
+        }
         int hotKeyCount = Math.min(mergedHotKeyCount, mergeRowCount / 2);
         run.report().addValue("merge_hot_keys", hotKeyCount);
         if (mergeAlone) {
@@ -114,7 +128,7 @@ public final class MixedCommand extends WorkloadCommand {
         }
         TableModel model = new TableModel(dataset);
         ScienceLoad science = new ScienceLoad(run, DATABASE, model, scanCount);
-        OtherDatabasesLoad otherDatabases = new OtherDatabasesLoad(run, DATABASE, otherDatabaseCount);
+        otherDatabases.connectClients();
         try (ReferenceLoad load = new ReferenceLoad(run, DATABASE, loadOptions, model, hotKeyCount)) {
             Load scans = science.startLoad();
             List<Load> lightLoads = otherDatabases.startLoads();
@@ -128,6 +142,7 @@ public final class MixedCommand extends WorkloadCommand {
             load.close();
             reportLatencies(run, load.getRecorders(), List.of(science.getRecorder(), otherDatabases.getRecorder()));
             load.reconcileTable();
+            otherDatabases.reconcileShipments();
         } finally {
             otherDatabases.closeClients();
         }

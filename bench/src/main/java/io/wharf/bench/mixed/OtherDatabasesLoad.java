@@ -10,6 +10,12 @@ import io.wharf.bench.harness.Run;
 import io.wharf.bench.harness.Schedule;
 import io.wharf.bench.model.Counter;
 import io.wharf.bench.model.Observation;
+import io.wharf.bench.model.Reconciliation;
+import io.wharf.bench.model.TableModel;
+import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.SetupOptions;
+import io.wharf.bench.shipments.ShipmentTables;
+import io.wharf.bench.shipments.TableLoader;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,30 +23,78 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Light load on other databases: about one insert from the ingest group and one count from the dev group a second each. */
 final class OtherDatabasesLoad {
     private record Database(Client writer, Client reader, Counter rowCount) {}
 
     private final Run run;
+    private final List<String> names;
+    private final Dataset dataset;
     private final List<Database> databases = new ArrayList<>();
     private final LatencyRecorder recorder;
     private final AtomicLong lastEventId = new AtomicLong();
 
-    OtherDatabasesLoad(Run run, String namePrefix, int databaseCount) throws SQLException {
+    /** With a positive {@code shipmentCount}, each database also has a shipments table that no request changes. */
+    OtherDatabasesLoad(Run run, String namePrefix, int databaseCount, int shipmentCount) {
         this.run = run;
         this.recorder = run.createRecorder("other databases");
-        for (int index = 1; index <= databaseCount; index++) {
-            String name = namePrefix + "_" + index;
-            run.target().recreateDatabase(name);
+        this.names = IntStream.rangeClosed(1, databaseCount)
+                .mapToObj(index -> namePrefix + "_" + index)
+                .toList();
+        this.dataset = new Dataset(run.seed(), shipmentCount, 0, false, false);
+    }
+
+    /** A share of the load is a subset of the databases. */
+    void setUpDatabases(SetupOptions setup) throws SQLException {
+        for (int index = 0; index < names.size(); index++) {
+            String name = names.get(index);
+            if (setup.createsTables()) {
+                run.target().recreateDatabase(name);
+                try (Client client = new Client(run.target(), Group.INGEST, name)) {
+                    client.executeStatements(
+                            "CREATE TABLE events (event_id bigint PRIMARY KEY, note text NOT NULL)",
+                            ShipmentTables.CREATE_SHIPMENTS);
+                }
+            }
+            if (dataset.getHistoryEnd() > 0
+                    && setup.loadsRows()
+                    && index % setup.getShareCount() == setup.getShareIndex()) {
+                new TableLoader(run, name, 0, 1)
+                        .loadTable(
+                                "shipments",
+                                dataset.getHistoryEnd(),
+                                (start, end) -> ShipmentTables.formatRows(dataset, start, end));
+            }
+        }
+    }
+
+    void connectClients() throws SQLException {
+        for (String name : names) {
             Database database = new Database(
-                    new Client(run.target(), Group.INGEST, name),
+                    Client.connectClients(run.target(), Group.INGEST, name, 1).getFirst(),
                     new Client(run.target(), Group.DEV, name),
                     new Counter());
-            database.writer()
-                    .executeStatements("CREATE TABLE events (event_id bigint PRIMARY KEY, note text NOT NULL)");
             countEvents(database).checkResponse();
             databases.add(database);
+        }
+    }
+
+    void reconcileShipments() throws SQLException {
+        if (dataset.getHistoryEnd() == 0) {
+            return;
+        }
+        run.printProgress("Reconciling the other databases");
+        TableModel model = new TableModel(dataset);
+        for (String name : names) {
+            try (Client client = new Client(run.target(), Group.SCIENCE, name)) {
+                run.findings()
+                        .reportAnswer(
+                                "reconciliation of " + name,
+                                client.sendRequest(connection -> Reconciliation.reconcileTable(connection, model))
+                                        .problem());
+            }
         }
     }
 

@@ -19,6 +19,8 @@ import picocli.CommandLine.Option;
 public final class ReferenceLoad implements AutoCloseable {
     /** The options of the load. */
     public static final class Options {
+        public static final String LIMITS = "--multiple, --connections and --dashboard-rows must be positive";
+
         @Option(
                 names = "--multiple",
                 description = "The multiple of 50,000 rows/s of ingest and 2,000 dashboard queries/s.")
@@ -30,8 +32,11 @@ public final class ReferenceLoad implements AutoCloseable {
         @Option(names = "--warmup-seconds", description = "How long the load runs before it is measured.")
         private int warmupSeconds = 20;
 
+        @Option(names = "--dashboard-rows", description = "How many of the newest rows the dashboards' lookups reach.")
+        private int dashboardRowCount = Integer.MAX_VALUE;
+
         public boolean isValid() {
-            return multiple > 0 && connectionCount > 0 && warmupSeconds >= 0;
+            return multiple > 0 && dashboardRowCount > 0 && connectionCount > 0 && warmupSeconds >= 0;
         }
 
         public int getConnectionCount() {
@@ -63,7 +68,8 @@ public final class ReferenceLoad implements AutoCloseable {
         run.report().addValue("dashboard_connections", options.connectionCount);
         run.printProgress("Opening %,d dashboard connections".formatted(options.connectionCount));
         this.ingest = new IngestLoad(run, database, model, hotKeys, options.multiple);
-        this.dashboards = new DashboardLoad(run, database, model, hotKeys, options.connectionCount);
+        this.dashboards =
+                new DashboardLoad(run, database, model, hotKeys, options.connectionCount, options.dashboardRowCount);
         dashboards.prepareStatements(Duration.ofSeconds(options.warmupSeconds));
     }
 

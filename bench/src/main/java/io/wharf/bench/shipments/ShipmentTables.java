@@ -4,14 +4,11 @@ import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.Run;
-import io.wharf.bench.harness.Tasks;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -33,9 +30,6 @@ public final class ShipmentTables {
             List.of("CREATE INDEX ON shipments (customer_id, created_at)", "CREATE INDEX ON shipments (created_at)");
 
     public static final int BLOCK_ROW_COUNT = 2000;
-
-    private static final int COPY_ROW_COUNT = 2_000_000;
-    private static final int MAX_LOADER_COUNT = 8;
 
     private final Run run;
     private final String database;
@@ -85,23 +79,23 @@ public final class ShipmentTables {
                 .toList();
     }
 
+    /** Runs the steps of {@code setup} that create and fill the tables. */
+    public void setUpTables(SetupOptions setup, List<String> postgresIndexes) throws SQLException {
+        switch (setup.getStep()) {
+            case ALL -> createTables(postgresIndexes);
+            case CREATE -> createEmptyTables();
+            case LOAD -> loadTables(setup.getShareIndex(), setup.getShareCount());
+            case RUN -> {}
+        }
+    }
+
     /** Replaces the database. PostgreSQL builds its key and {@code postgresIndexes} after the load, which is faster. */
     public void createTables(List<String> postgresIndexes) throws SQLException {
         long startTime = Clock.getNanos();
-        boolean postgres = run.target().isPostgres();
-        run.target().recreateDatabase(database);
-        try (Client client = new Client(run.target(), Group.ETL, database)) {
-            createDimensions(client);
-            client.executeStatements(postgres ? "CREATE TABLE shipments (" + COLUMNS + ")" : CREATE_SHIPMENTS);
-            loadTable("shipments", dataset.getHistoryEnd(), (start, end) -> formatRows(dataset, start, end));
-            for (Dataset.Merge merge : dataset.listMerges()) {
-                client.executeStatements("CREATE TABLE " + merge.getSourceTable() + " (" + COLUMNS + ")");
-                loadTable(
-                        merge.getSourceTable(),
-                        dataset.getMergeRowCount(),
-                        (start, end) -> formatSourceRows(dataset, merge, start, end));
-            }
-            if (postgres) {
+        createEmptyTables();
+        loadTables(0, 1);
+        if (run.target().isPostgres()) {
+            try (Client client = new Client(run.target(), Group.ETL, database)) {
                 run.printProgress("Building indexes and statistics");
                 client.executeStatements("ALTER TABLE shipments ADD PRIMARY KEY (shipment_id)");
                 client.executeStatements(postgresIndexes.toArray(String[]::new));
@@ -146,7 +140,7 @@ public final class ShipmentTables {
         }
     }
 
-    private static byte[] formatBlock(int start, int end, int block, BiFunction<Integer, Integer, byte[]> formatRange) {
+    static byte[] formatBlock(int start, int end, int block, BiFunction<Integer, Integer, byte[]> formatRange) {
         return formatRange.apply(start + block * BLOCK_ROW_COUNT, Math.min(end, start + (block + 1) * BLOCK_ROW_COUNT));
     }
 
@@ -173,32 +167,26 @@ public final class ShipmentTables {
                         .getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Loads consecutive ranges of rows over several connections, each range in one COPY. */
-    private void loadTable(String table, int rowCount, BiFunction<Integer, Integer, byte[]> formatRange) {
-        int loaderCount = Math.clamp(
-                Runtime.getRuntime().availableProcessors() / 2,
-                1,
-                Math.min(MAX_LOADER_COUNT, Math.ceilDiv(rowCount, COPY_ROW_COUNT)));
-        AtomicInteger nextStart = new AtomicInteger();
-        AtomicLong loadedCount = new AtomicLong();
-        run.printProgress("Loading " + table);
-        Tasks.runConcurrently(Client.connectClients(run.target(), Group.ETL, database, loaderCount), client -> {
-            try (client) {
-                for (int next = nextStart.getAndAdd(COPY_ROW_COUNT);
-                        next < rowCount;
-                        next = nextStart.getAndAdd(COPY_ROW_COUNT)) {
-                    int start = next;
-                    int end = Math.min(rowCount, start + COPY_ROW_COUNT);
-                    client.copyRows(
-                            table,
-                            Math.ceilDiv(end - start, BLOCK_ROW_COUNT),
-                            block -> formatBlock(start, end, block, formatRange));
-                    long doneCount = loadedCount.addAndGet(end - start);
-                    if (doneCount < rowCount && doneCount * 5 / rowCount > (doneCount - (end - start)) * 5 / rowCount) {
-                        run.printProgress("Loading " + table + ": " + doneCount * 100 / rowCount + "%");
-                    }
-                }
+    private void createEmptyTables() throws SQLException {
+        run.target().recreateDatabase(database);
+        try (Client client = new Client(run.target(), Group.ETL, database)) {
+            createDimensions(client);
+            client.executeStatements(
+                    run.target().isPostgres() ? "CREATE TABLE shipments (" + COLUMNS + ")" : CREATE_SHIPMENTS);
+            for (Dataset.Merge merge : dataset.listMerges()) {
+                client.executeStatements("CREATE TABLE " + merge.getSourceTable() + " (" + COLUMNS + ")");
             }
-        });
+        }
+    }
+
+    private void loadTables(int shareIndex, int shareCount) {
+        TableLoader loader = new TableLoader(run, database, shareIndex, shareCount);
+        loader.loadTable("shipments", dataset.getHistoryEnd(), (start, end) -> formatRows(dataset, start, end));
+        for (Dataset.Merge merge : dataset.listMerges()) {
+            loader.loadTable(
+                    merge.getSourceTable(),
+                    dataset.getMergeRowCount(),
+                    (start, end) -> formatSourceRows(dataset, merge, start, end));
+        }
     }
 }

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A group of three nodes that split scans, on four storage nodes. */
+/** A group of three nodes that split scans and writes, on four storage nodes. */
 class ScaleOutTest {
     private static final String COORDINATOR = "science-0";
     private static final String WORKER = "science-1";
@@ -121,6 +121,32 @@ class ScaleOutTest {
         } finally {
             cluster.startNode(WORKER);
         }
+    }
+
+    @Test
+    void mergeOutlastsKilledWorkerAndStaysInItsGroup() throws Exception {
+        cluster.executeSql(COORDINATOR, "CREATE TABLE totals (id bigint PRIMARY KEY, total bigint NOT NULL)");
+        cluster.executeSql(COORDINATOR, "INSERT INTO totals SELECT n, 1 FROM generate_series(1, 600000) AS n");
+        cluster.pauseNode(WORKER);
+        double partCount = cluster.readMetric(OTHER_WORKER, PARTS_METRIC);
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> merge = threads.submit(() -> {
+                cluster.executeSql(COORDINATOR, """
+                    MERGE INTO totals USING (SELECT 2 * n AS id FROM generate_series(1, 400000) AS n) AS source
+                    ON totals.id = source.id
+                    WHEN MATCHED THEN UPDATE SET total = total + 10
+                    WHEN NOT MATCHED THEN INSERT VALUES (source.id, 100)""");
+                return null;
+            });
+            await().atMost(TIMEOUT).until(() -> cluster.readMetric(OTHER_WORKER, PARTS_METRIC) > partCount);
+            cluster.killNode(WORKER);
+            merge.get();
+        } finally {
+            cluster.startNode(WORKER);
+        }
+        assertThat(cluster.queryLong("ingest-0", "SELECT sum(total) FROM totals"))
+                .isEqualTo(600_000 + 300_000 * 10 + 100_000 * 100);
+        assertThat(cluster.readMetric("ingest-0", PARTS_METRIC)).isZero();
     }
 
     @Test

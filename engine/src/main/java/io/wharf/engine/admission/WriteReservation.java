@@ -20,7 +20,14 @@ public final class WriteReservation {
         changeBytes += sizeBytes;
         if (changeBytes <= WriteAdmission.BULK_THRESHOLD_BYTES) {
             acquireUsedBytes();
-        } else if (!hasBulkPermit) {
+        } else {
+            acquireBulkPermit(cancellation);
+        }
+    }
+
+    /** Waits for a bulk permit, unless the statement has one. */
+    public void acquireBulkPermit(Cancellation cancellation) {
+        if (!hasBulkPermit) {
             admission.acquireBulkPermit(cancellation);
             hasBulkPermit = true;
         }

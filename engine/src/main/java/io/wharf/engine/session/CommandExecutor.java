@@ -178,7 +178,8 @@ final class CommandExecutor {
         WriteStatement statement;
         try (CopyInput copyInput =
                 plan.getCommand() instanceof Command.CopyFrom ? receiveCopy(run, reservation) : null) {
-            statement = new WriteStatement(plan, run, copyInput, reservation, session.services.executor());
+            statement = new WriteStatement(
+                    plan, run, copyInput, reservation, session.services.executor(), session.services.writeSplitter());
             if (run.getStatement().createsTableUntilCommit()) {
                 session.commitDrops.trackCreation(() -> transaction.stageStatement(statement, false));
             } else {
@@ -212,6 +213,10 @@ final class CommandExecutor {
         Write write = CommandQueries.findWrite(plan.getCommand());
         if (write != null) {
             lines.add("%s on %s".formatted(write.kind(), write.table().name()));
+            session.services
+                    .writeSplitter()
+                    .splitWrite(write, run.createContext(snapshot, Map.of()))
+                    .ifPresent(split -> lines.add(split.getDescription()));
         }
         if (CommandQueries.findMainPlan(plan.getCommand()) != null) {
             lines.addAll(plan.getQueries().getMainQuery().explainPlan(run.createContext(snapshot, Map.of())));

@@ -7,6 +7,7 @@ import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.statement.StatementCache;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.WriteSplitter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
@@ -19,6 +20,7 @@ public record NodeServices(
         Catalog catalog,
         CommitService commitService,
         QueryExecutor executor,
+        WriteSplitter writeSplitter,
         StatementCache statementCache,
         WriteAdmission admission,
         SessionMemory sessionMemory,

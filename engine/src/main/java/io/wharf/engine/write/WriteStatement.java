@@ -8,6 +8,7 @@ import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.WriteSplitter;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.table.DatabaseSnapshot;
@@ -16,6 +17,7 @@ import io.wharf.table.Workspace;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ public final class WriteStatement {
     private final StatementScope scope;
     private final WriteReservation reservation;
     private final QueryExecutor executor;
+    private final WriteSplitter splitter;
     private final @Nullable CopyInput copyInput;
     private BoundPlan plan;
     private @Nullable WriteOutcome outcome;
@@ -38,12 +41,14 @@ public final class WriteStatement {
             StatementScope scope,
             @Nullable CopyInput copyInput,
             WriteReservation reservation,
-            QueryExecutor executor) {
+            QueryExecutor executor,
+            WriteSplitter splitter) {
         this.plan = plan;
         this.scope = scope;
         this.copyInput = copyInput;
         this.reservation = reservation;
         this.executor = executor;
+        this.splitter = splitter;
     }
 
     public static boolean isConflict(WharfException exception) {
@@ -102,6 +107,12 @@ public final class WriteStatement {
             setOutcome(new WriteOutcome(schemaChange.commandTag(), 0, List.of(), schemaChange.notices()));
             return changed;
         }
+        Optional<WriteSplitter.SplitWrite> split = copyInput != null || isSmall()
+                ? Optional.empty()
+                : splitter.splitWrite(write, scope.createContext(changed.getSnapshot(), Map.of()));
+        if (split.isPresent()) {
+            return runSplitWrite(command, write, split.get(), changed);
+        }
         try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
             applyChanges(command, applier, changed.getSnapshot());
             Workspace written = applier.finishChanges();
@@ -136,6 +147,17 @@ public final class WriteStatement {
         long rowCount = getOutcome().rowCount() + result.rowCountDelta();
         setOutcome(WriteOutcome.createForRows(write, write, rowCount, List.of()));
         return result.workspace();
+    }
+
+    private Workspace runSplitWrite(Command command, Write write, WriteSplitter.SplitWrite split, Workspace workspace) {
+        try {
+            reservation.acquireBulkPermit(scope.getCancellation());
+            WriteSplitter.Result result = split.runParts(workspace, scope::reportProgress);
+            setOutcome(WriteOutcome.createForRows(command, write, result.rowCount(), List.of()));
+            return result.workspace();
+        } finally {
+            reservation.finishRun();
+        }
     }
 
     private void applyChanges(Command command, ChangeApplier applier, DatabaseSnapshot snapshot) {

@@ -82,7 +82,7 @@ public final class DistributedExecutor implements QueryExecutor {
 
     private Optional<SplitQuery> splitQuery(Plan plan, ExecutionContext context, List<ScanPeer> peers) {
         boolean scansLargeTable = !peers.isEmpty()
-                && SplitQuery.listScans(plan).stream()
+                && PlanFragments.listScans(plan).stream()
                         .map(scan -> context.snapshot().getTable(scan.table().id()))
                         .anyMatch(table -> table.getRowCount() >= settings.minRowCount());
         return scansLargeTable ? SplitQuery.splitQuery(plan, context, settings.minRowCount()) : Optional.empty();

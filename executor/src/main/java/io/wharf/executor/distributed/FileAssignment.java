@@ -6,6 +6,7 @@ import io.wharf.table.Segment;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,7 +36,7 @@ final class FileAssignment {
                         .boxed()
                         .max(Comparator.<Integer, Boolean>comparing(
                                         index -> rowCounts[index] + file.getRowCount() / 2 <= meanRowCount)
-                                .thenComparingLong(index -> HashCommon.murmurHash3(fileHash ^ nodeHashes[index])))
+                                .thenComparingLong(index -> rankNode(fileHash, nodeHashes[index])))
                         .orElseThrow();
                 rowCounts[nodeIndex] += file.getRowCount();
             }
@@ -49,6 +50,16 @@ final class FileAssignment {
         return segments.stream()
                 .mapToLong(segment -> segment.data().getRowCount())
                 .sum();
+    }
+
+    /** Returns the highest-ranked of {@code nodeIds} for {@code objectKey}, whatever its load. */
+    static String findPreferredNode(String objectKey, List<String> nodeIds) {
+        long fileHash = hashText(objectKey);
+        return Collections.max(nodeIds, Comparator.comparingLong(nodeId -> rankNode(fileHash, hashText(nodeId))));
+    }
+
+    private static long rankNode(long fileHash, long nodeHash) {
+        return HashCommon.murmurHash3(fileHash ^ nodeHash);
     }
 
     private static long hashText(String text) {

@@ -43,6 +43,14 @@ final class PlanEncoding {
         return bytes.toByteString();
     }
 
+    static boolean canEncode(Plan plan) {
+        try {
+            return !encodePlan(plan).isEmpty();
+        } catch (WharfException unsupportedFunction) {
+            return false;
+        }
+    }
+
     static Plan decodePlan(ByteString bytes) {
         try {
             return readRequired(bytes.newCodedInput(), Plan.class);
@@ -89,7 +97,7 @@ final class PlanEncoding {
     private static void writeCall(CodedOutputStream output, Expression.Call call)
             throws IOException, ReflectiveOperationException {
         ScalarFunction function = call.function();
-        ScalarFunction resolved = FunctionCatalog.resolveScalar(function.name(), function.argumentTypes());
+        ScalarFunction resolved = resolveFunction(function.name(), function.argumentTypes());
         boolean isRefined = !isSameFunction(function, resolved);
         if (isRefined
                 && !isSameFunction(
@@ -104,6 +112,12 @@ final class PlanEncoding {
             writeValue(output, SqlType.class, function.argumentTypes().get(index));
             writeValue(output, Expression.class, call.arguments().get(index));
         }
+    }
+
+    private static ScalarFunction resolveFunction(String name, List<SqlType> argumentTypes) {
+        return name.equals(FunctionCatalog.CHECK_VIOLATION.name())
+                ? FunctionCatalog.CHECK_VIOLATION
+                : FunctionCatalog.resolveScalar(name, argumentTypes);
     }
 
     private static boolean isSameFunction(ScalarFunction first, ScalarFunction second) {
@@ -187,7 +201,7 @@ final class PlanEncoding {
             types.add(readRequired(input, SqlType.class));
             arguments.add(readRequired(input, Expression.class));
         }
-        ScalarFunction function = FunctionCatalog.resolveScalar(name, types);
+        ScalarFunction function = resolveFunction(name, types);
         return isRefined ? FunctionCatalog.createCall(function, arguments) : new Expression.Call(function, arguments);
     }
 }

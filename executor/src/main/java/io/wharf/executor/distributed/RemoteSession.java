@@ -1,6 +1,7 @@
 package io.wharf.executor.distributed;
 
 import io.wharf.data.SessionContext;
+import io.wharf.executor.proto.PartRequest;
 import io.wharf.executor.proto.SessionRecord;
 import java.time.ZoneId;
 import java.util.List;
@@ -16,7 +17,16 @@ final class RemoteSession implements SessionContext {
         this.timeZone = ZoneId.of(record.getTimeZone());
     }
 
-    static SessionRecord encodeSession(SessionContext session) {
+    /** Returns the fields that identify the coordinator's release, group and session. */
+    static PartRequest createRequest(SessionContext session, String groupName) {
+        return PartRequest.newBuilder()
+                .setProtocolVersion(ScanWorker.PROTOCOL_VERSION)
+                .setGroupName(groupName)
+                .setSession(encodeSession(session))
+                .build();
+    }
+
+    private static SessionRecord encodeSession(SessionContext session) {
         return SessionRecord.newBuilder()
                 .setTimeZone(session.getTimeZone().getId())
                 .setTransactionStartMicros(session.getTransactionStartMicros())

@@ -1,12 +1,10 @@
 package io.wharf.executor.distributed;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.common.rpc.RpcClient;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
@@ -19,18 +17,13 @@ import io.wharf.table.Segment;
 import io.wharf.table.TableSubsets;
 import io.wharf.table.encoding.RowBatchEncoding;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +37,6 @@ import org.slf4j.LoggerFactory;
 final class ScanCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(ScanCoordinator.class);
     private static final int MAX_ROUND_COUNT = 3;
-    private static final long POLL_PERIOD_MILLIS = 250;
-    /** Pings and the straggler timeout end a call long before this. */
-    private static final Duration CALL_TIMEOUT = Duration.ofDays(1);
     /** The slower half of the parts may take this multiple of the faster half's time in addition. */
     private static final int STRAGGLER_FACTOR = 4;
 
@@ -199,10 +189,13 @@ final class ScanCoordinator {
                 .addTables(TableSubsets.encodeSubset(query.table(), segments))
                 .setMaxResultBytes(maxBytes)
                 .build();
-        try (RpcClient client = transport.createBulkClient(new InetSocketAddress(peer.host(), peer.port()));
-                Cancellation.Registration _ = cancellation.addListener(client::close)) {
-            PartResponse response = PartResponse.parseFrom(awaitResponse(
-                    client, client.callMethod(ScanWorker.RUN_PART_METHOD_ID, request.toByteString(), CALL_TIMEOUT)));
+        try {
+            PartResponse response = PartResponse.parseFrom(peer.callMethod(
+                    transport,
+                    ScanWorker.RUN_PART_METHOD_ID,
+                    request.toByteString(),
+                    settings.pingTimeout(),
+                    cancellation));
             List<SqlType> types = query.plan().partialPlan().getOutputTypes();
             return new PartResult(
                     response.getBatchesList().stream()
@@ -211,19 +204,6 @@ final class ScanCoordinator {
                     response.getTooLarge());
         } catch (InvalidProtocolBufferException exception) {
             throw new UncheckedIOException(exception);
-        }
-    }
-
-    private ByteString awaitResponse(RpcClient client, CompletableFuture<ByteString> response) {
-        while (true) {
-            try {
-                return Objects.requireNonNull(
-                        Uninterruptibles.getUninterruptibly(response, POLL_PERIOD_MILLIS, TimeUnit.MILLISECONDS));
-            } catch (TimeoutException exception) {
-                client.callMethodAndWait(ScanWorker.PING_METHOD_ID, ByteString.EMPTY, settings.pingTimeout());
-            } catch (ExecutionException exception) {
-                throw new CompletionException(exception.getCause());
-            }
         }
     }
 }

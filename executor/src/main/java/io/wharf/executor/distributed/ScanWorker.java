@@ -6,6 +6,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
+import io.wharf.data.SessionContext;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.proto.PartRequest;
@@ -20,15 +21,20 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Runs parts of other nodes' scans, under this node's admission limits. A request holds the plan and the segments, so a
- * worker needs no state of the database. Each part has its own connection, and closing that cancels the part.
+ * Runs parts of other nodes' scans, under this node's admission limits. A request holds the plan and the segments, so
+ * a worker needs no state of the database. Each part has its own connection, and closing that cancels the part.
  */
 public final class ScanWorker {
     /** Must rise when the messages or the records of a {@link Plan} change. */
-    static final int PROTOCOL_VERSION = 1;
+    static final int PROTOCOL_VERSION = 2;
 
     static final int RUN_PART_METHOD_ID = 100;
     static final int PING_METHOD_ID = 101;
+
+    /** Turns the request for one part into its response. */
+    interface PartHandler {
+        ByteString runPart(ByteString request, Cancellation cancellation) throws InvalidProtocolBufferException;
+    }
 
     private final QueryExecutor executor;
     private final TableStorage storage;
@@ -44,13 +50,11 @@ public final class ScanWorker {
 
     public void registerHandlers(RpcServer server) {
         server.registerHandler(PING_METHOD_ID, (_, _) -> CompletableFuture.completedFuture(ByteString.EMPTY));
-        server.registerHandler(RUN_PART_METHOD_ID, (connection, request) -> {
-            Cancellation cancellation = new Cancellation();
-            // Cancelling takes locks of the executor, so it must not run on the event loop.
-            connection.addCloseListener(() -> Thread.startVirtualThread(() -> cancellation.cancel(
-                    new WharfException(SqlState.QUERY_CANCELED, "the coordinator closed its connection"))));
-            return CompletableFuture.supplyAsync(() -> serveRequest(request, cancellation), Thread::startVirtualThread);
-        });
+        registerPartHandler(
+                server,
+                RUN_PART_METHOD_ID,
+                (request, cancellation) ->
+                        runPart(PartRequest.parseFrom(request), cancellation).toByteString());
     }
 
     public long getStartedPartCount() {
@@ -61,11 +65,43 @@ public final class ScanWorker {
         return runningPartCount.get();
     }
 
-    private ByteString serveRequest(ByteString request, Cancellation cancellation) {
+    void registerPartHandler(RpcServer server, int methodId, PartHandler handler) {
+        server.registerHandler(methodId, (connection, request) -> {
+            Cancellation cancellation = new Cancellation();
+            // Cancelling takes locks of the executor, so it must not run on the event loop.
+            connection.addCloseListener(() -> Thread.startVirtualThread(() -> cancellation.cancel(
+                    new WharfException(SqlState.QUERY_CANCELED, "the coordinator closed its connection"))));
+            return CompletableFuture.supplyAsync(
+                    () -> serveRequest(handler, request, cancellation), Thread::startVirtualThread);
+        });
+    }
+
+    /** Refuses a request from another group or release. */
+    void checkOrigin(PartRequest request) {
+        if (request.getProtocolVersion() != PROTOCOL_VERSION
+                || !request.getGroupName().equals(groupName)) {
+            throw new IllegalArgumentException(
+                    "the request has protocol_version %d and group_name %s, but this node has %d and %s"
+                            .formatted(
+                                    request.getProtocolVersion(), request.getGroupName(), PROTOCOL_VERSION, groupName));
+        }
+    }
+
+    ExecutionContext createContext(PartRequest request, SessionContext session, Cancellation cancellation)
+            throws InvalidProtocolBufferException {
+        return new ExecutionContext(
+                TableSubsets.decodeSnapshot(storage, request.getTablesList()),
+                List.of(),
+                _ -> List.of(),
+                session,
+                cancellation);
+    }
+
+    private ByteString serveRequest(PartHandler handler, ByteString request, Cancellation cancellation) {
         startedPartCount.incrementAndGet();
         runningPartCount.incrementAndGet();
         try {
-            return runPart(PartRequest.parseFrom(request), cancellation).toByteString();
+            return handler.runPart(request, cancellation);
         } catch (InvalidProtocolBufferException exception) {
             throw new UncheckedIOException(exception);
         } finally {
@@ -74,19 +110,8 @@ public final class ScanWorker {
     }
 
     private PartResponse runPart(PartRequest request, Cancellation cancellation) throws InvalidProtocolBufferException {
-        if (request.getProtocolVersion() != PROTOCOL_VERSION
-                || !request.getGroupName().equals(groupName)) {
-            throw new IllegalArgumentException(
-                    "the request has protocol_version %d and group_name %s, but this node has %d and %s"
-                            .formatted(
-                                    request.getProtocolVersion(), request.getGroupName(), PROTOCOL_VERSION, groupName));
-        }
-        ExecutionContext context = new ExecutionContext(
-                TableSubsets.decodeSnapshot(storage, request.getTablesList()),
-                List.of(),
-                _ -> List.of(),
-                new RemoteSession(request.getSession()),
-                cancellation);
+        checkOrigin(request);
+        ExecutionContext context = createContext(request, new RemoteSession(request.getSession()), cancellation);
         PartResult result = PartResult.collectRows(
                 executor.prepareQuery(PlanEncoding.decodePlan(request.getPlan()))
                         .execute(context),

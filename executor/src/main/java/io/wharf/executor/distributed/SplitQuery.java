@@ -32,7 +32,7 @@ record SplitQuery(
         Plan plan = new ConstantFolder(context.parameters(), context.session()).foldPlan(preparedPlan);
         ScanConditions conditions = new ScanConditions(plan);
         Map<Plan.TableScan, List<Segment>> segmentsByScan = new LinkedHashMap<>();
-        for (Plan.TableScan scan : listScans(plan)) {
+        for (Plan.TableScan scan : PlanFragments.listScans(plan)) {
             List<Segment> segments = FilePruner.selectSegments(
                     scan,
                     conditions.getCondition(scan),
@@ -55,20 +55,10 @@ record SplitQuery(
                 .filter(SplitQuery::hasSmallOtherTables);
     }
 
-    static List<Plan.TableScan> listScans(Plan plan) {
-        return SplitPlan.listNodes(plan).stream()
-                .filter(Plan.TableScan.class::isInstance)
-                .map(Plan.TableScan.class::cast)
-                .toList();
-    }
-
     /** Returns the fields that the requests for all parts share. */
     PartRequest createRequestTemplate(SessionContext session, String groupName) {
-        PartRequest.Builder request = PartRequest.newBuilder()
-                .setProtocolVersion(ScanWorker.PROTOCOL_VERSION)
-                .setGroupName(groupName)
-                .setPlan(PlanEncoding.encodePlan(plan.partialPlan()))
-                .setSession(RemoteSession.encodeSession(session));
+        PartRequest.Builder request = RemoteSession.createRequest(session, groupName).toBuilder()
+                .setPlan(PlanEncoding.encodePlan(plan.partialPlan()));
         otherTables.forEach((other, otherSegments) ->
                 request.addTables(TableSubsets.encodeSubset(other, List.copyOf(otherSegments))));
         return request.build();
@@ -77,7 +67,7 @@ record SplitQuery(
     private static Map<TableDefinition, Set<Segment>> collectOtherTables(
             SplitPlan split, Plan.TableScan splitScan, Map<Plan.TableScan, List<Segment>> segmentsByScan) {
         Map<TableDefinition, Set<Segment>> tables = new HashMap<>();
-        for (Plan.TableScan scan : listScans(split.partialPlan())) {
+        for (Plan.TableScan scan : PlanFragments.listScans(split.partialPlan())) {
             if (!scan.equals(splitScan)) {
                 tables.computeIfAbsent(scan.table(), _ -> new LinkedHashSet<>())
                         .addAll(Objects.requireNonNull(segmentsByScan.get(scan)));

@@ -56,6 +56,19 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
         return new RecordingQuery(plan, compileQuery(plan), columns);
     }
 
+    /** Runs {@code plan}, which must have no side effects, and returns whether that needed no other executor. */
+    public boolean canAnswerQuery(Plan plan, ExecutionContext context) {
+        try {
+            if (compileQuery(plan) instanceof LocalQuery query) {
+                var _ = query.root.execute(new Execution(context, query.subqueries));
+                return true;
+            }
+        } catch (FallbackException e) {
+            LOGGER.debug("The local executor cannot answer the query: {}", e.getMessage());
+        }
+        return false;
+    }
+
     private PreparedQuery compileQuery(Plan plan) {
         try {
             Planner planner = new Planner(plan, columns, summaries);

@@ -140,7 +140,7 @@ class DistributedExecutorTest {
     void partsReturnOnlyTheUsedColumns() {
         addHealthyWorkers(1);
         compareResults("SELECT id FROM facts WHERE quantity = 3 ORDER BY note");
-        assertThat(SplitPlan.listNodes(localPlans.getLast()))
+        assertThat(PlanFragments.listNodes(localPlans.getLast()))
                 .filteredOn(Plan.InputRelation.class::isInstance)
                 .singleElement()
                 .satisfies(input -> assertThat(input.outputs()).hasSize(2));
@@ -213,7 +213,7 @@ class DistributedExecutorTest {
 
     private static ScanSettings createSettings(long maxResultBytes, Duration pingTimeout, Duration stragglerTimeout) {
         return new ScanSettings(
-                "coordinator", TestGroup.GROUP_NAME, 1000, maxResultBytes, pingTimeout, stragglerTimeout);
+                "coordinator", TestGroup.GROUP_NAME, 1000, maxResultBytes, pingTimeout, stragglerTimeout, 2);
     }
 
     private static void awaitCancellation(ExecutionContext context, CompletableFuture<Boolean> cancelled) {
@@ -230,7 +230,7 @@ class DistributedExecutorTest {
 
     /** Returns whether the last result came from a final plan, and not from the whole query. */
     private boolean hasRunSplit() {
-        return SplitPlan.listNodes(localPlans.getLast()).stream().anyMatch(Plan.InputRelation.class::isInstance);
+        return PlanFragments.listNodes(localPlans.getLast()).stream().anyMatch(Plan.InputRelation.class::isInstance);
     }
 
     /** Beyond its own part and the final plan, the coordinator runs a plan only after a worker has failed. */

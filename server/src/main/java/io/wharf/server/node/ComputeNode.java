@@ -64,6 +64,7 @@ public record ComputeNode(
         TableStorage tableStorage = openTableStorage(connection.getStore(), cacheDirectory);
         GroupScans scans = runtime.addService(new GroupScans(
                 openGeneralExecutor(tableStorage, cacheDirectory),
+                tableStorage,
                 connection.getTransport(),
                 address,
                 configuration.compute().distributedScanRows()));
@@ -82,7 +83,7 @@ public record ComputeNode(
                 address,
                 CommitEnvironment.createDefault(connection.getStore(), tableStorage, connection.getTransport())));
         commits.setPrefetchListener(executor::warmFiles);
-        scans.joinGroup(commits, tableStorage, runtime.getMeterRegistry());
+        scans.joinGroup(commits, runtime.getMeterRegistry());
         if (adminPasswordFile != null && catalog.findRole(ADMIN_USER).isEmpty()) {
             initializeCluster(catalog, commits, PrivateFiles.readOrCreateSecret(adminPasswordFile));
         }
@@ -91,7 +92,11 @@ public record ComputeNode(
                 commits, Duration.ofSeconds(configuration.compute().retentionSeconds())));
 
         Engine engine = runtime.addService(new Engine(
-                catalog, commits, executor, EngineOptions.createDefault(address.nodeId(), address.groupName())));
+                catalog,
+                commits,
+                executor,
+                scans.createWriter(localExecutor::canAnswerQuery),
+                EngineOptions.createDefault(address.nodeId(), address.groupName())));
         InetSocketAddress sqlAddress = new InetSocketAddress(listenHost, address.sqlPort());
         ProtocolServer server = runtime.addService(ProtocolServer.start(
                 engine,

@@ -8,43 +8,59 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.common.rpc.RpcTransport;
+import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.distributed.DistributedExecutor;
+import io.wharf.executor.distributed.DistributedWriter;
 import io.wharf.executor.distributed.ScanPeer;
 import io.wharf.executor.distributed.ScanSettings;
 import io.wharf.executor.distributed.ScanWorker;
+import io.wharf.executor.distributed.WriteWorker;
+import io.wharf.sql.plan.Plan;
 import io.wharf.table.TableStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
-/** Wires a compute node as the coordinator of its own large scans, and as a worker for those of its group. */
+/** Wires a compute node as the coordinator of its own large scans and writes, and as a worker for those of its group. */
 final class GroupScans implements AutoCloseable {
-    private final QueryExecutor singleNode;
+    private final ScanWorker worker;
+    private final WriteWorker writeWorker;
+    private final ScanSettings settings;
     private final NodeAddress address;
     private final RpcTransport transport;
     private final QueryExecutor executor;
     private volatile Supplier<Topology> topologySupplier = () -> Topology.EMPTY;
 
     /** Partial results arrive on a sibling of {@code nodeTransport}, so that they do not delay commits. */
-    GroupScans(QueryExecutor singleNode, RpcTransport nodeTransport, NodeAddress address, long minRowCount) {
-        this.singleNode = singleNode;
+    GroupScans(
+            QueryExecutor singleNode,
+            TableStorage tableStorage,
+            RpcTransport nodeTransport,
+            NodeAddress address,
+            long minRowCount) {
+        this.worker = new ScanWorker(singleNode, tableStorage, address.groupName());
+        this.writeWorker = new WriteWorker(worker, singleNode, tableStorage);
+        this.settings = ScanSettings.createDefault(address.nodeId(), address.groupName(), minRowCount);
         this.address = address;
         this.transport = nodeTransport.createSibling("scan", 1);
-        this.executor = new DistributedExecutor(
-                singleNode,
-                this::listPeers,
-                transport,
-                ScanSettings.createDefault(address.nodeId(), address.groupName(), minRowCount));
+        this.executor = new DistributedExecutor(singleNode, this::listPeers, transport, settings);
     }
 
     QueryExecutor getExecutor() {
         return executor;
     }
 
-    /** Until this call, the node neither sends nor accepts parts of scans. */
-    void joinGroup(CommitService commits, TableStorage tableStorage, MeterRegistry registry) {
-        ScanWorker worker = new ScanWorker(singleNode, tableStorage, address.groupName());
+    /** A write whose query passes {@code isQuickQuery} stays on this node. */
+    WriteSplitter createWriter(BiPredicate<Plan, ExecutionContext> isQuickQuery) {
+        return new DistributedWriter(writeWorker, this::listPeers, transport, settings, isQuickQuery);
+    }
+
+    /** Until this call, the node neither sends nor accepts parts. */
+    void joinGroup(CommitService commits, MeterRegistry registry) {
+        writeWorker.registerHandler(commits.getServer());
         worker.registerHandlers(commits.getServer());
         topologySupplier = commits::getTopology;
         FunctionCounter.builder("wharf.scan.parts", worker, source -> (double) source.getStartedPartCount())

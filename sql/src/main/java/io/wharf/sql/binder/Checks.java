@@ -8,8 +8,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.SchemaSyntax;
-import io.wharf.sql.function.ScalarFunction;
-import io.wharf.sql.function.Volatility;
+import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -96,16 +95,7 @@ final class Checks {
     private static Expression createViolation(TableDefinition table, CheckConstraint check) {
         String message =
                 "new row for relation \"" + table.name() + "\" violates check constraint \"" + check.name() + "\"";
-        ScalarFunction function = new ScalarFunction(
-                "check violation",
-                List.of(SqlType.TEXT),
-                SqlType.BOOLEAN,
-                Volatility.IMMUTABLE,
-                true,
-                null,
-                (arguments, _) -> {
-                    throw new WharfException(SqlState.CHECK_VIOLATION, String.valueOf(arguments[0]));
-                });
-        return new Expression.Call(function, List.of(new Expression.Constant(SqlType.TEXT, message)));
+        return new Expression.Call(
+                FunctionCatalog.CHECK_VIOLATION, List.of(new Expression.Constant(SqlType.TEXT, message)));
     }
 }

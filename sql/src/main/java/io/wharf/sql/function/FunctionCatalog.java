@@ -18,6 +18,18 @@ import java.util.Set;
  * type UNKNOWN, and throw 42883 or 42725. The caller casts each argument to the resolved argument type.
  */
 public final class FunctionCatalog {
+    /** Raises error 23514 with its argument as the message. SQL text cannot call it. */
+    public static final ScalarFunction CHECK_VIOLATION = new ScalarFunction(
+            "check violation",
+            List.of(SqlType.TEXT),
+            SqlType.BOOLEAN,
+            Volatility.IMMUTABLE,
+            true,
+            null,
+            (arguments, _) -> {
+                throw new WharfException(SqlState.CHECK_VIOLATION, String.valueOf(arguments[0]));
+            });
+
     private static final Registry SCALARS = new Registry();
     private static final Registry AGGREGATES = new Registry();
     private static final Registry WINDOW_FUNCTIONS = new Registry();

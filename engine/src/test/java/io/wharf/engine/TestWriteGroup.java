@@ -1,0 +1,91 @@
+package io.wharf.engine;
+
+import io.wharf.common.Cancellation;
+import io.wharf.common.rpc.RpcServer;
+import io.wharf.common.rpc.RpcTransport;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowStream;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.PreparedQuery;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.distributed.DistributedWriter;
+import io.wharf.executor.distributed.ScanPeer;
+import io.wharf.executor.distributed.ScanSettings;
+import io.wharf.executor.distributed.ScanWorker;
+import io.wharf.executor.distributed.WriteWorker;
+import io.wharf.sql.plan.Plan;
+import io.wharf.table.DataFile;
+import io.wharf.table.TableStorage;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Three workers on loopback sockets, which share the coordinator's executor and storage. */
+final class TestWriteGroup {
+    static final int WORKER_COUNT = 3;
+    private static final String GROUP_NAME = "etl";
+
+    /** The number of queries that the workers have started. */
+    final AtomicInteger remoteQueryCount = new AtomicInteger();
+
+    /** Runs before each query of the first worker. */
+    volatile Consumer<Cancellation> firstWorkerHook = _ -> {};
+
+    static TableStorage.Options createOptions(Path directory) {
+        return new TableStorage.Options(directory, 512L << 20, 2, 64L << 20, 100, 50, 2048);
+    }
+
+    WriteSplitter startWorkers(QueryExecutor executor, TableStorage storage, RpcTransport transport) {
+        List<ScanPeer> peers = new ArrayList<>();
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            ScanWorker worker = new ScanWorker(executor, storage, GROUP_NAME);
+            RpcServer server = transport.createServer();
+            worker.registerHandlers(server);
+            new WriteWorker(worker, observeQueries(executor, index == 0), storage).registerHandler(server);
+            InetSocketAddress address = server.bindAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            peers.add(new ScanPeer("worker-" + index, address.getAddress().getHostAddress(), address.getPort()));
+        }
+        return new DistributedWriter(
+                new WriteWorker(new ScanWorker(executor, storage, GROUP_NAME), executor, storage),
+                () -> peers,
+                transport,
+                new ScanSettings(
+                        "coordinator", GROUP_NAME, 16_000, 0, Duration.ofSeconds(30), Duration.ofMillis(500), 1),
+                (_, _) -> false);
+    }
+
+    private QueryExecutor observeQueries(QueryExecutor executor, boolean isFirstWorker) {
+        return new QueryExecutor() {
+            @Override
+            public PreparedQuery prepareQuery(Plan plan) {
+                PreparedQuery query = executor.prepareQuery(plan);
+                return new PreparedQuery() {
+                    @Override
+                    public RowStream execute(ExecutionContext context) {
+                        remoteQueryCount.incrementAndGet();
+                        if (isFirstWorker) {
+                            firstWorkerHook.accept(context.cancellation());
+                        }
+                        return query.execute(context);
+                    }
+
+                    @Override
+                    public List<String> explainPlan(ExecutionContext context) {
+                        return query.explainPlan(context);
+                    }
+                };
+            }
+
+            @Override
+            public void warmFiles(TableDefinition table, List<DataFile> files) {
+                executor.warmFiles(table, files);
+            }
+        };
+    }
+}

@@ -1,0 +1,131 @@
+package io.wharf.executor;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.sql.command.Write;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableWriter;
+import io.wharf.table.TableWriter.RepeatedKeyPolicy;
+import io.wharf.table.Workspace;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the rows of a {@link Write#changes} query to a {@link TableWriter}, and counts them. One thread uses it. */
+public final class ChangeWriter implements AutoCloseable {
+    private static final BitSet NO_ROWS = new BitSet();
+
+    private final Write.Kind kind;
+    private final Write.RepeatPolicy repeatPolicy;
+    private final TableDefinition table;
+    private final TableWriter writer;
+    private long rowCount;
+
+    public ChangeWriter(Write.Kind kind, Write.RepeatPolicy repeatPolicy, TableDefinition table, Workspace workspace) {
+        this.kind = kind;
+        this.repeatPolicy = repeatPolicy;
+        this.table = table;
+        this.writer = workspace.openWriter(table.id(), getKeyPolicy(repeatPolicy));
+    }
+
+    public static RepeatedKeyPolicy getKeyPolicy(Write.RepeatPolicy repeatPolicy) {
+        return switch (repeatPolicy) {
+            case FAIL, SKIP_REPEATED_ADDRESS -> RepeatedKeyPolicy.UNIQUE_VIOLATION;
+            case FAIL_AS_CARDINALITY_VIOLATION -> RepeatedKeyPolicy.CARDINALITY_VIOLATION;
+            case SKIP_REPEATED_KEY -> RepeatedKeyPolicy.SKIP;
+        };
+    }
+
+    /** Returns error 21000 for a statement of {@code kind} that changes one row twice. */
+    public static WharfException createRepeatedRowError(Write.Kind kind) {
+        return new WharfException(
+                        SqlState.CARDINALITY_VIOLATION,
+                        (kind == Write.Kind.MERGE ? "MERGE" : "ON CONFLICT DO UPDATE")
+                                + " command cannot affect row a second time")
+                .withHint("Ensure that not more than one source row matches any one target row.");
+    }
+
+    public TableWriter getTableWriter() {
+        return writer;
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+    }
+
+    /** Returns the RETURNING columns of the applied changes, or null if {@code batch} has no such columns. */
+    public @Nullable RowBatch applyBatch(RowBatch batch) {
+        RowBatch changes = dropRows(batch, deleteOldRows(batch));
+        int returningIndex = Write.FIRST_COLUMN_INDEX + table.columns().size();
+        int[] insertIndexes = new int[changes.rowCount()];
+        int insertCount = 0;
+        long[] insertFlags = ((LongVector) changes.getColumn(Write.INSERTS_ROW_INDEX)).getValues();
+        for (int rowIndex = 0; rowIndex < changes.rowCount(); rowIndex++) {
+            insertIndexes[insertCount] = rowIndex;
+            insertCount += (int) insertFlags[rowIndex];
+        }
+        BitSet skippedRows = new BitSet(0);
+        if (insertCount > 0) {
+            RowBatch newRows = sliceColumns(changes, Write.FIRST_COLUMN_INDEX, returningIndex);
+            BitSet skipped = writer.appendRows(
+                    insertCount == newRows.rowCount() ? newRows : newRows.gather(insertIndexes, insertCount));
+            for (int index = skipped.nextSetBit(0); index >= 0; index = skipped.nextSetBit(index + 1)) {
+                skippedRows.set(insertIndexes[index]);
+            }
+        }
+        rowCount += changes.rowCount() - skippedRows.cardinality();
+        return returningIndex == changes.columns().size()
+                ? null
+                : dropRows(
+                        sliceColumns(changes, returningIndex, changes.columns().size()), skippedRows);
+    }
+
+    /** Returns the indexes of the changes to skip, because the statement already changed their row. */
+    private BitSet deleteOldRows(RowBatch changes) {
+        LongVector addressVector = (LongVector) changes.getColumn(Write.DELETED_ADDRESS_INDEX);
+        long[] addresses = addressVector.getValues();
+        boolean[] nulls = addressVector.getNulls();
+        if (nulls != null) {
+            addresses = Arrays.copyOf(addresses, changes.rowCount());
+            boolean deletesRows = false;
+            for (int rowIndex = 0; rowIndex < addresses.length; rowIndex++) {
+                if (nulls[rowIndex]) {
+                    addresses[rowIndex] = TableSnapshot.ABSENT;
+                } else {
+                    deletesRows = true;
+                }
+            }
+            if (!deletesRows) {
+                return NO_ROWS;
+            }
+        }
+        BitSet repeatedRows = writer.deleteRows(addresses, changes.rowCount());
+        if (!repeatedRows.isEmpty() && repeatPolicy != Write.RepeatPolicy.SKIP_REPEATED_ADDRESS) {
+            throw createRepeatedRowError(kind);
+        }
+        return repeatedRows;
+    }
+
+    private static RowBatch sliceColumns(RowBatch batch, int fromIndex, int toIndex) {
+        return new RowBatch(batch.columns().subList(fromIndex, toIndex), batch.rowCount());
+    }
+
+    private static RowBatch dropRows(RowBatch batch, BitSet droppedRows) {
+        if (droppedRows.isEmpty()) {
+            return batch;
+        }
+        int[] keptIndexes = IntStream.range(0, batch.rowCount())
+                .filter(rowIndex -> !droppedRows.get(rowIndex))
+                .toArray();
+        return batch.gather(keptIndexes, keptIndexes.length);
+    }
+}

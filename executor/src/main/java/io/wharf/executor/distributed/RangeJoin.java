@@ -1,0 +1,278 @@
+package io.wharf.executor.distributed;
+
+import io.wharf.data.TypeKind;
+import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the topmost join of a write into ranges of one equated key. Rows with equal keys meet in one part, whatever
+ * the kind of join. A large input whose files are not clustered by the key is first sorted into temporary files.
+ */
+final class RangeJoin {
+    /** An input with at most this fraction of the other's rows is read by every part instead of being sorted. */
+    private static final int SMALL_INPUT_DIVISOR = 8;
+
+    private static final Set<TypeKind> KEY_KINDS = Set.of(
+            TypeKind.SMALLINT,
+            TypeKind.INTEGER,
+            TypeKind.BIGINT,
+            TypeKind.NUMERIC,
+            TypeKind.TEXT,
+            TypeKind.VARCHAR,
+            TypeKind.DATE,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ,
+            TypeKind.UUID);
+
+    /** Stores intermediate results. */
+    interface Sorter {
+        /**
+         * Runs {@code parts}, which have the same outputs, and returns a scan of their rows. Each part's rows are sorted by
+         * {@code key}, and cut into files for about {@code rangeCount} ranges.
+         */
+        Plan storeSortedRows(List<Part> parts, Symbol key, int rangeCount);
+
+        /** Returns a planner whose snapshot has the rows that were stored so far. */
+        PartPlanner getPlanner();
+    }
+
+    private enum Access {
+        /** Each part reads the files of its range. */
+        CLUSTERED,
+        /** Each part reads all files. */
+        REPEATED,
+        SORTED
+    }
+
+    private record Side(JoinInput input, long rowCount, Access access, boolean preserved) {}
+
+    private final Plan plan;
+    private final Plan.Join join;
+    private final int rangeCount;
+    private final Side left;
+    private final Side right;
+
+    private RangeJoin(Plan plan, Plan.Join join, JoinInput leftInput, JoinInput rightInput, PartPlanner planner) {
+        this.plan = plan;
+        this.join = join;
+        long leftRowCount = planner.countRows(leftInput.plan());
+        long rightRowCount = planner.countRows(rightInput.plan());
+        this.rangeCount = planner.countParts(leftRowCount + rightRowCount, 0);
+        this.left = new Side(
+                leftInput,
+                leftRowCount,
+                chooseAccess(leftInput, leftRowCount <= rightRowCount / SMALL_INPUT_DIVISOR, planner),
+                join.kind() == Plan.JoinKind.LEFT || join.kind() == Plan.JoinKind.FULL);
+        this.right = new Side(
+                rightInput,
+                rightRowCount,
+                chooseAccess(rightInput, rightRowCount <= leftRowCount / SMALL_INPUT_DIVISOR, planner),
+                join.kind() == Plan.JoinKind.RIGHT || join.kind() == Plan.JoinKind.FULL);
+    }
+
+    /** Returns the division of {@code plan} that sorts the fewest rows, or empty if it has no join that can be divided. */
+    static Optional<RangeJoin> findRangeJoin(Plan plan, PartPlanner planner) {
+        List<Plan> path = PlanFragments.listRowwiseNodes(plan);
+        Plan below = path.isEmpty() ? plan : Plans.getInputs(path.getLast()).getFirst();
+        if (!(below instanceof Plan.Join join) || join.lateral() || !hasSmallSubqueries(plan, join, planner)) {
+            return Optional.empty();
+        }
+        List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(join.condition()));
+        boolean isInner = join.kind() == Plan.JoinKind.INNER;
+        if (isInner && !path.isEmpty() && path.getLast() instanceof Plan.Filter filter) {
+            conjuncts.addAll(Expressions.splitConjuncts(filter.condition()));
+        }
+        Plan leftPlan = isInner ? pushConjuncts(join.left(), conjuncts) : join.left();
+        Plan rightPlan = isInner ? pushConjuncts(join.right(), conjuncts) : join.right();
+        List<RangeJoin> candidates = new ArrayList<>();
+        for (Expression conjunct : conjuncts) {
+            if (conjunct instanceof Expression.Comparison(var operator, var first, var second)
+                    && operator == ComparisonOperator.EQUAL) {
+                for (List<Expression> keys : List.of(List.of(first, second), List.of(second, first))) {
+                    if (isKeyOf(keys.getFirst(), leftPlan) && isKeyOf(keys.getLast(), rightPlan)) {
+                        candidates.add(new RangeJoin(
+                                plan,
+                                join,
+                                new JoinInput(leftPlan, keys.getFirst()),
+                                new JoinInput(rightPlan, keys.getLast()),
+                                planner));
+                    }
+                }
+            }
+        }
+        return candidates.stream()
+                .filter(candidate -> candidate.isFeasible(candidate.left) && candidate.isFeasible(candidate.right))
+                .min(Comparator.comparingLong(RangeJoin::countSortedRows));
+    }
+
+    String getDescription() {
+        long sortedCount = Stream.of(left, right)
+                .filter(side -> side.access == Access.SORTED)
+                .count();
+        return "by key range"
+                + (sortedCount == 0 ? "" : sortedCount == 1 ? ", after sorting 1 input" : ", after sorting 2 inputs");
+    }
+
+    /** Sorts the inputs that need it, and returns the parts of the write. */
+    List<Part> createParts(Sorter sorter) {
+        // The smaller input comes first, since the larger may be reduced to its keys.
+        boolean leftIsSmaller = left.rowCount <= right.rowCount;
+        Side smaller = sortIfNeeded(leftIsSmaller ? left : right, null, sorter);
+        Side larger = sortIfNeeded(leftIsSmaller ? right : left, smaller, sorter);
+        PartPlanner planner = sorter.getPlanner();
+        List<JoinInput> divided = new ArrayList<>();
+        long dividedRowCount = 0;
+        long repeatedRowCount = 0;
+        for (Side side : List.of(smaller, larger)) {
+            if (side.access == Access.REPEATED) {
+                repeatedRowCount += side.rowCount;
+            } else {
+                divided.add(side.input);
+                dividedRowCount += side.rowCount;
+            }
+        }
+        List<Expression.Constant> boundaries =
+                JoinInput.chooseBoundaries(divided, planner.countParts(dividedRowCount, repeatedRowCount), planner);
+        JoinInput leftInput = (leftIsSmaller ? smaller : larger).input;
+        JoinInput rightInput = (leftIsSmaller ? larger : smaller).input;
+        List<Part> parts = new ArrayList<>();
+        for (int index = 0; index <= boundaries.size(); index++) {
+            Plan leftRange = leftInput.selectRange(boundaries, index);
+            Part part = planner.createPart(replaceInputs(leftRange, rightInput.selectRange(boundaries, index)));
+            // Other rows of a right input that is not preserved match nothing, so its range serves only for pruning.
+            parts.add(right.preserved ? part : part.withPlan(replaceInputs(leftRange, rightInput.plan())));
+        }
+        return parts;
+    }
+
+    private Plan replaceInputs(Plan newLeft, Plan newRight) {
+        return PlanFragments.replaceNode(
+                plan, join, new Plan.Join(join.kind(), newLeft, newRight, join.condition(), false));
+    }
+
+    /** An input whose rows could differ between two runs is stored, so that all parts see the same rows. */
+    private Access chooseAccess(JoinInput input, boolean isSmall, PartPlanner planner) {
+        if (!PlanFragments.isRepeatableTree(input.plan())) {
+            return Access.SORTED;
+        }
+        if (input.isClustered(rangeCount, planner)) {
+            return Access.CLUSTERED;
+        }
+        return isSmall ? Access.REPEATED : Access.SORTED;
+    }
+
+    /** The conditions of a cross join may be above the input, so storing it could store the whole product. */
+    private boolean isFeasible(Side side) {
+        return side.access != Access.SORTED
+                || (!PlanFragments.returnsComputedNumeric(selectStoredRows(side, side.input.plan()))
+                        && PlanFragments.listNodes(side.input.plan()).stream()
+                                .noneMatch(node -> node instanceof Plan.Join inner
+                                        && inner.condition().equals(Expressions.TRUE)));
+    }
+
+    private long countSortedRows() {
+        return Stream.of(left, right)
+                .filter(side -> side.access == Access.SORTED)
+                .mapToLong(Side::rowCount)
+                .sum();
+    }
+
+    private Side sortIfNeeded(Side side, @Nullable Side smaller, Sorter sorter) {
+        if (side.access != Access.SORTED) {
+            return side;
+        }
+        Plan rows = side.input.plan();
+        if (smaller != null && !side.preserved && smaller.rowCount <= side.rowCount / SMALL_INPUT_DIVISOR) {
+            Plan keys = new Plan.Project(smaller.input.plan(), List.of(createKeyAssignment(smaller)));
+            rows = new Plan.Filter(
+                    rows,
+                    new Expression.SubqueryComparison(
+                            ComparisonOperator.EQUAL, false, List.of(side.input.key()), keys));
+        }
+        Plan stored = selectStoredRows(side, rows);
+        PartPlanner planner = sorter.getPlanner();
+        List<Part> parts = planner.divideLeaf(stored, 2, _ -> PlanFragments.isRepeatableTree(stored))
+                .orElseGet(() -> List.of(planner.createPart(stored)));
+        Symbol key = stored.outputs().getLast();
+        Plan scan = sorter.storeSortedRows(parts, key, rangeCount);
+        return new Side(
+                new JoinInput(scan, new Expression.Column(key)),
+                sorter.getPlanner().countRows(scan),
+                Access.CLUSTERED,
+                side.preserved);
+    }
+
+    /** Returns the columns of {@code rows} that the write uses, with the key last. */
+    private Plan selectStoredRows(Side side, Plan rows) {
+        Plan.Assignment key = createKeyAssignment(side);
+        Stream<Plan.Assignment> used =
+                PlanFragments.projectUsedOutputs(plan, isLeft(side) ? join.left() : join.right())
+                        .assignments()
+                        .stream();
+        return new Plan.Project(
+                rows,
+                Stream.concat(used.filter(assignment -> !assignment.equals(key)), Stream.of(key))
+                        .toList());
+    }
+
+    private Plan.Assignment createKeyAssignment(Side side) {
+        Expression key = side.input.key();
+        return new Plan.Assignment(
+                key instanceof Expression.Column(Symbol symbol)
+                        ? symbol
+                        : new Symbol(PlanFragments.findMaxSymbolId(plan) + (isLeft(side) ? 1 : 2), key.type()),
+                key);
+    }
+
+    private boolean isLeft(Side side) {
+        return side.input.equals(left.input);
+    }
+
+    /** Every part runs the subqueries in and above the join. */
+    private static boolean hasSmallSubqueries(Plan plan, Plan.Join join, PartPlanner planner) {
+        Plan outside = PlanFragments.replaceNode(
+                plan,
+                join,
+                new Plan.Join(
+                        join.kind(),
+                        new Plan.Values(join.left().outputs(), List.of()),
+                        new Plan.Values(join.right().outputs(), List.of()),
+                        join.condition(),
+                        false));
+        return PlanFragments.isRepeatableTree(outside)
+                && planner.countRows(outside) <= planner.minRowCount() / SMALL_INPUT_DIVISOR;
+    }
+
+    private static boolean isKeyOf(Expression expression, Plan input) {
+        return KEY_KINDS.contains(expression.type().kind())
+                && !NumericTypes.isUnconstrained(expression.type())
+                && readsOnly(expression, input);
+    }
+
+    private static boolean readsOnly(Expression expression, Plan input) {
+        Set<Symbol> symbols = Expressions.getReferencedSymbols(expression);
+        return !symbols.isEmpty()
+                && input.outputs().containsAll(symbols)
+                && !Expressions.anyMatch(expression, node -> Expressions.getSubquery(node) != null);
+    }
+
+    /** Copies the conditions that cannot fail to {@code input}, so that they prune its files and reduce what is sorted. */
+    private static Plan pushConjuncts(Plan input, List<Expression> conjuncts) {
+        List<Expression> own = conjuncts.stream()
+                .filter(conjunct -> readsOnly(conjunct, input) && !Expressions.mayRejectInput(conjunct))
+                .toList();
+        return own.isEmpty() ? input : new Plan.Filter(input, Expressions.combineConjuncts(own));
+    }
+}

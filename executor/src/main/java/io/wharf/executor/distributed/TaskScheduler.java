@@ -1,0 +1,235 @@
+package io.wharf.executor.distributed;
+
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.executor.proto.WriteRequest;
+import io.wharf.executor.proto.WriteResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the tasks of one distributed write on the nodes of the group. A node with a free slot takes a task that prefers
+ * it, or else any waiting task, or else a copy of a straggler. The first result of a task counts. One thread uses it.
+ */
+final class TaskScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
+    private static final long POLL_PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long OVERLOAD_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int MAX_REFUSAL_COUNT = 10;
+
+    /** A task that has run this many times as long as the median finished one is a straggler. */
+    private static final int STRAGGLER_FACTOR = 4;
+
+    /** The SQLSTATE classes of errors in the data, which every node would raise. */
+    private static final Set<String> DATA_ERROR_CLASSES = Set.of("21", "22", "23");
+
+    /** The request is built for each attempt, so that waiting tasks hold no encoded masks. */
+    record Task(String preferredNodeId, Supplier<WriteRequest> request) {}
+
+    /** Runs a request on one node. It throws that node's error. */
+    interface NodeClient {
+        WriteResponse runTask(String nodeId, WriteRequest request, Cancellation cancellation);
+    }
+
+    /** Receives the one result of each task that counts. */
+    interface ResultHandler {
+        void handleResult(int taskIndex, String nodeId, WriteResponse response);
+    }
+
+    private record Attempt(
+            int taskIndex,
+            String nodeId,
+            long startNanos,
+            Cancellation cancellation,
+            CompletableFuture<WriteResponse> response) {}
+
+    private final List<String> nodeIds;
+    private final NodeClient client;
+    private final ScanSettings settings;
+    private final Cancellation cancellation;
+    private final Map<String, Long> refusalNanosByNodeId = new HashMap<>();
+
+    /** {@code nodeIds} includes this node, whose failure fails the write. */
+    TaskScheduler(List<String> nodeIds, NodeClient client, ScanSettings settings, Cancellation cancellation) {
+        this.nodeIds = new ArrayList<>(nodeIds);
+        this.client = client;
+        this.settings = settings;
+        this.cancellation = cancellation;
+    }
+
+    /** Returns the nodes that have not failed. */
+    List<String> getNodeIds() {
+        return nodeIds;
+    }
+
+    /** No task runs on this node once it returns or throws, so the caller may then unpin the snapshot. */
+    void runTasks(List<Task> tasks, ResultHandler handler) {
+        new Stage(tasks, handler).runStage();
+    }
+
+    private static void cancelAttempt(Attempt attempt) {
+        attempt.cancellation.cancel(
+                new WharfException(SqlState.QUERY_CANCELED, "the result of the task is no longer needed"));
+    }
+
+    private final class Stage {
+        private final List<Task> tasks;
+        private final ResultHandler handler;
+        private final List<Integer> waitingIndexes;
+        private final BitSet finishedIndexes = new BitSet();
+        private final int[] refusalCounts;
+        private final List<Attempt> attempts = new ArrayList<>();
+        private final BlockingQueue<Attempt> endedAttempts = new LinkedBlockingQueue<>();
+        private final List<Long> durationsNanos = new ArrayList<>();
+
+        Stage(List<Task> tasks, ResultHandler handler) {
+            this.tasks = tasks;
+            this.handler = handler;
+            this.waitingIndexes =
+                    new ArrayList<>(IntStream.range(0, tasks.size()).boxed().toList());
+            this.refusalCounts = new int[tasks.size()];
+        }
+
+        void runStage() {
+            try {
+                while (finishedIndexes.cardinality() < tasks.size()) {
+                    cancellation.throwIfCancelled();
+                    startAttempts();
+                    Attempt ended = endedAttempts.poll(POLL_PERIOD_NANOS, TimeUnit.NANOSECONDS);
+                    if (ended != null) {
+                        recordEnd(ended);
+                    }
+                }
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
+                throw new WharfException(SqlState.QUERY_CANCELED, "the distributed write was interrupted", exception);
+            } finally {
+                attempts.forEach(TaskScheduler::cancelAttempt);
+                attempts.forEach(
+                        attempt -> attempt.response.handle((_, _) -> true).join());
+            }
+        }
+
+        /** Fills the slots level by level, so that few tasks still spread over all nodes. */
+        private void startAttempts() {
+            for (int slotCount = 1; slotCount <= settings.writeSlotCount(); slotCount++) {
+                for (String nodeId : listFreeNodes(slotCount)) {
+                    waitingIndexes.stream()
+                            .filter(index -> tasks.get(index).preferredNodeId.equals(nodeId))
+                            .findFirst()
+                            .ifPresent(index -> startAttempt(index, nodeId));
+                }
+                for (String nodeId : listFreeNodes(slotCount)) {
+                    (waitingIndexes.isEmpty() ? findStraggler(nodeId) : Optional.of(waitingIndexes.getLast()))
+                            .ifPresent(index -> startAttempt(index, nodeId));
+                }
+            }
+        }
+
+        private List<String> listFreeNodes(int slotCount) {
+            long nowNanos = System.nanoTime();
+            return nodeIds.stream()
+                    .filter(nodeId ->
+                            nowNanos - refusalNanosByNodeId.getOrDefault(nodeId, nowNanos - OVERLOAD_DELAY_NANOS)
+                                    >= OVERLOAD_DELAY_NANOS)
+                    .filter(nodeId -> attempts.stream()
+                                    .filter(attempt -> attempt.nodeId.equals(nodeId))
+                                    .count()
+                            < slotCount)
+                    .toList();
+        }
+
+        /** Returns a task whose attempts are all overdue, and all on other nodes than {@code nodeId}. */
+        private Optional<Integer> findStraggler(String nodeId) {
+            long minTimeoutNanos = settings.minStragglerTimeout().toNanos();
+            long timeoutNanos = durationsNanos.isEmpty()
+                    ? STRAGGLER_FACTOR * minTimeoutNanos
+                    : Math.max(minTimeoutNanos, STRAGGLER_FACTOR * durationsNanos.get(durationsNanos.size() / 2));
+            long nowNanos = System.nanoTime();
+            Set<Integer> excludedIndexes = attempts.stream()
+                    .filter(attempt -> attempt.nodeId.equals(nodeId) || nowNanos - attempt.startNanos < timeoutNanos)
+                    .map(Attempt::taskIndex)
+                    .collect(Collectors.toSet());
+            return attempts.stream()
+                    .map(Attempt::taskIndex)
+                    .filter(index -> !finishedIndexes.get(index) && !excludedIndexes.contains(index))
+                    .findFirst();
+        }
+
+        private void startAttempt(int taskIndex, String nodeId) {
+            waitingIndexes.removeIf(index -> index == taskIndex);
+            Cancellation attemptCancellation = new Cancellation();
+            Attempt attempt = new Attempt(
+                    taskIndex,
+                    nodeId,
+                    System.nanoTime(),
+                    attemptCancellation,
+                    CompletableFuture.supplyAsync(
+                            () -> client.runTask(
+                                    nodeId, tasks.get(taskIndex).request.get(), attemptCancellation),
+                            Thread::startVirtualThread));
+            attempts.add(attempt);
+            var _ = attempt.response.whenComplete((_, _) -> endedAttempts.add(attempt));
+        }
+
+        private void recordEnd(Attempt attempt) {
+            attempts.remove(attempt);
+            int taskIndex = attempt.taskIndex;
+            if (finishedIndexes.get(taskIndex)) {
+                return;
+            }
+            List<Attempt> copies = attempts.stream()
+                    .filter(other -> other.taskIndex == taskIndex)
+                    .toList();
+            if (attempt.response.isCompletedExceptionally()) {
+                recordFailure(attempt, attempt.response.exceptionNow());
+                if (copies.isEmpty()) {
+                    waitingIndexes.addFirst(taskIndex);
+                }
+                return;
+            }
+            finishedIndexes.set(taskIndex);
+            copies.forEach(TaskScheduler::cancelAttempt);
+            durationsNanos.add(System.nanoTime() - attempt.startNanos);
+            Collections.sort(durationsNanos);
+            handler.handleResult(taskIndex, attempt.nodeId, attempt.response.resultNow());
+        }
+
+        /** Throws {@code failure} unless another attempt may succeed. */
+        private void recordFailure(Attempt attempt, Throwable failure) {
+            if (failure instanceof WharfException error) {
+                if (DATA_ERROR_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))) {
+                    throw error;
+                }
+                if (error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
+                        && ++refusalCounts[attempt.taskIndex] < MAX_REFUSAL_COUNT) {
+                    refusalNanosByNodeId.put(attempt.nodeId, System.nanoTime());
+                    return;
+                }
+            }
+            if (attempt.nodeId.equals(settings.nodeId())) {
+                throw failure instanceof RuntimeException exception ? exception : new CompletionException(failure);
+            }
+            LOG.info("a task of node {} runs again on other nodes: {}", attempt.nodeId, failure.toString());
+            nodeIds.remove(attempt.nodeId);
+        }
+    }
+}
