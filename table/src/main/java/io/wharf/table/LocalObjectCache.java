@@ -209,7 +209,9 @@ final class LocalObjectCache {
     private synchronized List<Path> removeExcessEntries(long maxSizeBytes) {
         List<Path> evictedFiles = new ArrayList<>();
         for (int stepsLeft = 2 * evictionQueue.size();
-                stepsLeft > 0 && (sizeBytes > maxSizeBytes || entries.size() > MAX_ENTRY_COUNT);
+                stepsLeft > 0
+                        && !evictionQueue.isEmpty()
+                        && (sizeBytes > maxSizeBytes || entries.size() > MAX_ENTRY_COUNT);
                 stepsLeft--) {
             Entry entry = evictionQueue.removeFirst();
             if (entry.pinCount > 0 || entry.referenced) {

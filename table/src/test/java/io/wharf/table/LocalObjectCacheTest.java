@@ -44,6 +44,16 @@ class LocalObjectCacheTest {
         }
     }
 
+    @Test
+    void evictsEverythingForADownloadThatExceedsTheCapacity() {
+        LocalObjectCache cache = new LocalObjectCache(directory, 10);
+        cache.downloadObject("small", 7, this::writeObject).close();
+        try (LocalObjectCache.Pin pin = cache.downloadObject("large", 100, this::writeObject)) {
+            assertThat(pin.getPath()).hasContent("content");
+        }
+        assertThat(cache.isLoaded("small")).isFalse();
+    }
+
     private void writeObject(Path path) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
             if (files.count() >= DISK_OBJECT_COUNT) {
