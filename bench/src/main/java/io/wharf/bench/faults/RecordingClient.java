@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 import org.slf4j.Logger;
@@ -135,6 +136,8 @@ final class RecordingClient implements AutoCloseable {
             strong = false;
             connection = run.target().connect(group, history.database);
             connection.setNetworkTimeout(Runnable::run, (int) REPLY_TIMEOUT.toMillis());
+            // With a threshold of 1, pgjdbc names every plain statement, and closes it only after a garbage collection.
+            connection.unwrap(PGConnection.class).setPrepareThreshold(2);
             if (random.nextInt(4) == 0) {
                 executeSql(connection, "SET read_consistency = 'strong'");
                 strong = true;
