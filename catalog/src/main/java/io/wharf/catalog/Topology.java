@@ -64,9 +64,13 @@ public record Topology(
 
     /** Chooses the node of {@code groupName} that is responsible for {@code subject}, by rendezvous hashing. */
     public Optional<NodeRecord> chooseNode(String groupName, String subject) {
-        return getUpNodes().stream()
-                .filter(node -> node.getGroupName().equals(groupName))
-                .max(Comparator.comparingLong(node -> hashText(subject + '/' + node.getNodeId())));
+        return chooseNode(node -> node.getGroupName().equals(groupName), subject);
+    }
+
+    /** Chooses the node that passes the versions of {@code database} on to {@code groupName}. It is never the owner. */
+    public Optional<NodeRecord> chooseRelay(String groupName, DatabaseRecord database) {
+        return chooseNode(
+                node -> node.getGroupName().equals(groupName) && !database.lease().isHeldBy(node), "relay/" + database.id());
     }
 
     /**
@@ -153,6 +157,12 @@ public record Topology(
         SortedMap<String, DatabaseRecord> newDatabases = new TreeMap<>(databases);
         newDatabases.remove(id);
         return new Topology(revision, nodes, newDatabases);
+    }
+
+    private Optional<NodeRecord> chooseNode(Predicate<NodeRecord> isCandidate, String subject) {
+        return nodes.values().stream()
+                .filter(node -> node.isUp() && isCandidate.test(node))
+                .max(Comparator.comparingLong(node -> hashText(subject + '/' + node.getNodeId())));
     }
 
     private Topology putNode(NodeRecord node) {

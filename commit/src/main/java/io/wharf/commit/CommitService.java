@@ -1,5 +1,8 @@
 package io.wharf.commit;
 
+import io.wharf.commit.replica.PushReceiver;
+import io.wharf.commit.replica.Relay;
+import io.wharf.commit.replica.Prefetcher;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -60,6 +63,7 @@ public final class CommitService implements AutoCloseable {
     private final NodeServices node;
     private final LeaseTransfers leaseTransfers;
     private final NodeTasks tasks;
+private final Prefetcher prefetcher;
 
     private CommitService(NodeAddress address, CommitEnvironment environment, RpcServer server) {
         this.catalog = new Catalog(environment.store());
@@ -67,21 +71,21 @@ public final class CommitService implements AutoCloseable {
         Membership membership = new Membership(catalog, address, environment, executor);
         Peers peers = new Peers(environment);
         Replicas replicas = new Replicas(catalog, membership, environment, executor);
-        Subscriptions subscriptions = new Subscriptions(replicas, membership, peers, environment, executor);
-        Owners owners = new Owners(membership, replicas, subscriptions, environment, executor);
+        this.prefetcher = new Prefetcher(replicas, environment, executor);
+        Subscriptions subscriptions = new Subscriptions(replicas, membership, peers, environment);
+        Relay relay = new Relay(replicas, subscriptions, membership, executor);
+        Owners owners = new Owners(membership, replicas, prefetcher, environment, executor);
         this.node = new NodeServices(
                 environment,
                 membership,
                 peers,
                 replicas,
-                subscriptions,
-                owners,
-                executor,
+                subscriptions, relay, owners, executor,
                 new AtomicLong(new SecureRandom().nextLong()));
         this.leaseTransfers = new LeaseTransfers(membership, peers, replicas, owners, environment);
         this.tasks = new NodeTasks(catalog, node);
         FailureDetector failureDetector = new FailureDetector(catalog, membership, peers, environment);
-        peers.addListener(subscriptions);
+        peers.addListener(new PushReceiver(replicas, subscriptions, relay, prefetcher, membership, peers, environment));
         membership.addListener(owners::reconcileOwners);
         membership.addListener(() -> databases
                 .keySet()
@@ -143,8 +147,18 @@ public final class CommitService implements AutoCloseable {
         return node.owners().getCommitRequestBytes();
     }
 
+    /** Returns the subscriptions that this node serves as an owner. */
+    public int countOwnerSubscribers() {
+        return node.owners().countSubscribers();
+    }
+
+    /** Returns the subscriptions that this node serves as a relay. */
+    public int countRelaySubscribers() {
+        return node.relay().countSubscribers();
+    }
+
     public void setPrefetchListener(PrefetchListener listener) {
-        node.subscriptions().setPrefetchListener(listener);
+        prefetcher.setListener(listener);
     }
 
     /** Answers {@link #fetchActivityReport} with the result of {@code reportSupplier}, which may block. */

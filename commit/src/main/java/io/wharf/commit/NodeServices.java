@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import io.wharf.commit.replica.Relay;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.node.Membership;
@@ -16,7 +17,7 @@ record NodeServices(
         Membership membership,
         Peers peers,
         Replicas replicas,
-        Subscriptions subscriptions,
+        Subscriptions subscriptions, Relay relay,
         Owners owners,
         ExecutorService executor,
         AtomicLong nonces) {

@@ -43,7 +43,8 @@ final class NodeTasks implements AutoCloseable {
         scheduleTask("owner checks", interval.dividedBy(5), () -> {
             node.membership().requestRefresh(interval.multipliedBy(2));
             node.owners().runPeriodicChecks();
-            node.subscriptions().reconcileSubscriptions();
+            node.relay().removeUnusedDatabases();
+node.subscriptions().reconcileSubscriptions();
         });
     }
 

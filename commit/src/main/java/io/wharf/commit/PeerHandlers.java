@@ -52,8 +52,18 @@ final class PeerHandlers {
                         owners.handleSubscription(connection, SubscriptionRequest.parseFrom(request))
                                 .toByteString()));
         server.registerHandler(PeerMethod.ACKNOWLEDGE_ANNOUNCEMENT.getId(), (connection, request) -> {
-            owners.acknowledgeAnnouncement(connection, Announcement.parseFrom(request));
+            Announcement announcement = Announcement.parseFrom(request);
+            owners.acknowledgeAnnouncement(connection, announcement);
+            node.relay().acknowledgeAnnouncement(connection, announcement);
             return EMPTY_RESPONSE;
         });
+        server.registerHandler(
+                PeerMethod.SUBSCRIBE_AT_RELAY.getId(),
+                (connection, request) -> node.relay()
+                        .handleSubscription(connection, SubscriptionRequest.parseFrom(request))
+                        .thenApply(OwnerResponse::toByteString));
+        server.registerHandler(
+                PeerMethod.CONFIRM_HEAD.getId(),
+                (connection, request) -> node.relay().confirmHead(request.toStringUtf8()).thenApply(OwnerResponse::toByteString));
     }
 }

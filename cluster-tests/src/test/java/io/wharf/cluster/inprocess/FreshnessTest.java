@@ -28,7 +28,7 @@ class FreshnessTest extends InProcessCluster {
         // A clock that runs behind keeps the head confirmation valid for the whole test.
         dashboards.advanceClock(TIMEOUT.negated());
         long version = writer.putCounter(1, 1);
-        waitUntil(() -> readVersion(reader) == version);
+        waitUntil(() -> reader.readVersion() == version);
     }
 
     @Test
@@ -39,7 +39,7 @@ class FreshnessTest extends InProcessCluster {
         network.isolateNode("ingest-0");
         long version = writer.putCounter(1, 1);
         dashboards.advanceClock(Duration.ofSeconds(3));
-        assertThat(readVersion(reader)).isEqualTo(version);
+        assertThat(reader.readVersion()).isEqualTo(version);
     }
 
     @Test
@@ -48,7 +48,7 @@ class FreshnessTest extends InProcessCluster {
         CounterTable counters = owner.createCounters(DATABASE);
         owner.store.injectEverywhere(FaultyStore.LOSE_REQUEST);
         owner.advanceClock(Duration.ofSeconds(3));
-        assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> readVersion(counters));
+        assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> counters.readVersion());
     }
 
     @Test
@@ -64,7 +64,7 @@ class FreshnessTest extends InProcessCluster {
         dashboards.advanceClock(Duration.ofSeconds(20));
         response.openGate();
         getResult(earlyRead);
-        assertThat(readVersion(reader)).isEqualTo(version);
+        assertThat(reader.readVersion()).isEqualTo(version);
     }
 
     @Test
@@ -108,9 +108,5 @@ class FreshnessTest extends InProcessCluster {
         return nodes.stream().mapToLong(node -> node.store.getRequestCount()).sum();
     }
 
-    private static long readVersion(CounterTable counters) {
-        try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, false)) {
-            return snapshot.getState().getVersion();
-        }
-    }
+    
 }

@@ -1,5 +1,7 @@
 package io.wharf.cluster.process;
 
+import java.util.Objects;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -182,5 +184,59 @@ class ScaleOutTest {
         Path grown = Files.writeString(directory.resolve("grown.toml"), "[local.groups.storage]\nnodes = 5\n");
         assertThat(cluster.tryWharf("cluster", "start", "--config=" + grown).errors())
                 .contains("formatted with 4 storage nodes");
+    }
+
+
+    @Test
+    void readersStayFreshWhileTheirRelayIsPausedAndKilled() throws Exception {
+        List<String> readerIds = List.of(COORDINATOR, WORKER, OTHER_WORKER);
+        try (InsertLoad load = new InsertLoad(cluster, "relayed", readerIds.toArray(String[]::new))) {
+            String relayId = awaitRelay(readerIds);
+            List<String> subscriberIds = readerIds.stream().filter(id -> !id.equals(relayId)).toList();
+            try (Connection reader = cluster.openConnection(subscriberIds.getFirst())) {
+                cluster.pauseNode(relayId);
+                assertSeesCommit(reader, -1);
+cluster.resumeNode(relayId);
+                assertThat(awaitRelay(readerIds)).isEqualTo(relayId);
+
+                cluster.killNode(relayId);
+                assertSeesCommit(reader, -2);
+                load.awaitCommits(awaitRelay(subscriberIds), TIMEOUT);
+            } finally {
+                cluster.killNode(relayId);
+                cluster.startNode(relayId);
+            }
+            cluster.executeSql("ingest-0", "DELETE FROM relayed WHERE id < 0");
+load.verifyHistory(readerIds.toArray(String[]::new));
+        }
+    }
+
+    /** Waits until one of {@code readerIds} relays to the others and is the owner's only subscriber, and returns it. */
+    private static String awaitRelay(List<String> readerIds) {
+        return await().atMost(TIMEOUT)
+                .until(
+                        () -> {
+                            for (String nodeId : readerIds) {
+                                if (cluster.readMetric(nodeId, "wharf_relay_subscribers") == readerIds.size() - 1
+                                        && cluster.readMetric("ingest-0", "wharf_owner_subscribers") == 1) {
+                                    return nodeId;
+                                }
+                            }
+                            return null;
+                        },
+                        Objects::nonNull);
+    }
+
+    /** Commits a row on the owner, and checks that no query that {@code reader} sends over 3 s later misses it. */
+    private static void assertSeesCommit(Connection reader, long id) throws SQLException {
+        cluster.executeSql("ingest-0", "INSERT INTO relayed VALUES (%d, 0), (%d, 1)".formatted(id, id));
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(3).toNanos();
+        while (true) {
+            long sentAtNanos = System.nanoTime();
+            if (TestCluster.queryLong(reader, "SELECT count(*) FROM relayed WHERE id = " + id) == 2) {
+                return;
+            }
+            assertThat(sentAtNanos).as("send time of a query that missed commit %d", id).isLessThan(deadlineNanos);
+        }
     }
 }

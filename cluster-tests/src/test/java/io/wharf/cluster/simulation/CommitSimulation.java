@@ -24,11 +24,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** One seeded run: clients and faults on four nodes, then recovery, then the checks of the history and of storage. */
+/** One seeded run: clients and faults on five nodes, then recovery, then the checks of the history and of storage. */
 public final class CommitSimulation {
     private static final String MAIN_DATABASE = "freight";
     private static final String DROPPED_DATABASE = "scratch";
-    private static final List<String> GROUP_NAMES = List.of("ingest", "ingest", "etl", "maintenance");
+    /** The ingest group has a relay whichever node is the owner. */
+private static final List<String> GROUP_NAMES = List.of("ingest", "ingest", "ingest", "etl", "maintenance");
     private static final Duration FAULT_PERIOD = Duration.ofSeconds(20);
     private static final Duration MAX_FAULT_INTERVAL = Duration.ofSeconds(4);
     private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(8);

@@ -140,8 +140,9 @@ public final class SimulatedNetwork {
 
         public boolean sendPush(int methodId, ByteString payload) {
             sendMessage(server.process, client.process, () -> client.listener.handlePush(methodId, payload));
-            return !client.process.crashed;
-        }
+            return isOpen(); }
+
+public boolean isOpen() { return !client.process.crashed; }
 
         @Override
         public boolean equals(Object other) {

@@ -13,6 +13,9 @@ public enum PeerMethod {
     PUSH_ENTRY(7),
     PUSH_ANNOUNCEMENT(8),
     ACKNOWLEDGE_ANNOUNCEMENT(9),
+    SUBSCRIBE_AT_RELAY(20),
+    /** Asks a relay for a recently confirmed version of the database whose id is the payload. */
+    CONFIRM_HEAD(21),
     /** Asks a node for its recent statement latency and its running statements. */
     REPORT_ACTIVITY(30);
 

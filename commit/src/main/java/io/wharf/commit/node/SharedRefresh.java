@@ -44,6 +44,11 @@ public final class SharedRefresh {
         lastStartNanos.accumulateAndGet(startNanos, (last, start) -> start - last > 0 ? start : last);
     }
 
+    /** Returns whether a run that started less than {@code maxAge} ago has succeeded. */
+    public boolean isFresh(Duration maxAge) {
+        return ticker.read() - lastStartNanos.get() < maxAge.toNanos();
+    }
+
     /** Returns a future that completes with a run that started less than {@code maxAge} before this call, or later. */
     @CanIgnoreReturnValue
     public CompletableFuture<@Nullable Void> requestRefresh(Duration maxAge) {

@@ -1,5 +1,6 @@
 package io.wharf.commit.owner;
 
+import io.wharf.commit.node.Responses;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;

@@ -1,5 +1,6 @@
 package io.wharf.commit.owner;
 
+import io.wharf.commit.node.Responses;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.commit.log.LogHead;

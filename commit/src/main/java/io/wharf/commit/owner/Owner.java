@@ -1,5 +1,7 @@
 package io.wharf.commit.owner;
 
+import io.wharf.commit.replica.Subscribers;
+import io.wharf.commit.node.Responses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.catalog.Lease;
 import io.wharf.commit.log.LogHead;
@@ -39,7 +41,7 @@ final class Owner {
         this.replica = replica;
         this.environment = environment;
         this.executor = executor;
-        this.subscribers = new Subscribers(replica.getDatabaseId());
+        this.subscribers = new Subscribers(replica.getDatabaseId(), false);
         this.checkpoints = new CheckpointScheduler(replica.getFollower().getLog(), environment, executor);
     }
 
@@ -164,7 +166,7 @@ final class Owner {
     }
 
     private void handleDurableEntry(StoredEntry entry) {
-        subscribers.pushEntry(entry);
+        subscribers.pushEntry(entry.content());
         checkpoints.recordEntry(entry);
     }
 }

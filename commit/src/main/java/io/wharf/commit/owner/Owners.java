@@ -1,5 +1,6 @@
 package io.wharf.commit.owner;
 
+import io.wharf.commit.node.Responses;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.DatabaseRecord;
@@ -12,7 +13,7 @@ import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.proto.SubscriptionRequest;
 import io.wharf.commit.replica.Replicas;
-import io.wharf.commit.replica.Subscriptions;
+import io.wharf.commit.replica.Prefetcher;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcConnection;
@@ -32,7 +33,7 @@ public final class Owners {
 
     private final Membership membership;
     private final Replicas replicas;
-    private final Subscriptions subscriptions;
+    private final Prefetcher prefetcher;
     private final CommitEnvironment environment;
     private final Executor executor;
     private final LongAdder commitRequestBytes = new LongAdder();
@@ -45,12 +46,12 @@ public final class Owners {
     public Owners(
             Membership membership,
             Replicas replicas,
-            Subscriptions subscriptions,
+            Prefetcher prefetcher,
             CommitEnvironment environment,
             Executor executor) {
         this.membership = membership;
         this.replicas = replicas;
-        this.subscriptions = subscriptions;
+        this.prefetcher = prefetcher;
         this.environment = environment;
         this.executor = executor;
     }
@@ -90,7 +91,7 @@ public final class Owners {
             Duration timeout = Duration.ofMillis(request.getAnnounce().getTimeoutMillis());
             return CompletableFuture.allOf(
                             owner.getSubscribers().announceFiles(changes, timeout),
-                            subscriptions.prefetchFiles(request.getDatabaseId(), changes))
+                            prefetcher.prefetchFiles(request.getDatabaseId(), changes))
                     .thenApply(_ -> Responses.OK)
                     .completeOnTimeout(Responses.OK, timeout.toNanos(), TimeUnit.NANOSECONDS);
         }
@@ -147,6 +148,11 @@ public final class Owners {
             }
         });
         return versions;
+    }
+
+    /** Returns the number of subscriptions to all the databases that this node owns. */
+    public int countSubscribers() {
+        return owners.values().stream().mapToInt(owner -> owner.getSubscribers().countSubscribers()).sum();
     }
 
     public long getCommitRequestBytes() {

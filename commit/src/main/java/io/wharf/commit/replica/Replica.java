@@ -1,5 +1,9 @@
 package io.wharf.commit.replica;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.OptionalLong;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
@@ -34,6 +38,11 @@ public final class Replica {
     /** At this age a read renews the confirmation in the background, so that steady readers never wait. */
     private static final Duration CONFIRMATION_RENEWAL_AGE = Duration.ofSeconds(2);
 
+    /** The age of the confirmation that a relay may answer with, so that all its subscribers share one. */
+    private static final Duration RELAYED_CONFIRMATION_AGE = Duration.ofSeconds(1);
+    /** Limits the head checks that are sent to a relay while they do not renew the confirmation. */
+    private static final Duration RELAY_CHECK_INTERVAL = Duration.ofMillis(500);
+
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration PUSH_TIMEOUT = Duration.ofMillis(20);
@@ -44,10 +53,15 @@ public final class Replica {
     private final Runnable pinPublisher;
     private final Ticker ticker;
     private final SharedRefresh confirmation;
+private final SharedRefresh relayCheck;
     private final Executor pushExecutor;
     private final AtomicLong queuedPushBytes = new AtomicLong();
     private final Set<Long> writtenTableIds = ConcurrentHashMap.newKeySet();
     private volatile boolean loaded;
+private volatile boolean relaying;
+/** Asks the relay for a confirmed version, and blocks briefly. Null without a subscription at a relay. */
+private volatile @Nullable Supplier<OptionalLong> relayHeadSource;
+
     private volatile long usedAtNanos;
 
     // The last version that the subscription delivered or began at, and when.
@@ -64,7 +78,8 @@ public final class Replica {
         this.pinPublisher = pinPublisher;
         this.ticker = environment.ticker();
         this.confirmation = new SharedRefresh(this::readHead, executor, ticker);
-        this.pushExecutor = MoreExecutors.newSequentialExecutor(executor);
+        this.relayCheck = new SharedRefresh(this::confirmThroughRelay, executor, ticker);
+this.pushExecutor = MoreExecutors.newSequentialExecutor(executor);
         this.usedAtNanos = ticker.read();
     }
 
@@ -92,7 +107,16 @@ public final class Replica {
 
     /** Ensures that the head is at most 3 s behind the log. It rarely waits. */
     public void boundStaleness() {
-        confirmation.requestRefresh(CONFIRMATION_RENEWAL_AGE);
+        if (confirmation.isFresh(CONFIRMATION_RENEWAL_AGE)) {
+            return;
+        }
+        if (relayHeadSource == null) {
+            confirmation.requestRefresh(CONFIRMATION_RENEWAL_AGE);
+        } else if (confirmation.isFresh(CONFIRMATION_VALIDITY)) {
+            relayCheck.requestRefresh(RELAY_CHECK_INTERVAL);
+        } else {
+            relayCheck.awaitRefresh(RELAY_CHECK_INTERVAL, CONFIRMATION_TIMEOUT);
+        }
         awaitConfirmation(CONFIRMATION_VALIDITY);
     }
 
@@ -138,7 +162,21 @@ public final class Replica {
         return writtenTableIds.contains(tableId);
     }
 
-    boolean isLoaded() {
+    /** Returns a head that includes every commit that was acknowledged 1 s before this call. It loads the replica. */
+    CompletableFuture<LogHead> confirmForSubscriber() {
+        return confirmation.requestRefresh(RELAYED_CONFIRMATION_AGE).thenApply(_ -> getHead());
+    }
+
+    void setRelayHeadSource(@Nullable Supplier<OptionalLong> source) {
+        relayHeadSource = source;
+    }
+
+    /** Returns whether other nodes follow the database through this one. */
+boolean isRelaying() { return relaying; }
+
+void setRelaying(boolean hasSubscribers) { relaying = hasSubscribers; }
+
+boolean isLoaded() {
         return loaded;
     }
 
@@ -170,7 +208,7 @@ public final class Replica {
                         .toList());
     }
 
-    /** Records that the owner pushes every version after {@code version}, and reads storage up to it. */
+    /** Records that the owner or the relay pushes every version after {@code version}, and reads storage up to it. */
     void startSubscription(long version) {
         recordSubscriptionActivity(version);
         if (getHead().getVersion() < version) {
@@ -206,6 +244,18 @@ public final class Replica {
                 queuedPushBytes.addAndGet(-content.size());
             }
         });
+    }
+
+    /** The relay's confirmation began at most 1 s before the request reached it, and so before it was sent. */
+    private void confirmThroughRelay() {
+        long startNanos = ticker.read();
+        Supplier<OptionalLong> source = relayHeadSource;
+        OptionalLong version = source == null ? OptionalLong.empty() : source.get();
+        if (version.isPresent() && follower.awaitVersion(version.getAsLong(), PUSH_TIMEOUT)) {
+            confirmation.recordSuccess(startNanos - RELAYED_CONFIRMATION_AGE.toNanos());
+        } else {
+            confirmation.requestRefresh(CONFIRMATION_RENEWAL_AGE);
+        }
     }
 
     private void readHead() {

@@ -2,167 +2,150 @@ package io.wharf.commit.replica;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import io.wharf.catalog.DatabaseRecord;
-import io.wharf.catalog.NodeRecord;
-import io.wharf.catalog.Topology;
 import io.wharf.commit.log.Messages;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.node.Peers;
-import io.wharf.commit.proto.Announcement;
-import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.commit.node.Responses;
 import io.wharf.commit.proto.OwnerResponse.Status;
-import io.wharf.commit.proto.PushedEntry;
+import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.SubscriptionRequest;
-import io.wharf.table.proto.TransactionChanges;
+import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Keeps one subscription at the owner for each loaded replica, and handles what the owners push. */
-public final class Subscriptions implements Peers.Listener {
-    private static final Logger LOG = LoggerFactory.getLogger(Subscriptions.class);
+/** Keeps one subscription for each loaded replica, at the group's relay or at the owner. No public method blocks. */
+public final class Subscriptions {
+    /** A read that needs a head check waits this long for the relay before it goes to storage. */
+    private static final Duration RELAY_CHECK_TIMEOUT = Duration.ofMillis(250);
 
-    /** A subscription that has been requested and has not failed. */
-    private record Subscription(NodeRecord owner, long epoch) {}
+    private static final Duration TOPOLOGY_MAX_AGE = Duration.ofMillis(100);
+
+    private record Subscription(Route route, CompletableFuture<OwnerResponse> response) {
+        boolean hasFailed() {
+            return response.isDone() && (response.isCompletedExceptionally() || response.join().getStatus() != Status.OK);
+        }
+    }
 
     private final Replicas replicas;
     private final Membership membership;
     private final Peers peers;
     private final CommitEnvironment environment;
-    private final Executor executor;
+    private final RouteSelector routes;
     private final Map<String, Subscription> subscriptions = new ConcurrentHashMap<>();
-    private volatile PrefetchListener prefetchListener = (table, files) -> {};
 
-    public Subscriptions(
-            Replicas replicas, Membership membership, Peers peers, CommitEnvironment environment, Executor executor) {
+    public Subscriptions(Replicas replicas, Membership membership, Peers peers, CommitEnvironment environment) {
         this.replicas = replicas;
         this.membership = membership;
         this.peers = peers;
         this.environment = environment;
-        this.executor = executor;
+        this.routes = new RouteSelector(membership, environment.ticker());
     }
 
-    public void setPrefetchListener(PrefetchListener listener) {
-        prefetchListener = listener;
-    }
-
-    /** Subscribes at new and silent owners, and cancels the subscriptions of forgotten replicas. It does not block. */
-    public synchronized void reconcileSubscriptions() {
+    /** Renews the subscriptions that have failed, are silent or have a new route, and cancels those of forgotten replicas. */
+    public void reconcileSubscriptions() {
+        routes.retainDatabases(replicas.getReplicas().keySet());
         subscriptions.forEach((databaseId, subscription) -> {
-            Replica replica = replicas.getReplicas().get(databaseId);
-            if (replica == null) {
-                subscriptions.remove(databaseId);
-                sendRequest(databaseId, subscription, true);
-            } else if (replica.hasMissedPushes()) {
-                subscriptions.remove(databaseId);
+            if (!replicas.getReplicas().containsKey(databaseId) && subscriptions.remove(databaseId, subscription)) {
+                sendRequest(databaseId, subscription.route(), true);
             }
         });
-        replicas.getReplicas().values().forEach(this::ensureSubscribed);
+        replicas.getReplicas().values().forEach(this::updateSubscription);
     }
 
-    /** Subscribes unless the replica has a subscription at the current owner. It does not block. */
+    /** Subscribes at once, instead of at the next reconciliation, if the replica needs a subscription and has none. */
     public void ensureSubscribed(Replica replica) {
+        if (!subscriptions.containsKey(replica.getDatabaseId()) && routes.chooseRoute(replica) != null) {
+            updateSubscription(replica);
+        }
+    }
+
+    /** Returns the owner's response to the subscription of a relaying replica, or NOT_OWNER if it is not in {@code epoch}. */
+    CompletableFuture<OwnerResponse> subscribeAtOwner(Replica replica, long epoch) {
+        updateSubscription(replica);
+        Subscription subscription = subscriptions.get(replica.getDatabaseId());
+        if (subscription == null || subscription.route().relayed() || subscription.route().epoch() != epoch) {
+            membership.requestRefresh(TOPOLOGY_MAX_AGE);
+            return CompletableFuture.completedFuture(Responses.NOT_OWNER);
+        }
+        return subscription.response();
+    }
+
+    /** Forgets the subscriptions that a closed connection to {@code nodeId} has ended. */
+    void removeSubscriptionsAt(String nodeId) {
+        subscriptions.values().removeIf(subscription -> subscription.route().source().getNodeId().equals(nodeId));
+    }
+
+    private synchronized void updateSubscription(Replica replica) {
         String databaseId = replica.getDatabaseId();
-        Topology topology = membership.getTopology();
-        DatabaseRecord database = topology.databases().get(databaseId);
-        Subscription current = subscriptions.get(databaseId);
-        if (database == null
-                || (current != null && current.epoch() == database.lease().epoch())
-                || !replica.isLoaded()) {
+        Subscription previous = subscriptions.get(databaseId);
+        boolean silent = previous != null && !previous.hasFailed() && replica.hasMissedPushes();
+        if (previous != null && silent) {
+            routes.recordFailure(databaseId, previous.route());
+        }
+        Route route = routes.chooseRoute(replica);
+        if (previous != null && previous.route().equals(route) && !silent && !previous.hasFailed()) {
             return;
         }
-        Optional<NodeRecord> owner = topology.findHolder(database.lease());
-        if (owner.isEmpty() || database.dropped() || database.lease().isHeldBy(membership.getNode())) {
+        replica.setRelayHeadSource(route != null && route.relayed() ? () -> fetchRelayHead(databaseId, route) : null);
+        if (route == null) {
+            subscriptions.remove(databaseId);
+            cancelReplaced(databaseId, previous);
             return;
         }
-        Subscription subscription =
-                new Subscription(owner.get(), database.lease().epoch());
-        subscriptions.put(databaseId, subscription);
         replica.recordSubscriptionActivity(0);
-        var _ = sendRequest(databaseId, subscription, false)
-                .thenApply(response -> Messages.parseMessage(OwnerResponse.parser(), response))
-                .whenComplete((response, failure) -> {
-                    if (failure == null && response.getStatus() == Status.OK) {
-                        replica.startSubscription(response.getVersion());
-                    } else {
-                        subscriptions.remove(databaseId, subscription);
-                    }
-                });
-    }
-
-    /** Loads what this node will need of the announced files. The future completes normally, also after a failure. */
-    public CompletableFuture<@Nullable Void> prefetchFiles(String databaseId, ByteString announcedChanges) {
-        return CompletableFuture.runAsync(() -> prefetchFilesNow(databaseId, announcedChanges), executor);
-    }
-
-    @Override
-    public void handlePush(String nodeId, int methodId, ByteString payload) {
-        if (methodId == PeerMethod.PUSH_ENTRY.getId()) {
-            PushedEntry push = Messages.parseMessage(PushedEntry.parser(), payload);
-            Replica replica = replicas.getReplicas().get(push.getDatabaseId());
-            if (replica != null) {
-                replica.receiveEntry(push.getEntry());
+        Subscription subscription = new Subscription(route, sendRequest(databaseId, route, false));
+        subscriptions.put(databaseId, subscription);
+        var _ = subscription.response().whenComplete((response, failure) -> {
+            if (failure != null) {
+                routes.recordFailure(databaseId, route);
+            } else if (response.getStatus() == Status.OK) {
+                replica.startSubscription(response.getVersion());
             }
-            return;
-        }
-        Announcement announcement = Messages.parseMessage(Announcement.parser(), payload);
-        NodeRecord owner =
-                Objects.requireNonNull(membership.getTopology().nodes().get(nodeId));
-        ByteString acknowledgement =
-                announcement.toBuilder().clearChanges().build().toByteString();
-        var _ = prefetchFiles(announcement.getDatabaseId(), announcement.getChanges())
-                .thenRun(() -> peers.callPeer(
-                        owner,
-                        PeerMethod.ACKNOWLEDGE_ANNOUNCEMENT,
-                        acknowledgement,
-                        environment.options().responseTimeout()));
+            // The old subscription has delivered the versions until now.
+            cancelReplaced(databaseId, previous);
+        });
     }
 
-    @Override
-    public void handleDisconnect(String nodeId) {
-        subscriptions
-                .values()
-                .removeIf(subscription -> subscription.owner().getNodeId().equals(nodeId));
+    private void cancelReplaced(String databaseId, @Nullable Subscription replaced) {
+        Subscription current = subscriptions.get(databaseId);
+        if (replaced != null && (current == null || !current.route().hasSameSubscribers(replaced.route()))) {
+            sendRequest(databaseId, replaced.route(), true);
+        }
+    }
+
+    /** Returns the version that the relay has confirmed, or empty if it does not answer in time. */
+    private OptionalLong fetchRelayHead(String databaseId, Route route) {
+        OwnerResponse response = callSource(route, PeerMethod.CONFIRM_HEAD, ByteString.copyFromUtf8(databaseId), RELAY_CHECK_TIMEOUT)
+                .exceptionally(_ -> Responses.OUTCOME_UNKNOWN)
+                .join();
+        if (response.getStatus() != Status.OK) {
+            routes.recordFailure(databaseId, route);
+            return OptionalLong.empty();
+        }
+        return OptionalLong.of(response.getVersion());
     }
 
     @CanIgnoreReturnValue
-    private CompletableFuture<ByteString> sendRequest(String databaseId, Subscription subscription, boolean cancel) {
+    private CompletableFuture<OwnerResponse> sendRequest(String databaseId, Route route, boolean cancel) {
         SubscriptionRequest request = SubscriptionRequest.newBuilder()
                 .setDatabaseId(databaseId)
-                .setEpoch(subscription.epoch())
+                .setEpoch(route.epoch())
                 .setCancel(cancel)
                 .build();
-        return peers.callPeer(
-                subscription.owner(),
-                PeerMethod.SUBSCRIBE,
+        return callSource(
+                route,
+                route.relayed() ? PeerMethod.SUBSCRIBE_AT_RELAY : PeerMethod.SUBSCRIBE,
                 request.toByteString(),
                 environment.options().responseTimeout());
     }
 
-    private void prefetchFilesNow(String databaseId, ByteString announcedChanges) {
-        Replica replica = replicas.getReplicas().get(databaseId);
-        if (replica == null) {
-            return;
-        }
-        try {
-            TransactionChanges changes = Messages.parseMessage(TransactionChanges.parser(), announcedChanges);
-            replica.getHead().state().prefetchDeletes(changes);
-            for (var newFiles : replica.getHead().state().listNewFiles(changes)) {
-                if (replica.hasWritten(newFiles.table().id())) {
-                    environment.tableStorage().prefetchKeyIndexes(newFiles.files());
-                }
-                prefetchListener.prefetchFiles(newFiles.table(), newFiles.files());
-            }
-        } catch (RuntimeException e) {
-            LOG.info("cannot prefetch announced files of database {}: {}", databaseId, e.toString());
-        }
+    private CompletableFuture<OwnerResponse> callSource(Route route, PeerMethod method, ByteString request, Duration timeout) {
+        return peers.callPeer(route.source(), method, request, timeout)
+                .thenApply(response -> Messages.parseMessage(OwnerResponse.parser(), response));
     }
 }

@@ -32,7 +32,9 @@ public final class RpcConnection {
         return queuedBytes.get();
     }
 
-    public SocketAddress getRemoteAddress() {
+    public boolean isOpen() { return channel.isActive(); }
+
+public SocketAddress getRemoteAddress() {
         return channel.remoteAddress();
     }
 

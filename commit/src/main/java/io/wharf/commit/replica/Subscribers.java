@@ -1,4 +1,4 @@
-package io.wharf.commit.owner;
+package io.wharf.commit.replica;
 
 import com.google.protobuf.ByteString;
 import io.wharf.commit.log.StoredEntry;
@@ -15,8 +15,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes that follow one owned database. Nothing here waits for a subscriber. */
-final class Subscribers {
+/** The nodes that follow one database through this node, which is its owner or a relay. Nothing here waits for a subscriber. */
+public final class Subscribers {
     /** An announcement that some subscribers have not acknowledged. */
     private record PendingAnnouncement(
             Set<RpcConnection> remainingConnections, CompletableFuture<@Nullable Void> acknowledged) {
@@ -33,31 +33,40 @@ final class Subscribers {
     }
 
     private final String databaseId;
+private final boolean relayed;
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
     private final Map<Long, PendingAnnouncement> announcements = new ConcurrentHashMap<>();
 
     /** Subscribers that missed a timeout and have acknowledged nothing since. Announcements do not wait for them. */
     private final Set<RpcConnection> unresponsiveConnections = ConcurrentHashMap.newKeySet();
 
-    Subscribers(String databaseId) {
+    /** {@code relayed} marks the pushes as a relay's, which no node forwards again. */
+    public Subscribers(String databaseId, boolean relayed) {
         this.databaseId = databaseId;
+        this.relayed = relayed;
     }
 
-    void addSubscriber(RpcConnection connection) {
+    /** Returns the number of subscribers whose connection is open. */
+    public int countSubscribers() {
+        connections.stream().filter(connection -> !connection.isOpen()).forEach(this::removeSubscriber);
+        return connections.size();
+    }
+
+    public void addSubscriber(RpcConnection connection) {
         connections.add(connection);
     }
 
-    void removeSubscriber(RpcConnection connection) {
+    public void removeSubscriber(RpcConnection connection) {
         connections.remove(connection);
         unresponsiveConnections.remove(connection);
         announcements.values().forEach(announcement -> announcement.removeConnection(connection));
     }
 
-    void pushEntry(StoredEntry entry) {
+    public void pushEntry(ByteString content) {
         if (!connections.isEmpty()) {
             ByteString payload = PushedEntry.newBuilder()
                     .setDatabaseId(databaseId)
-                    .setEntry(entry.content())
+                    .setEntry(content).setRelayed(relayed)
                     .build()
                     .toByteString();
             pushMessage(PeerMethod.PUSH_ENTRY, payload);
@@ -65,7 +74,7 @@ final class Subscribers {
     }
 
     /** Returns a future that completes when every subscriber has prefetched the files, or after {@code timeout}. */
-    CompletableFuture<@Nullable Void> announceFiles(ByteString changes, Duration timeout) {
+    public CompletableFuture<@Nullable Void> announceFiles(ByteString changes, Duration timeout) {
         PendingAnnouncement pending = new PendingAnnouncement(ConcurrentHashMap.newKeySet(), new CompletableFuture<>());
         pending.remainingConnections().addAll(connections);
         pending.remainingConnections().removeAll(unresponsiveConnections);
@@ -75,7 +84,7 @@ final class Subscribers {
         Announcement announcement = Announcement.newBuilder()
                 .setDatabaseId(databaseId)
                 .setAnnouncementId(announcementId)
-                .setChanges(changes)
+                .setChanges(changes).setTimeoutMillis(timeout.toMillis()).setRelayed(relayed)
                 .build();
         pushMessage(PeerMethod.PUSH_ANNOUNCEMENT, announcement.toByteString());
         return pending.acknowledged()
@@ -86,7 +95,7 @@ final class Subscribers {
                 });
     }
 
-    void acknowledgeAnnouncement(RpcConnection connection, long announcementId) {
+    public void acknowledgeAnnouncement(RpcConnection connection, long announcementId) {
         unresponsiveConnections.remove(connection);
         PendingAnnouncement pending = announcements.get(announcementId);
         if (pending != null) {

@@ -1,0 +1,55 @@
+package io.wharf.commit.replica;
+
+import com.google.protobuf.ByteString;
+import io.wharf.commit.log.Messages;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads what this node will need of the files that a writer has announced. */
+public final class Prefetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
+
+    private final Replicas replicas;
+    private final CommitEnvironment environment;
+    private final Executor executor;
+    private volatile PrefetchListener listener = (table, files) -> {};
+
+    public Prefetcher(Replicas replicas, CommitEnvironment environment, Executor executor) {
+        this.replicas = replicas;
+        this.environment = environment;
+        this.executor = executor;
+    }
+
+    public void setListener(PrefetchListener newListener) {
+        listener = newListener;
+    }
+
+    /** The future completes normally, also after a failure. */
+    public CompletableFuture<@Nullable Void> prefetchFiles(String databaseId, ByteString announcedChanges) {
+        return CompletableFuture.runAsync(() -> prefetchFilesNow(databaseId, announcedChanges), executor);
+    }
+
+    private void prefetchFilesNow(String databaseId, ByteString announcedChanges) {
+        Replica replica = replicas.getReplicas().get(databaseId);
+        if (replica == null) {
+            return;
+        }
+        try {
+            TransactionChanges changes = Messages.parseMessage(TransactionChanges.parser(), announcedChanges);
+            replica.getHead().state().prefetchDeletes(changes);
+            for (var newFiles : replica.getHead().state().listNewFiles(changes)) {
+                if (replica.hasWritten(newFiles.table().id())) {
+                    environment.tableStorage().prefetchKeyIndexes(newFiles.files());
+                }
+                listener.prefetchFiles(newFiles.table(), newFiles.files());
+            }
+        } catch (RuntimeException e) {
+            LOG.info("cannot prefetch announced files of database {}: {}", databaseId, e.toString());
+        }
+    }
+}
