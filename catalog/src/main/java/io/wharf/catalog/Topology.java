@@ -1,18 +1,21 @@
 package io.wharf.catalog;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.hash.Hashing;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * The nodes, databases and leases of a cluster. Immutable. They form one conditional object, so that evicting a node
@@ -70,7 +73,9 @@ public record Topology(
     /** Chooses the node that passes the versions of {@code database} on to {@code groupName}. It is never the owner. */
     public Optional<NodeRecord> chooseRelay(String groupName, DatabaseRecord database) {
         return chooseNode(
-                node -> node.getGroupName().equals(groupName) && !database.lease().isHeldBy(node), "relay/" + database.id());
+                node -> node.getGroupName().equals(groupName)
+                        && !database.lease().isHeldBy(node),
+                "relay/" + database.id());
     }
 
     /**
@@ -78,17 +83,20 @@ public record Topology(
      * of its own group first. Its immediate successor is always included, so every node watches at least one other.
      */
     public List<NodeRecord> getWatchers(NodeRecord node) {
-        long position = hashText(node.getNodeId());
-        List<NodeRecord> successors = getUpNodes().stream()
-                .filter(other -> !other.getNodeId().equals(node.getNodeId()))
-                .sorted(Comparator.comparing(other -> hashText(other.getNodeId()) - position, Long::compareUnsigned))
-                .toList();
-        Predicate<NodeRecord> inSameGroup = other -> other.getGroupName().equals(node.getGroupName());
-        return Stream.concat(
-                        successors.stream().filter(inSameGroup).limit(MAX_SAME_GROUP_WATCHER_COUNT),
-                        successors.stream().filter(inSameGroup.negate()))
-                .limit(WATCHER_COUNT)
-                .toList();
+        return listWatchers(createRing(), node);
+    }
+
+    /** Returns the nodes that {@code watcher} watches, each with its index in their {@link #getWatchers}. */
+    public Map<NodeRecord, Integer> rankWatchedNodes(NodeRecord watcher) {
+        NavigableMap<Long, NodeRecord> ring = createRing();
+        Map<NodeRecord, Integer> ranks = new LinkedHashMap<>();
+        for (NodeRecord node : getUpNodes()) {
+            int rank = listWatchers(ring, node).indexOf(watcher);
+            if (rank >= 0) {
+                ranks.put(node, rank);
+            }
+        }
+        return ranks;
     }
 
     /** Registers the next incarnation of a node, which takes every lease whose holder is not up. */
@@ -163,6 +171,25 @@ public record Topology(
         return nodes.values().stream()
                 .filter(node -> node.isUp() && isCandidate.test(node))
                 .max(Comparator.comparingLong(node -> hashText(subject + '/' + node.getNodeId())));
+    }
+
+    private NavigableMap<Long, NodeRecord> createRing() {
+        NavigableMap<Long, NodeRecord> ring = new TreeMap<>();
+        getUpNodes().forEach(node -> ring.put(hashText(node.getNodeId()), node));
+        return ring;
+    }
+
+    private static List<NodeRecord> listWatchers(NavigableMap<Long, NodeRecord> ring, NodeRecord node) {
+        long position = hashText(node.getNodeId());
+        FluentIterable<NodeRecord> successors = FluentIterable.concat(
+                ring.tailMap(position, false).values(),
+                ring.headMap(position, false).values());
+        return successors
+                .filter(other -> other.getGroupName().equals(node.getGroupName()))
+                .limit(MAX_SAME_GROUP_WATCHER_COUNT)
+                .append(successors.filter(other -> !other.getGroupName().equals(node.getGroupName())))
+                .limit(WATCHER_COUNT)
+                .toList();
     }
 
     private Topology putNode(NodeRecord node) {

@@ -1,8 +1,5 @@
 package io.wharf.commit;
 
-import io.wharf.commit.replica.PushReceiver;
-import io.wharf.commit.replica.Relay;
-import io.wharf.commit.replica.Prefetcher;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -20,6 +17,9 @@ import io.wharf.commit.node.Peers;
 import io.wharf.commit.owner.LeaseTransfers;
 import io.wharf.commit.owner.Owners;
 import io.wharf.commit.replica.PrefetchListener;
+import io.wharf.commit.replica.Prefetcher;
+import io.wharf.commit.replica.PushReceiver;
+import io.wharf.commit.replica.Relay;
 import io.wharf.commit.replica.Replicas;
 import io.wharf.commit.replica.Subscriptions;
 import io.wharf.common.SqlState;
@@ -63,7 +63,7 @@ public final class CommitService implements AutoCloseable {
     private final NodeServices node;
     private final LeaseTransfers leaseTransfers;
     private final NodeTasks tasks;
-private final Prefetcher prefetcher;
+    private final Prefetcher prefetcher;
 
     private CommitService(NodeAddress address, CommitEnvironment environment, RpcServer server) {
         this.catalog = new Catalog(environment.store());
@@ -80,7 +80,10 @@ private final Prefetcher prefetcher;
                 membership,
                 peers,
                 replicas,
-                subscriptions, relay, owners, executor,
+                subscriptions,
+                relay,
+                owners,
+                executor,
                 new AtomicLong(new SecureRandom().nextLong()));
         this.leaseTransfers = new LeaseTransfers(membership, peers, replicas, owners, environment);
         this.tasks = new NodeTasks(catalog, node);

@@ -1,11 +1,11 @@
 package io.wharf.commit;
 
-import io.wharf.commit.replica.Relay;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.Peers;
 import io.wharf.commit.owner.Owners;
+import io.wharf.commit.replica.Relay;
 import io.wharf.commit.replica.Replicas;
 import io.wharf.commit.replica.Subscriptions;
 import java.util.concurrent.ExecutorService;
@@ -17,7 +17,8 @@ record NodeServices(
         Membership membership,
         Peers peers,
         Replicas replicas,
-        Subscriptions subscriptions, Relay relay,
+        Subscriptions subscriptions,
+        Relay relay,
         Owners owners,
         ExecutorService executor,
         AtomicLong nonces) {

@@ -44,7 +44,7 @@ final class NodeTasks implements AutoCloseable {
             node.membership().requestRefresh(interval.multipliedBy(2));
             node.owners().runPeriodicChecks();
             node.relay().removeUnusedDatabases();
-node.subscriptions().reconcileSubscriptions();
+            node.subscriptions().reconcileSubscriptions();
         });
     }
 

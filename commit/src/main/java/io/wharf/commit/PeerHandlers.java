@@ -64,6 +64,7 @@ final class PeerHandlers {
                         .thenApply(OwnerResponse::toByteString));
         server.registerHandler(
                 PeerMethod.CONFIRM_HEAD.getId(),
-                (connection, request) -> node.relay().confirmHead(request.toStringUtf8()).thenApply(OwnerResponse::toByteString));
+                (connection, request) ->
+                        node.relay().confirmHead(request.toStringUtf8()).thenApply(OwnerResponse::toByteString));
     }
 }

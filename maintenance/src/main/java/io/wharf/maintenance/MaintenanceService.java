@@ -41,6 +41,11 @@ public final class MaintenanceService implements AutoCloseable {
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("maintenance-", 0).daemon().factory());
 
+    // Confined to the compaction task. Assigning takes time in nodes times databases, so it runs once for each
+    // topology.
+    private long assignedRevision = -1;
+    private List<DatabaseRecord> assignedDatabases = List.of();
+
     private MaintenanceService(CommitService commitService, Duration retention) {
         this.commitService = commitService;
         this.compactor = new Compactor(commitService);
@@ -82,10 +87,14 @@ public final class MaintenanceService implements AutoCloseable {
     }
 
     private void scheduleCompaction() {
-        List<DatabaseRecord> databases = commitService.getTopology().getLiveDatabases().stream()
-                .filter(database -> isResponsible(database.id()))
-                .toList();
-        compactor.scheduleWork(databases, databases.isEmpty() ? Map.of() : latestVersions.get());
+        Topology topology = commitService.getTopology();
+        if (topology.revision() != assignedRevision) {
+            assignedRevision = topology.revision();
+            assignedDatabases = topology.getLiveDatabases().stream()
+                    .filter(database -> isResponsible(database.id()))
+                    .toList();
+        }
+        compactor.scheduleWork(assignedDatabases, assignedDatabases.isEmpty() ? Map.of() : latestVersions.get());
     }
 
     private void collectGarbage() {

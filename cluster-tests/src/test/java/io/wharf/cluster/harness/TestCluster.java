@@ -50,7 +50,11 @@ public final class TestCluster implements AutoCloseable {
     /** {@code extraConfiguration} holds TOML tables other than {@code [local]}. */
     public static TestCluster startConfigured(Path directory, String extraConfiguration, String... groupNames)
             throws IOException {
-        Path configurationFile = writeConfiguration(directory, extraConfiguration, groupNames);
+        return startFromFile(directory, writeConfiguration(directory, extraConfiguration, groupNames));
+    }
+
+    /** Starts the cluster that {@code configurationFile} describes, without the small heaps and the JVM options of tests. */
+    public static TestCluster startFromFile(Path directory, Path configurationFile) throws IOException {
         TestCluster cluster = new TestCluster(directory);
         cluster.runWharf(
                 "cluster", "start", "--base-port=" + cluster.ports.getBasePort(), "--config=" + configurationFile);

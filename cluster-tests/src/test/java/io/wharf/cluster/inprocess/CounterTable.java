@@ -212,7 +212,11 @@ public final class CounterTable {
         return new LongVector(SqlType.BIGINT, values.length, null, values);
     }
 
-/** Returns the version of a snapshot that needs no new head confirmation. */
-@CanIgnoreReturnValue
-long readVersion() { try (PinnedSnapshot snapshot = database.acquireSnapshot(0, false)) { return snapshot.getState().getVersion(); } }
+    /** Returns the version of a snapshot that needs no new head confirmation. */
+    @CanIgnoreReturnValue
+    long readVersion() {
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(0, false)) {
+            return snapshot.getState().getVersion();
+        }
+    }
 }

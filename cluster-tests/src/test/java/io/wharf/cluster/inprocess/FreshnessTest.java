@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
-import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.common.SqlState;
 import java.time.Duration;
@@ -107,6 +106,4 @@ class FreshnessTest extends InProcessCluster {
     private static long countRequests(List<InProcessNode> nodes) {
         return nodes.stream().mapToLong(node -> node.store.getRequestCount()).sum();
     }
-
-    
 }

@@ -1,5 +1,7 @@
 package io.wharf.cluster.inprocess;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import java.time.Duration;
@@ -12,7 +14,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A group of four readers, which follow one database through a relay. */
 class RelayTest extends InProcessCluster {
@@ -29,10 +30,15 @@ class RelayTest extends InProcessCluster {
         setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(2), TIMEOUT));
         owner = startNode("ingest-0");
         writer = owner.createCounters(DATABASE);
-        List<InProcessNode> nodes = IntStream.range(0, READER_COUNT).mapToObj(index -> startNode("dashboards-" + index)).toList();
+        List<InProcessNode> nodes = IntStream.range(0, READER_COUNT)
+                .mapToObj(index -> startNode("dashboards-" + index))
+                .toList();
         nodes.forEach(node -> readers.put(node, node.openCounters(DATABASE)));
         awaitOneOwnerSubscriber();
-        relay = nodes.stream().filter(node -> node.service.countRelaySubscribers() > 0).findAny().orElseThrow();
+        relay = nodes.stream()
+                .filter(node -> node.service.countRelaySubscribers() > 0)
+                .findAny()
+                .orElseThrow();
         subscribers = nodes.stream().filter(node -> !node.equals(relay)).toList();
     }
 
@@ -45,7 +51,8 @@ class RelayTest extends InProcessCluster {
 
         for (long value = 0; value < 20; value++) {
             long version = writer.putCounter(1, value);
-            subscribers.forEach(node -> waitUntilAsserted(() -> assertThat(readVersion(node)).isEqualTo(version)));
+            subscribers.forEach(node ->
+                    waitUntilAsserted(() -> assertThat(readVersion(node)).isEqualTo(version)));
         }
     }
 
@@ -118,7 +125,8 @@ class RelayTest extends InProcessCluster {
     @Test
     void writerWaitsUntilTheSubscribersHavePrefetched() {
         Set<String> prefetchedNodeIds = ConcurrentHashMap.newKeySet();
-        readers.keySet().forEach(node -> node.service.setPrefetchListener((_, _) -> prefetchedNodeIds.add(node.nodeId)));
+        readers.keySet()
+                .forEach(node -> node.service.setPrefetchListener((_, _) -> prefetchedNodeIds.add(node.nodeId)));
 
         writer.putRange(0, CounterTable.BULK_ROW_COUNT, 1);
 
@@ -127,7 +135,10 @@ class RelayTest extends InProcessCluster {
 
     private void awaitOneOwnerSubscriber() {
         waitUntil(() -> owner.service.countOwnerSubscribers() == 1
-                && readers.keySet().stream().mapToInt(node -> node.service.countRelaySubscribers()).sum() == readers.size() - 1);
+                && readers.keySet().stream()
+                                .mapToInt(node -> node.service.countRelaySubscribers())
+                                .sum()
+                        == readers.size() - 1);
     }
 
     private void advanceClocks(Duration duration) {

@@ -1,7 +1,5 @@
 package io.wharf.cluster.process;
 
-import java.util.Objects;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +12,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -186,17 +186,17 @@ class ScaleOutTest {
                 .contains("formatted with 4 storage nodes");
     }
 
-
     @Test
     void readersStayFreshWhileTheirRelayIsPausedAndKilled() throws Exception {
         List<String> readerIds = List.of(COORDINATOR, WORKER, OTHER_WORKER);
         try (InsertLoad load = new InsertLoad(cluster, "relayed", readerIds.toArray(String[]::new))) {
             String relayId = awaitRelay(readerIds);
-            List<String> subscriberIds = readerIds.stream().filter(id -> !id.equals(relayId)).toList();
+            List<String> subscriberIds =
+                    readerIds.stream().filter(id -> !id.equals(relayId)).toList();
             try (Connection reader = cluster.openConnection(subscriberIds.getFirst())) {
                 cluster.pauseNode(relayId);
                 assertSeesCommit(reader, -1);
-cluster.resumeNode(relayId);
+                cluster.resumeNode(relayId);
                 assertThat(awaitRelay(readerIds)).isEqualTo(relayId);
 
                 cluster.killNode(relayId);
@@ -207,7 +207,7 @@ cluster.resumeNode(relayId);
                 cluster.startNode(relayId);
             }
             cluster.executeSql("ingest-0", "DELETE FROM relayed WHERE id < 0");
-load.verifyHistory(readerIds.toArray(String[]::new));
+            load.verifyHistory(readerIds.toArray(String[]::new));
         }
     }
 
@@ -236,7 +236,9 @@ load.verifyHistory(readerIds.toArray(String[]::new));
             if (TestCluster.queryLong(reader, "SELECT count(*) FROM relayed WHERE id = " + id) == 2) {
                 return;
             }
-            assertThat(sentAtNanos).as("send time of a query that missed commit %d", id).isLessThan(deadlineNanos);
+            assertThat(sentAtNanos)
+                    .as("send time of a query that missed commit %d", id)
+                    .isLessThan(deadlineNanos);
         }
     }
 }

@@ -29,7 +29,8 @@ public final class CommitSimulation {
     private static final String MAIN_DATABASE = "freight";
     private static final String DROPPED_DATABASE = "scratch";
     /** The ingest group has a relay whichever node is the owner. */
-private static final List<String> GROUP_NAMES = List.of("ingest", "ingest", "ingest", "etl", "maintenance");
+    private static final List<String> GROUP_NAMES = List.of("ingest", "ingest", "ingest", "etl", "maintenance");
+
     private static final Duration FAULT_PERIOD = Duration.ofSeconds(20);
     private static final Duration MAX_FAULT_INTERVAL = Duration.ofSeconds(4);
     private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(8);

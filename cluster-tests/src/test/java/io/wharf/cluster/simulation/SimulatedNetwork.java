@@ -140,9 +140,12 @@ public final class SimulatedNetwork {
 
         public boolean sendPush(int methodId, ByteString payload) {
             sendMessage(server.process, client.process, () -> client.listener.handlePush(methodId, payload));
-            return isOpen(); }
+            return isOpen();
+        }
 
-public boolean isOpen() { return !client.process.crashed; }
+        public boolean isOpen() {
+            return !client.process.crashed;
+        }
 
         @Override
         public boolean equals(Object other) {

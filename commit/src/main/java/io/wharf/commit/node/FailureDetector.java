@@ -8,7 +8,6 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.common.rpc.RpcException;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -93,7 +92,7 @@ public final class FailureDetector {
         }
         if (topology.revision() != rankedRevision) {
             rankedRevision = topology.revision();
-            ranks = rankWatchedNodes(topology, self);
+            ranks = topology.rankWatchedNodes(self);
             watches.keySet().retainAll(ranks.keySet());
         }
         ranks.forEach((node, rank) -> findFailure(node, rank).ifPresent(failure -> {
@@ -103,17 +102,6 @@ public final class FailureDetector {
                     : current.evictNode(node, self));
             peers.notifyTopologyChange(node);
         }));
-    }
-
-    private static Map<NodeRecord, Integer> rankWatchedNodes(Topology topology, NodeRecord self) {
-        Map<NodeRecord, Integer> ranks = new LinkedHashMap<>();
-        for (NodeRecord node : topology.getUpNodes()) {
-            int rank = topology.getWatchers(node).indexOf(self);
-            if (rank >= 0) {
-                ranks.put(node, rank);
-            }
-        }
-        return ranks;
     }
 
     private Optional<Failure> findFailure(NodeRecord node, int rank) {

@@ -1,11 +1,11 @@
 package io.wharf.commit.owner;
 
-import io.wharf.commit.node.Responses;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.log.TransactionId;
 import io.wharf.commit.log.UploadLeases;
+import io.wharf.commit.node.Responses;
 import io.wharf.commit.proto.LogEntry;
 import io.wharf.commit.proto.LoggedTransaction;
 import io.wharf.commit.proto.OwnerRequest;

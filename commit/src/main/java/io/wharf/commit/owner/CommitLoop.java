@@ -1,12 +1,12 @@
 package io.wharf.commit.owner;
 
-import io.wharf.commit.node.Responses;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.Responses;
 import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.replica.Replica;

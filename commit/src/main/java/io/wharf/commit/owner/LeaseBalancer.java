@@ -18,6 +18,8 @@ final class LeaseBalancer {
     private final CommitEnvironment environment;
     private long observedRevision = -1;
     private long observedAtNanos;
+    /** A revision in which this node has nothing to take. */
+    private long balancedRevision = -1;
 
     LeaseBalancer(CommitEnvironment environment) {
         this.environment = environment;
@@ -30,7 +32,9 @@ final class LeaseBalancer {
             observedAtNanos = nowNanos;
             return List.of();
         }
-        if (nowNanos - observedAtNanos < environment.options().stabilityPeriod().toNanos()) {
+        if (topology.revision() == balancedRevision
+                || nowNanos - observedAtNanos
+                        < environment.options().stabilityPeriod().toNanos()) {
             return List.of();
         }
         List<DatabaseRecord> databases = topology.getLiveDatabases().stream()
@@ -49,6 +53,7 @@ final class LeaseBalancer {
                 leaseCounts.merge(self.getNodeId(), 1, Integer::sum);
             }
         }
+        balancedRevision = chosen.isEmpty() ? topology.revision() : -1;
         return chosen;
     }
 }

@@ -1,13 +1,13 @@
 package io.wharf.commit.owner;
 
-import io.wharf.commit.replica.Subscribers;
-import io.wharf.commit.node.Responses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.catalog.Lease;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.Responses;
 import io.wharf.commit.replica.Replica;
+import io.wharf.commit.replica.Subscribers;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;

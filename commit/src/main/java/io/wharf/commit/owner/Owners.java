@@ -1,19 +1,19 @@
 package io.wharf.commit.owner;
 
-import io.wharf.commit.node.Responses;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Membership;
+import io.wharf.commit.node.Responses;
 import io.wharf.commit.proto.Announcement;
 import io.wharf.commit.proto.OwnerRequest;
 import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.proto.SubscriptionRequest;
-import io.wharf.commit.replica.Replicas;
 import io.wharf.commit.replica.Prefetcher;
+import io.wharf.commit.replica.Replicas;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcConnection;
@@ -152,7 +152,9 @@ public final class Owners {
 
     /** Returns the number of subscriptions to all the databases that this node owns. */
     public int countSubscribers() {
-        return owners.values().stream().mapToInt(owner -> owner.getSubscribers().countSubscribers()).sum();
+        return owners.values().stream()
+                .mapToInt(owner -> owner.getSubscribers().countSubscribers())
+                .sum();
     }
 
     public long getCommitRequestBytes() {

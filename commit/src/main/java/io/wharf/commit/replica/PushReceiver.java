@@ -45,12 +45,17 @@ public record PushReceiver(
     }
 
     private void receiveAnnouncement(String nodeId, Announcement announcement) {
-        NodeRecord sender = Objects.requireNonNull(membership.getTopology().nodes().get(nodeId));
-        ByteString acknowledgement = announcement.toBuilder().clearChanges().build().toByteString();
+        NodeRecord sender =
+                Objects.requireNonNull(membership.getTopology().nodes().get(nodeId));
+        ByteString acknowledgement =
+                announcement.toBuilder().clearChanges().build().toByteString();
         var _ = CompletableFuture.allOf(
                         relay.forwardAnnouncement(announcement),
                         prefetcher.prefetchFiles(announcement.getDatabaseId(), announcement.getChanges()))
                 .thenRun(() -> peers.callPeer(
-                        sender, PeerMethod.ACKNOWLEDGE_ANNOUNCEMENT, acknowledgement, environment.options().responseTimeout()));
+                        sender,
+                        PeerMethod.ACKNOWLEDGE_ANNOUNCEMENT,
+                        acknowledgement,
+                        environment.options().responseTimeout()));
     }
 }

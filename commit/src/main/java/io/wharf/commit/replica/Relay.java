@@ -57,19 +57,22 @@ public final class Relay {
         return replica.confirmForSubscriber()
                 .thenComposeAsync(_ -> subscriptions.subscribeAtOwner(replica, request.getEpoch()), executor)
                 .thenApply(response -> Responses.addVersion(
-                        response, Math.max(response.getVersion(), replica.getHead().getVersion())));
+                        response,
+                        Math.max(response.getVersion(), replica.getHead().getVersion())));
     }
 
     /** Serves {@link PeerMethod#CONFIRM_HEAD}. A subscriber must learn of a DROP from storage. */
     public CompletableFuture<OwnerResponse> confirmHead(String databaseId) {
         return replicas.openReplica(databaseId)
                 .confirmForSubscriber()
-                .thenApply(head -> head.isDropped() ? Responses.NOT_OWNER : Responses.addVersion(Responses.OK, head.getVersion()));
+                .thenApply(head ->
+                        head.isDropped() ? Responses.NOT_OWNER : Responses.addVersion(Responses.OK, head.getVersion()));
     }
 
     public void acknowledgeAnnouncement(RpcConnection connection, Announcement announcement) {
         findSubscribers(announcement.getDatabaseId())
-                .ifPresent(subscribers -> subscribers.acknowledgeAnnouncement(connection, announcement.getAnnouncementId()));
+                .ifPresent(subscribers ->
+                        subscribers.acknowledgeAnnouncement(connection, announcement.getAnnouncementId()));
     }
 
     /** Ends the relaying of databases without subscribers, and keeps the replicas of the others from becoming idle. */
@@ -86,7 +89,9 @@ public final class Relay {
     }
 
     public int countSubscribers() {
-        return subscribersByDatabaseId.values().stream().mapToInt(Subscribers::countSubscribers).sum();
+        return subscribersByDatabaseId.values().stream()
+                .mapToInt(Subscribers::countSubscribers)
+                .sum();
     }
 
     void forwardEntry(PushedEntry push) {

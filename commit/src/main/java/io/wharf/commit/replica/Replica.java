@@ -1,9 +1,5 @@
 package io.wharf.commit.replica;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.OptionalLong;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
@@ -17,11 +13,15 @@ import io.wharf.commit.node.SharedRefresh;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,14 +53,14 @@ public final class Replica {
     private final Runnable pinPublisher;
     private final Ticker ticker;
     private final SharedRefresh confirmation;
-private final SharedRefresh relayCheck;
+    private final SharedRefresh relayCheck;
     private final Executor pushExecutor;
     private final AtomicLong queuedPushBytes = new AtomicLong();
     private final Set<Long> writtenTableIds = ConcurrentHashMap.newKeySet();
     private volatile boolean loaded;
-private volatile boolean relaying;
-/** Asks the relay for a confirmed version, and blocks briefly. Null without a subscription at a relay. */
-private volatile @Nullable Supplier<OptionalLong> relayHeadSource;
+    private volatile boolean relaying;
+    /** Asks the relay for a confirmed version, and blocks briefly. Null without a subscription at a relay. */
+    private volatile @Nullable Supplier<OptionalLong> relayHeadSource;
 
     private volatile long usedAtNanos;
 
@@ -79,7 +79,7 @@ private volatile @Nullable Supplier<OptionalLong> relayHeadSource;
         this.ticker = environment.ticker();
         this.confirmation = new SharedRefresh(this::readHead, executor, ticker);
         this.relayCheck = new SharedRefresh(this::confirmThroughRelay, executor, ticker);
-this.pushExecutor = MoreExecutors.newSequentialExecutor(executor);
+        this.pushExecutor = MoreExecutors.newSequentialExecutor(executor);
         this.usedAtNanos = ticker.read();
     }
 
@@ -172,11 +172,15 @@ this.pushExecutor = MoreExecutors.newSequentialExecutor(executor);
     }
 
     /** Returns whether other nodes follow the database through this one. */
-boolean isRelaying() { return relaying; }
+    boolean isRelaying() {
+        return relaying;
+    }
 
-void setRelaying(boolean hasSubscribers) { relaying = hasSubscribers; }
+    void setRelaying(boolean hasSubscribers) {
+        relaying = hasSubscribers;
+    }
 
-boolean isLoaded() {
+    boolean isLoaded() {
         return loaded;
     }
 

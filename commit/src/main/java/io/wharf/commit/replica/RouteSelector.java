@@ -33,7 +33,8 @@ final class RouteSelector {
     }
 
     /** Returns null if the replica is not loaded, or its database is dropped, has no owner or is owned by this node. */
-    @Nullable Route chooseRoute(Replica replica) {
+    @Nullable
+    Route chooseRoute(Replica replica) {
         Topology topology = membership.getTopology();
         NodeRecord self = membership.getNode();
         DatabaseRecord database = topology.databases().get(replica.getDatabaseId());
@@ -68,7 +69,9 @@ final class RouteSelector {
     private Optional<NodeRecord> findRelay(Topology topology, DatabaseRecord database) {
         RelayChoice choice = relayChoices.get(database.id());
         if (choice == null || choice.revision() != topology.revision()) {
-            choice = new RelayChoice(topology.revision(), topology.chooseRelay(membership.getNode().getGroupName(), database));
+            choice = new RelayChoice(
+                    topology.revision(),
+                    topology.chooseRelay(membership.getNode().getGroupName(), database));
             relayChoices.put(database.id(), choice);
         }
         return choice.relay();

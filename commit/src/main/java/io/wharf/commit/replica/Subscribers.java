@@ -1,7 +1,6 @@
 package io.wharf.commit.replica;
 
 import com.google.protobuf.ByteString;
-import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.proto.Announcement;
 import io.wharf.commit.proto.PushedEntry;
@@ -33,7 +32,7 @@ public final class Subscribers {
     }
 
     private final String databaseId;
-private final boolean relayed;
+    private final boolean relayed;
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
     private final Map<Long, PendingAnnouncement> announcements = new ConcurrentHashMap<>();
 
@@ -66,7 +65,8 @@ private final boolean relayed;
         if (!connections.isEmpty()) {
             ByteString payload = PushedEntry.newBuilder()
                     .setDatabaseId(databaseId)
-                    .setEntry(content).setRelayed(relayed)
+                    .setEntry(content)
+                    .setRelayed(relayed)
                     .build()
                     .toByteString();
             pushMessage(PeerMethod.PUSH_ENTRY, payload);
@@ -84,7 +84,9 @@ private final boolean relayed;
         Announcement announcement = Announcement.newBuilder()
                 .setDatabaseId(databaseId)
                 .setAnnouncementId(announcementId)
-                .setChanges(changes).setTimeoutMillis(timeout.toMillis()).setRelayed(relayed)
+                .setChanges(changes)
+                .setTimeoutMillis(timeout.toMillis())
+                .setRelayed(relayed)
                 .build();
         pushMessage(PeerMethod.PUSH_ANNOUNCEMENT, announcement.toByteString());
         return pending.acknowledged()

@@ -8,8 +8,8 @@ import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.node.Peers;
 import io.wharf.commit.node.Responses;
-import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.proto.SubscriptionRequest;
 import java.time.Duration;
 import java.util.Map;
@@ -27,7 +27,8 @@ public final class Subscriptions {
 
     private record Subscription(Route route, CompletableFuture<OwnerResponse> response) {
         boolean hasFailed() {
-            return response.isDone() && (response.isCompletedExceptionally() || response.join().getStatus() != Status.OK);
+            return response.isDone()
+                    && (response.isCompletedExceptionally() || response.join().getStatus() != Status.OK);
         }
     }
 
@@ -68,7 +69,9 @@ public final class Subscriptions {
     CompletableFuture<OwnerResponse> subscribeAtOwner(Replica replica, long epoch) {
         updateSubscription(replica);
         Subscription subscription = subscriptions.get(replica.getDatabaseId());
-        if (subscription == null || subscription.route().relayed() || subscription.route().epoch() != epoch) {
+        if (subscription == null
+                || subscription.route().relayed()
+                || subscription.route().epoch() != epoch) {
             membership.requestRefresh(TOPOLOGY_MAX_AGE);
             return CompletableFuture.completedFuture(Responses.NOT_OWNER);
         }
@@ -77,7 +80,10 @@ public final class Subscriptions {
 
     /** Forgets the subscriptions that a closed connection to {@code nodeId} has ended. */
     void removeSubscriptionsAt(String nodeId) {
-        subscriptions.values().removeIf(subscription -> subscription.route().source().getNodeId().equals(nodeId));
+        subscriptions
+                .values()
+                .removeIf(subscription ->
+                        subscription.route().source().getNodeId().equals(nodeId));
     }
 
     private synchronized void updateSubscription(Replica replica) {
@@ -120,7 +126,8 @@ public final class Subscriptions {
 
     /** Returns the version that the relay has confirmed, or empty if it does not answer in time. */
     private OptionalLong fetchRelayHead(String databaseId, Route route) {
-        OwnerResponse response = callSource(route, PeerMethod.CONFIRM_HEAD, ByteString.copyFromUtf8(databaseId), RELAY_CHECK_TIMEOUT)
+        OwnerResponse response = callSource(
+                        route, PeerMethod.CONFIRM_HEAD, ByteString.copyFromUtf8(databaseId), RELAY_CHECK_TIMEOUT)
                 .exceptionally(_ -> Responses.OUTCOME_UNKNOWN)
                 .join();
         if (response.getStatus() != Status.OK) {
@@ -144,7 +151,8 @@ public final class Subscriptions {
                 environment.options().responseTimeout());
     }
 
-    private CompletableFuture<OwnerResponse> callSource(Route route, PeerMethod method, ByteString request, Duration timeout) {
+    private CompletableFuture<OwnerResponse> callSource(
+            Route route, PeerMethod method, ByteString request, Duration timeout) {
         return peers.callPeer(route.source(), method, request, timeout)
                 .thenApply(response -> Messages.parseMessage(OwnerResponse.parser(), response));
     }

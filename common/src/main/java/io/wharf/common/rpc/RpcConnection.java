@@ -32,9 +32,11 @@ public final class RpcConnection {
         return queuedBytes.get();
     }
 
-    public boolean isOpen() { return channel.isActive(); }
+    public boolean isOpen() {
+        return channel.isActive();
+    }
 
-public SocketAddress getRemoteAddress() {
+    public SocketAddress getRemoteAddress() {
         return channel.remoteAddress();
     }
 

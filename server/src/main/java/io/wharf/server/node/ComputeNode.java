@@ -167,8 +167,8 @@ public record ComputeNode(
         Gauge.builder("wharf.owned.databases", () -> commits.getOwnedVersions().size())
                 .register(registry);
         Gauge.builder("wharf.owner.subscribers", commits::countOwnerSubscribers).register(registry);
-Gauge.builder("wharf.relay.subscribers", commits::countRelaySubscribers).register(registry);
-Gauge.builder("wharf.cache.bytes", tableStorage::getCacheSizeBytes).register(registry);
+        Gauge.builder("wharf.relay.subscribers", commits::countRelaySubscribers).register(registry);
+        Gauge.builder("wharf.cache.bytes", tableStorage::getCacheSizeBytes).register(registry);
         FunctionCounter.builder(
                         "wharf.commit.request.bytes", commits, source -> (double) source.getCommitRequestBytes())
                 .register(registry);

@@ -39,6 +39,9 @@ public final class TableCache {
 
     private static final int MAX_TRACKED_REQUEST_COUNT = 1000;
 
+    /** Bounds the work that depends on a table's file count: the files of one warming, and those listed in a second. */
+    private static final int MAX_VISITED_FILE_COUNT = 10_000;
+
     /** Some live rows of one segment. */
     public record SegmentRows(SegmentReader reader, IntArrayList positions) {}
 
@@ -120,10 +123,11 @@ public final class TableCache {
     void recordListedFiles() {
         TableSnapshot snapshot = recentSnapshot;
         recentSnapshot = null;
-        if (snapshot == null) {
+        long clockSeconds = ColumnCache.getClockSeconds();
+        if (snapshot == null
+                || clockSeconds - lastListedSeconds < snapshot.getSegments().size() / MAX_VISITED_FILE_COUNT) {
             return;
         }
-        long clockSeconds = ColumnCache.getClockSeconds();
         for (Segment segment : snapshot.getSegments()) {
             FileStructures structures = segment.data() instanceof DataFile file ? files.get(file.getObjectKey()) : null;
             if (structures != null) {
@@ -201,6 +205,7 @@ public final class TableCache {
         if (loadCount >= LOADS_BEFORE_TABLE_LOAD && Integer.bitCount(loadCount) == 1) {
             startWarming(
                     table.getSegments().reversed().stream()
+                            .limit(MAX_VISITED_FILE_COUNT)
                             .map(Segment::data)
                             .filter(DataFile.class::isInstance)
                             .map(DataFile.class::cast)

@@ -10,8 +10,6 @@ import io.wharf.executor.local.column.Bounds;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.sql.plan.ComparisonOperator;
-import io.wharf.table.ColumnStatistics;
-import io.wharf.table.DataFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -104,18 +102,6 @@ public record ColumnRange(ColumnDefinition column, long minimum, long maximum) {
 
     boolean includesAll(Bounds bounds) {
         return !bounds.hasNull() && bounds.minimum() >= minimum && bounds.maximum() <= maximum;
-    }
-
-    /** Returns whether the statistics of {@code file} show that it has no value in the range. */
-    boolean excludesFile(DataFile file) {
-        ColumnStatistics statistics = file.findStatistics(column.id());
-        if (statistics == null) {
-            return false;
-        }
-        Object lowerBound = statistics.lowerBound();
-        Object upperBound = statistics.upperBound();
-        return (upperBound != null && LongVector.unboxValue(column.type(), upperBound) < minimum)
-                || (lowerBound != null && LongVector.unboxValue(column.type(), lowerBound) > maximum);
     }
 
     /** Removes from {@code positions} those at which {@code values} is outside the range. */

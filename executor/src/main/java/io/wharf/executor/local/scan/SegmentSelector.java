@@ -11,10 +11,10 @@ import io.wharf.executor.local.cache.TableCache.SegmentRows;
 import io.wharf.executor.local.column.KeySet;
 import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.column.Zone;
+import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
-import io.wharf.table.DataFile;
+import io.wharf.executor.pruning.FilePruner;
 import io.wharf.table.Segment;
-import io.wharf.table.SegmentData;
 import io.wharf.table.TableSnapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -27,6 +27,7 @@ record SegmentSelector(
         TableSnapshot table,
         TableCache cache,
         List<ColumnUse> valueUses,
+        FilePruner pruner,
         List<ColumnRange> ranges,
         Execution execution) {
     /** The cost of one key lookup, and of one visit to a segment, in rows. */
@@ -99,11 +100,12 @@ record SegmentSelector(
     private BoundScan selectByIndexes(List<KeyFilter> filters) {
         List<SegmentReader> readers = new ArrayList<>();
         long rowCount = 0;
-        for (Segment segment : table.getSegments()) {
-            if (segment.data().getRowCount() > segment.deletions().getDeletedCount() && !isExcluded(segment.data())) {
-                readers.add(cache.openSegment(segment));
-                rowCount += segment.data().getRowCount();
-            }
+        for (Segment segment : pruner.selectSegments(
+                table,
+                value -> Evaluator.evaluateScalar(value, execution),
+                execution.getContext().session().getTimeZone())) {
+            readers.add(cache.openSegment(segment));
+            rowCount += segment.data().getRowCount();
         }
         cache.admitScan(table, readers, listUses(filters));
         List<KeySet> keySets = new ArrayList<>(filters.size());
@@ -158,17 +160,6 @@ record SegmentSelector(
             }
         }
         return known;
-    }
-
-    private boolean isExcluded(SegmentData data) {
-        if (data instanceof DataFile file) {
-            for (ColumnRange range : ranges) {
-                if (range.excludesFile(file)) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 
     /** A range index is loaded ahead only where no equality narrows the scan; otherwise few segments need one. */

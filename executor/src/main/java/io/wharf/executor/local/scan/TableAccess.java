@@ -13,7 +13,8 @@ import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.LosslessCasts;
 import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.vector.Vectors;
-import io.wharf.sql.function.Volatility;
+import io.wharf.executor.pruning.ColumnComparison;
+import io.wharf.executor.pruning.FilePruner;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -22,7 +23,6 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.table.TableSnapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -43,6 +43,7 @@ public final class TableAccess {
 
     private final Plan.TableScan scan;
     private final ColumnCache cache;
+    private final FilePruner pruner;
     private final List<ColumnUse> valueUses = new ArrayList<>();
     private final List<RangeCondition> rangeConditions = new ArrayList<>();
     private final List<KeyCondition> keyConditions = new ArrayList<>();
@@ -53,6 +54,7 @@ public final class TableAccess {
             Plan.TableScan scan, List<Expression> conditions, Set<Symbol> referencedSymbols, ColumnCache cache) {
         this.scan = scan;
         this.cache = cache;
+        this.pruner = new FilePruner(scan, Expressions.combineConjuncts(conditions));
         for (int index = 0; index < scan.columns().size(); index++) {
             if (referencedSymbols.contains(scan.columns().get(index))) {
                 valueUses.add(new ColumnUse(scan.table().columns().get(index), ColumnUse.Kind.VALUES));
@@ -123,7 +125,7 @@ public final class TableAccess {
         }
         TableSnapshot table =
                 execution.getContext().snapshot().getTable(scan.table().id());
-        return new SegmentSelector(table, cache.getTable(scan.table().id()), valueUses, ranges, execution)
+        return new SegmentSelector(table, cache.getTable(scan.table().id()), valueUses, pruner, ranges, execution)
                 .selectSegments(filters);
     }
 
@@ -187,8 +189,8 @@ public final class TableAccess {
     }
 
     private void addCondition(Expression condition) {
-        if (condition instanceof Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
-                && (addComparison(left, operator, right) || addComparison(right, reverseOperator(operator), left))) {
+        ColumnComparison comparison = ColumnComparison.findComparison(scan, condition);
+        if (comparison != null && addComparison(comparison)) {
             return;
         }
         Membership membership = Membership.findMembership(condition);
@@ -205,24 +207,18 @@ public final class TableAccess {
     }
 
     /** Returns whether the comparison became a range condition. */
-    private boolean addComparison(Expression operand, ComparisonOperator operator, Expression value) {
-        if (!Collections.disjoint(Expressions.getReferencedSymbols(value), scan.outputs())
-                || Expressions.getVolatility(value) == Volatility.VOLATILE) {
-            return false;
-        }
-        ColumnDefinition rangeColumn = findColumn(stripDateCast(operand));
-        boolean selectsRange = operator != ComparisonOperator.NOT_EQUAL
-                && operator != ComparisonOperator.DISTINCT
-                && operator != ComparisonOperator.NOT_DISTINCT;
+    private boolean addComparison(ColumnComparison comparison) {
+        Expression value = comparison.value();
+        ColumnDefinition rangeColumn = findColumn(stripDateCast(comparison.operand()));
         if (rangeColumn != null
-                && selectsRange
+                && comparison.selectsRange()
                 && rangeColumn.type().getVectorKind() == VectorKind.LONG
                 && rangeConditions.size() < Integer.SIZE - 1) {
-            rangeConditions.add(new RangeCondition(rangeColumn, operator, value));
+            rangeConditions.add(new RangeCondition(rangeColumn, comparison.operator(), value));
             return true;
         }
-        ColumnDefinition keyColumn = findColumn(operand);
-        if (keyColumn != null && operator == ComparisonOperator.EQUAL) {
+        ColumnDefinition keyColumn = findColumn(comparison.operand());
+        if (keyColumn != null && comparison.operator() == ComparisonOperator.EQUAL) {
             keyConditions.add(new KeyCondition(
                     List.of(keyColumn),
                     execution -> new RowBatch(
@@ -240,15 +236,5 @@ public final class TableAccess {
                                 || cast.type().kind() == TypeKind.TIMESTAMPTZ)
                 ? cast.operand()
                 : expression;
-    }
-
-    private static ComparisonOperator reverseOperator(ComparisonOperator operator) {
-        return switch (operator) {
-            case LESS -> ComparisonOperator.GREATER;
-            case LESS_OR_EQUAL -> ComparisonOperator.GREATER_OR_EQUAL;
-            case GREATER -> ComparisonOperator.LESS;
-            case GREATER_OR_EQUAL -> ComparisonOperator.LESS_OR_EQUAL;
-            case EQUAL, NOT_EQUAL, DISTINCT, NOT_DISTINCT -> operator;
-        };
     }
 }

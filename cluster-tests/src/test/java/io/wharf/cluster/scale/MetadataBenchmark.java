@@ -1,0 +1,262 @@
+package io.wharf.cluster.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Compares an empty local cluster with one that has many databases, or many files in one table. It runs only when it is
+ * named, and needs about 25 GB of memory. See docs/scaling.md.
+ */
+class MetadataBenchmark {
+    private static final int DATABASE_COUNT = Integer.getInteger("wharf.benchmark.databases", 1000);
+    private static final int FILE_COUNT = Integer.getInteger("wharf.benchmark.files", 1_000_000);
+    private static final String OWNER = "ingest-0";
+    private static final String READER = "dashboards-0";
+    private static final String CONFIGURATION = """
+            [local]
+            pin_cores = false
+            group_defaults = { heap_mb = 5120 }
+            groups = { storage.heap_mb = 1024, etl.nodes = 0, science.nodes = 0, dev.nodes = 0 }
+            """;
+
+    /** The one real file lies in the middle of the synthetic ones, and new rows follow them all. */
+    private static final long FIRST_REAL_ID = FILE_COUNT / 2 * SyntheticFiles.ROWS_PER_FILE;
+
+    private static final long FIRST_NEW_ID = (FILE_COUNT + 1) * SyntheticFiles.ROWS_PER_FILE;
+    private static final int REAL_ROW_COUNT = 600_000;
+
+    private static final int COMMITS_PER_SECOND = 200;
+    private static final int CONNECTION_COUNT = 8;
+    private static final int ROWS_PER_COMMIT = 50;
+    private static final int HOT_ROWS_PER_COMMIT = 10;
+    private static final int QUERIES_PER_SECOND = 50;
+    private static final Duration PHASE_DURATION = Duration.ofSeconds(15);
+    private static final Duration WRITE_RETRY_INTERVAL = Duration.ofMillis(200);
+
+    private interface Request {
+        void sendRequest(Connection connection, int connectionIndex) throws SQLException;
+    }
+
+    private final AtomicLong commitCount = new AtomicLong();
+    private final Random random = new Random();
+    private Path directory;
+    private TestCluster cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path temporaryDirectory) throws Exception {
+        directory = temporaryDirectory;
+        cluster = TestCluster.startFromFile(
+                directory, Files.writeString(directory.resolve("benchmark.toml"), CONFIGURATION));
+        cluster.executeSql(OWNER, SyntheticFiles.CREATE_TABLE_SQL);
+    }
+
+    @AfterEach
+    void killCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void measureManyFiles() throws Exception {
+        measureEmptyCluster();
+        SyntheticFiles.commitFiles(cluster, directory.resolve("loader"), 0, FILE_COUNT / 2);
+        cluster.executeSql(OWNER, """
+                INSERT INTO shipments (id, booked_at, code)
+                SELECT id, id, 'WF' || lpad(id::text, 16, '0') FROM generate_series(%d, %d) AS id""".formatted(FIRST_REAL_ID, FIRST_REAL_ID + REAL_ROW_COUNT - 1));
+        SyntheticFiles.commitFiles(cluster, directory.resolve("loader"), FILE_COUNT / 2 + 1, FILE_COUNT + 1);
+        measureCommits("warm-up");
+        measureCommits("files");
+        measureQueries(
+                "range of a bigint",
+                id -> "SELECT count(*) FROM shipments WHERE booked_at BETWEEN %d AND %d".formatted(id, id));
+        measureQueries(
+                "equality of a text",
+                id -> "SELECT count(*) FROM shipments WHERE code = '%s'".formatted(SyntheticFiles.formatCode(id)));
+        measureQueries(
+                "general executor", id -> "SELECT rank() OVER (ORDER BY code) FROM shipments WHERE booked_at = " + id);
+        measureTakeover(List.of("wharf"));
+        measureCommits("successor");
+    }
+
+    @Test
+    void measureManyDatabases() throws Exception {
+        measureEmptyCluster();
+        measureIdleLoad("empty");
+        List<String> names = IntStream.range(1, DATABASE_COUNT)
+                .mapToObj(index -> "database" + index)
+                .toList();
+        try (Connection administration = cluster.openConnection(OWNER)) {
+            for (String name : names) {
+                TestCluster.executeSql(administration, "CREATE DATABASE " + name);
+            }
+        }
+        runConcurrently(CONNECTION_COUNT, firstIndex -> () -> {
+            for (int index = firstIndex; index < names.size(); index += CONNECTION_COUNT) {
+                try (Connection connection = cluster.openConnection(READER, names.get(index))) {
+                    TestCluster.executeSql(connection, "CREATE TABLE shipments (id bigint PRIMARY KEY)");
+                    TestCluster.executeSql(connection, "INSERT INTO shipments VALUES (0)");
+                }
+            }
+            return null;
+        });
+        measureCommits("databases");
+        measureIdleLoad("databases");
+        measureTakeover(Stream.concat(Stream.of("wharf"), names.stream()).toList());
+        measureCommits("successor");
+    }
+
+    private void measureEmptyCluster() throws Exception {
+        measureCommits("warm-up");
+        measureCommits("warm-up");
+        measureCommits("empty");
+    }
+
+    /** Each connection updates hot keys of its own, and inserts new ones. */
+    private void measureCommits(String label) throws Exception {
+        String sql = "INSERT INTO shipments (id, booked_at, code, price) VALUES "
+                + String.join(", ", Collections.nCopies(ROWS_PER_COMMIT, "(?, ?, ?, 1)"))
+                + " ON CONFLICT (id) DO UPDATE SET price = shipments.price + 1";
+        String ownerId = cluster.getOwnerNode("wharf");
+        measureLatency("commits, " + label, ownerId, COMMITS_PER_SECOND, (connection, connectionIndex) -> {
+            long firstId = FIRST_NEW_ID + (CONNECTION_COUNT + commitCount.getAndIncrement()) * ROWS_PER_COMMIT;
+            try (PreparedStatement statement = connection.prepareStatement(sql)) {
+                for (int row = 0; row < ROWS_PER_COMMIT; row++) {
+                    long id = row
+                            + (row < HOT_ROWS_PER_COMMIT
+                                    ? FIRST_NEW_ID + (long) connectionIndex * ROWS_PER_COMMIT
+                                    : firstId);
+                    statement.setLong(3 * row + 1, id);
+                    statement.setLong(3 * row + 2, id);
+                    statement.setString(3 * row + 3, SyntheticFiles.formatCode(id));
+                }
+                statement.executeUpdate();
+            }
+        });
+        assertThat(cluster.queryLong(READER, "SELECT sum(price) FROM shipments WHERE id >= " + FIRST_NEW_ID))
+                .isEqualTo(commitCount.get() * ROWS_PER_COMMIT);
+    }
+
+    /** {@code formatSql} gives a query that returns 1 for an id of the real file. Each text is new, and so is planned. */
+    private void measureQueries(String label, LongFunction<String> formatSql) throws Exception {
+        Request query = (connection, _) -> assertThat(TestCluster.queryLong(
+                        connection, formatSql.apply(FIRST_REAL_ID + random.nextInt(REAL_ROW_COUNT))))
+                .isEqualTo(1);
+        try (Connection connection = cluster.openConnection(READER)) {
+            long startNanos = System.nanoTime();
+            query.sendRequest(connection, 0);
+            System.out.printf("query, %s: first %.0f ms%n", label, (System.nanoTime() - startNanos) / 1e6);
+            for (int index = 0; index < 500; index++) {
+                query.sendRequest(connection, 0);
+            }
+        }
+        measureLatency("query, " + label, READER, QUERIES_PER_SECOND, query);
+    }
+
+    /** Sends requests at a fixed rate, and prints their latency from the scheduled time. */
+    private void measureLatency(String label, String nodeId, int requestsPerSecond, Request request) throws Exception {
+        Histogram nanos = new ConcurrentHistogram(3);
+        AtomicLong sentCount = new AtomicLong();
+        long requestCount = PHASE_DURATION.toSeconds() * requestsPerSecond;
+        long startNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+        runConcurrently(CONNECTION_COUNT, connectionIndex -> () -> {
+            try (Connection connection = cluster.openConnection(nodeId)) {
+                for (long index = sentCount.getAndIncrement();
+                        index < requestCount;
+                        index = sentCount.getAndIncrement()) {
+                    long sendNanos = startNanos + index * 1_000_000_000 / requestsPerSecond;
+                    LockSupport.parkNanos(sendNanos - System.nanoTime());
+                    request.sendRequest(connection, connectionIndex);
+                    nanos.recordValue(Math.max(0, System.nanoTime() - sendNanos));
+                }
+            }
+            return null;
+        });
+        System.out.printf(
+                "%s: p50 %.2f ms, p99 %.2f ms, max %.0f ms%n",
+                label,
+                nanos.getValueAtPercentile(50) / 1e6,
+                nanos.getValueAtPercentile(99) / 1e6,
+                nanos.getMaxValue() / 1e6);
+    }
+
+    private void measureIdleLoad(String label) throws IOException {
+        double startCount = cluster.readMetric("storage-0", "wharf_storage_requests_total");
+        LockSupport.parkNanos(PHASE_DURATION.toNanos());
+        System.out.printf(
+                "idle, %s: %.0f requests/s on a storage node, %.0f threads on the owner%n",
+                label,
+                (cluster.readMetric("storage-0", "wharf_storage_requests_total") - startCount)
+                        / PHASE_DURATION.toSeconds(),
+                cluster.readMetric(OWNER, "jvm_threads_live_threads"));
+    }
+
+    /** The successor is the worst possible: a process that has just started and follows no database. */
+    private void measureTakeover(List<String> databaseNames) throws Exception {
+        List<Connection> connections = new ArrayList<>();
+        for (String name : databaseNames) {
+            connections.add(cluster.openConnection(READER, name));
+        }
+        cluster.runWharf("cluster", "add-node", "ingest");
+        long startNanos = System.nanoTime();
+        cluster.killNode(OWNER);
+        runConcurrently(connections.size(), index -> () -> {
+            try (Connection connection = connections.get(index)) {
+                while (!tryWrite(connection)) {
+                    LockSupport.parkNanos(WRITE_RETRY_INTERVAL.toNanos());
+                }
+            }
+            return null;
+        });
+        System.out.printf(
+                "takeover of %d databases: %.1f s, by %s%n",
+                databaseNames.size(), (System.nanoTime() - startNanos) / 1e9, cluster.getOwnerNode("wharf"));
+    }
+
+    private static boolean tryWrite(Connection connection) throws SQLException {
+        try {
+            TestCluster.executeSql(connection, "INSERT INTO shipments (id) VALUES (-1)");
+            return true;
+        } catch (SQLException error) {
+            if (!error.getSQLState().equals("57P03")) {
+                throw error;
+            }
+            return false;
+        }
+    }
+
+    private static void runConcurrently(int taskCount, IntFunction<Callable<Void>> createTask) throws Exception {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (Future<Void> task : threads.invokeAll(
+                    IntStream.range(0, taskCount).mapToObj(createTask).toList())) {
+                task.get();
+            }
+        }
+    }
+}
