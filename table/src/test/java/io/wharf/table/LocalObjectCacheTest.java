@@ -54,6 +54,16 @@ class LocalObjectCacheTest {
         assertThat(cache.isLoaded("small")).isFalse();
     }
 
+    @Test
+    void loadsAnObjectThatExceedsTheCapacity() {
+        LocalObjectCache cache = new LocalObjectCache(directory, 10);
+        cache.downloadObject("small", 7, this::writeObject).close();
+        try (LocalObjectCache.Pin pin = cache.downloadObject("large", 100, this::writeObject)) {
+            assertThat(directory.toFile().listFiles())
+                    .containsExactly(pin.getPath().toFile());
+        }
+    }
+
     private void writeObject(Path path) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
             if (files.count() >= DISK_OBJECT_COUNT) {

@@ -106,8 +106,8 @@ final class Flood {
         successCount.reset();
         refusalCount.reset();
         run.timeline().runPhase(phase, duration);
-        stopped.complete(true);
         double successesPerSecond = (double) successCount.sum() / (double) duration.toSeconds();
+        stopped.complete(true);
         Tasks.runConcurrently(clients, Client::cancelAndClose);
         workers.join();
         return successesPerSecond;
