@@ -11,6 +11,8 @@ public enum HeapBudget {
     SUMMARY_CACHE(4),
     /** Rows of bulk writes, flushes and compactions: two thirds for full files, and one third for files being filled. */
     FILE_BUFFERS(18),
+    /** The source rows that bulk writes are joining with their targets. */
+    JOIN_WINDOWS(12),
     /** Uncommitted small writes, RETURNING rows and held cursors. */
     SMALL_WRITES(8),
     /** Named prepared statements and portals. */

@@ -13,7 +13,9 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
+import io.wharf.executor.ExecutorSwitch;
 import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.LocalExecutor;
@@ -119,13 +121,17 @@ final class TestCluster implements AutoCloseable {
                 storage.getFileCache(),
                 ColumnCache.Settings.createDefault(fileDirectory.resolve("columns"), MEMORY_BYTES));
         closer.register(executor::close);
+        // With these limits, tables of a few pages are joined through their keys, in several windows.
+        KeyJoinExecutor keyJoins =
+                new KeyJoinExecutor(executor, storage.getFileCache(), new KeyJoinExecutor.Settings(2, 10_000, 500_000));
+        closer.register(keyJoins::close);
         WriteSplitter splitter = group == null || engines.isEmpty()
                 ? (_, _) -> Optional.empty()
                 : group.startWorkers(general, storage, transport);
         Engine engine = new Engine(
                 catalog,
                 commitService,
-                executor,
+                new ExecutorSwitch(keyJoins, general),
                 splitter,
                 new EngineOptions(nodeId, groupName, writeLimits, sessionLimits));
         closer.register(engine::close);

@@ -78,12 +78,11 @@ final class ConstraintChecks {
     /** Searches for a live row of {@code unchecked} whose key another live row of either list has. */
     static Optional<Duplicate> findDuplicateKey(
             TableStorage storage, List<TableSegment> unchecked, List<TableSegment> others) {
-        List<TableSegment> overlapping = others.stream()
-                .filter(other -> unchecked.stream()
-                        .anyMatch(segment -> segment.getRows()
-                                .getKeyRange()
-                                .overlaps(other.getRows().getKeyRange())))
-                .toList();
+        List<TableSegment> overlapping = selectOverlapping(
+                others,
+                unchecked.stream()
+                        .map(segment -> segment.getRows().getKeyRange())
+                        .toList());
         DuplicateKeySearch search =
                 new DuplicateKeySearch(loadSources(storage, unchecked), loadSources(storage, overlapping));
         return storage
@@ -95,7 +94,13 @@ final class ConstraintChecks {
                 .findFirst();
     }
 
-    private static List<DuplicateKeySearch.Source> loadSources(TableStorage storage, List<TableSegment> segments) {
+    static List<TableSegment> selectOverlapping(List<TableSegment> segments, List<KeyRange> ranges) {
+        return segments.stream()
+                .filter(segment -> ranges.stream().anyMatch(segment.getRows().getKeyRange()::overlaps))
+                .toList();
+    }
+
+    static List<DuplicateKeySearch.Source> loadSources(TableStorage storage, List<TableSegment> segments) {
         return storage.getTransferWorkers()
                 .mapInParallel(
                         segments.stream()

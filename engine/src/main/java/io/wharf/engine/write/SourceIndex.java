@@ -1,11 +1,10 @@
 package io.wharf.engine.write;
 
-import io.wharf.data.SqlType;
 import io.wharf.data.Values;
+import io.wharf.data.vector.BatchList;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
-import io.wharf.data.vector.VectorBuilder;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
@@ -21,10 +20,10 @@ import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +41,10 @@ final class SourceIndex {
         }
     }
 
-    /** Each has the columns of {@code sourceTypes}, and then the key. Rows are numbered consecutively over the batches. */
-    private final List<RowBatch> batches;
+    /** The source's columns, and then the key. */
+    private final BatchList rows;
 
-    private final List<SqlType> sourceTypes;
-    private final int[] firstRowNumbers;
+    private final List<Integer> sourceColumnIndexes;
     private final int[] hashes;
     /** For each bucket, the number of its last row plus 1, or 0. */
     private final int[] buckets;
@@ -55,20 +53,18 @@ final class SourceIndex {
 
     private final PreparedQuery query;
 
-    private SourceIndex(List<RowBatch> batches, List<SqlType> sourceTypes, PreparedQuery query) {
-        this.batches = batches;
-        this.sourceTypes = sourceTypes;
+    private SourceIndex(List<RowBatch> batches, int sourceColumnCount, PreparedQuery query) {
+        rows = new BatchList(batches);
+        sourceColumnIndexes = IntStream.range(0, sourceColumnCount).boxed().toList();
         this.query = query;
-        firstRowNumbers = new int[batches.size()];
-        hashes = new int[batches.stream().mapToInt(RowBatch::rowCount).sum()];
+        hashes = new int[rows.getRowCount()];
         links = new int[hashes.length];
         buckets = new int[HashCommon.nextPowerOfTwo(Math.max(1, hashes.length))];
         int rowNumber = 0;
-        for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
-            RowBatch batch = batches.get(batchIndex);
+        for (RowBatch batch : batches) {
             List<ColumnVector> keys =
-                    batch.columns().subList(sourceTypes.size(), batch.columns().size());
-            firstRowNumbers[batchIndex] = rowNumber;
+                    batch.columns().subList(sourceColumnCount, batch.columns().size());
+
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
                 hashes[rowNumber++] = hashKey(keys, rowIndex);
             }
@@ -125,7 +121,7 @@ final class SourceIndex {
                                 new Plan.InputRelation(INPUT_NAME, outputs),
                                 restriction.filter().condition())
                         : node);
-        return new SourceIndex(batches, restriction.source().getOutputTypes(), executor.prepareQuery(indexedPlan));
+        return new SourceIndex(batches, outputs.size(), executor.prepareQuery(indexedPlan));
     }
 
     /** Runs the restricted query on the source rows whose key hash is that of one of {@code keys}. */
@@ -155,24 +151,7 @@ final class SourceIndex {
                         Write.RESTRICTED_KEYS_NAME,
                         List.of(foundKeys),
                         INPUT_NAME,
-                        List.of(gatherRows(rowNumbers.toIntArray())))));
-    }
-
-    private RowBatch gatherRows(int[] rowNumbers) {
-        List<VectorBuilder> builders = sourceTypes.stream()
-                .map(type -> new VectorBuilder(type, rowNumbers.length))
-                .toList();
-        for (int rowNumber : rowNumbers) {
-            int found = Arrays.binarySearch(firstRowNumbers, rowNumber);
-            int batchIndex = found < 0 ? -found - 2 : found;
-            for (int columnIndex = 0; columnIndex < builders.size(); columnIndex++) {
-                builders.get(columnIndex)
-                        .appendFrom(
-                                batches.get(batchIndex).getColumn(columnIndex),
-                                rowNumber - firstRowNumbers[batchIndex]);
-            }
-        }
-        return new RowBatch(builders.stream().map(VectorBuilder::build).toList(), rowNumbers.length);
+                        List.of(rows.gatherRows(sourceColumnIndexes, rowNumbers.toIntArray())))));
     }
 
     private static boolean isSelfContained(Plan.Filter filter, long targetTableId) {

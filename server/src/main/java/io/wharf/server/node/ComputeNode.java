@@ -18,6 +18,7 @@ import io.wharf.engine.Engine;
 import io.wharf.engine.EngineOptions;
 import io.wharf.executor.ExecutorSwitch;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.LocalExecutor;
@@ -75,7 +76,9 @@ public record ComputeNode(
                         cacheDirectory.resolve("columns"),
                         computeCacheBytes(
                                 configuration.compute().columnCacheMb(), cacheDirectory, COLUMN_CACHE_DISK_DIVISOR))));
-        QueryExecutor executor = new ExecutorSwitch(localExecutor, scans.getExecutor());
+        KeyJoinExecutor keyJoins = runtime.addService(new KeyJoinExecutor(
+                localExecutor, tableStorage.getFileCache(), KeyJoinExecutor.Settings.createDefault()));
+        QueryExecutor executor = new ExecutorSwitch(keyJoins, scans.getExecutor());
 
         Catalog catalog = new Catalog(connection.getStore());
         StoreConnection.retryUntilAvailable(catalog::readTopology);

@@ -1,6 +1,8 @@
 package io.wharf.table.key;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -16,13 +18,21 @@ public final class DuplicateKeySearch {
     private static final int FENCES_PER_PARTITION = 128;
 
     /** A slice with this many times the partition's unchecked keys is probed instead of scanned. */
-    private static final int PROBE_RATIO = 4;
+    private static final int PROBE_RATIO = 16;
+
+    private static final long FILTER_MULTIPLIER = 0xD6E8FEB86659FD93L;
 
     /** The keys of one segment. */
     public record Source(KeyIndex index, IntPredicate isDeleted, long firstAddress) {}
 
     /** {@code address} is the row in an unchecked source. */
     public record Duplicate(long address, boolean bothUnchecked) {}
+
+    /** Receives pairs of live rows with one key. */
+    public interface Visitor {
+        /** {@code address} is the first row with its key in the unchecked sources. Returns whether the search continues. */
+        boolean visitDuplicate(long address, long otherAddress, boolean bothUnchecked);
+    }
 
     private final List<Source> uncheckedSources;
     private final List<Source> checkedSources;
@@ -47,8 +57,19 @@ public final class DuplicateKeySearch {
         return boundaries.length + 1;
     }
 
-    /** Searches one partition. Several threads may search different ones. */
+    /** Returns a duplicate in one partition. Several threads may search different ones. */
     public Optional<Duplicate> searchPartition(int partition) {
+        List<Duplicate> found = new ArrayList<>();
+        visitPartition(partition, (address, otherAddress, bothUnchecked) -> {
+            found.add(new Duplicate(bothUnchecked ? otherAddress : address, bothUnchecked));
+            return false;
+        });
+        return found.stream().findFirst();
+    }
+
+    /** Reports the duplicates in one partition, and returns false if {@code visitor} ended the search. */
+    @CanIgnoreReturnValue
+    public boolean visitPartition(int partition, Visitor visitor) {
         int[] startEntries = new int[uncheckedSources.size()];
         int[] endEntries = new int[uncheckedSources.size()];
         int keyCount = 0;
@@ -58,24 +79,22 @@ public final class DuplicateKeySearch {
             endEntries[sourceIndex] = findPartitionStart(index, partition + 1);
             keyCount += endEntries[sourceIndex] - startEntries[sourceIndex];
         }
-        PartitionTable table = new PartitionTable(keyCount);
+        PartitionTable table = new PartitionTable(keyCount, visitor);
         for (int sourceIndex = 0; sourceIndex < startEntries.length; sourceIndex++) {
-            long address = table.insertSlice(sourceIndex, startEntries[sourceIndex], endEntries[sourceIndex]);
-            if (address >= 0) {
-                return Optional.of(new Duplicate(address, true));
+            if (!table.insertSlice(sourceIndex, startEntries[sourceIndex], endEntries[sourceIndex])) {
+                return false;
             }
         }
         for (Source source : checkedSources) {
             int startEntry = findPartitionStart(source.index, partition);
             int endEntry = findPartitionStart(source.index, partition + 1);
-            long address = (endEntry - startEntry) / PROBE_RATIO > keyCount
+            if (!((endEntry - startEntry) / PROBE_RATIO > keyCount
                     ? table.probeSource(source)
-                    : table.scanSlice(source, startEntry, endEntry);
-            if (address >= 0) {
-                return Optional.of(new Duplicate(address, false));
+                    : table.scanSlice(source, startEntry, endEntry))) {
+                return false;
             }
         }
-        return Optional.empty();
+        return true;
     }
 
     private int findPartitionStart(KeyIndex index, int partition) {
@@ -85,22 +104,29 @@ public final class DuplicateKeySearch {
         return partition == getPartitionCount() ? index.size() : index.findFirstEntry(boundaries[partition - 1]);
     }
 
-    /** The live unchecked rows of one partition. Each method returns the address of a duplicate among them, or -1. */
+    /** The live unchecked rows of one partition. Each method returns false if the visitor ended the search. */
     private final class PartitionTable {
+        private final Visitor visitor;
         private final int[] slots;
+
+        /** One bit for each code. It rejects most absent codes without a mispredicted branch. */
+        private final long[] filter;
+
         private final long[] codes;
         private final int[] sourceIndexes;
         private final int[] positions;
         private int rowCount;
 
-        PartitionTable(int capacity) {
-            slots = new int[HashCommon.nextPowerOfTwo(Math.max(2, 4 * capacity))];
+        PartitionTable(int capacity, Visitor visitor) {
+            this.visitor = visitor;
+            slots = new int[HashCommon.nextPowerOfTwo(Math.max(4, 3 * capacity))];
+            filter = new long[slots.length / 4];
             codes = new long[capacity];
             sourceIndexes = new int[capacity];
             positions = new int[capacity];
         }
 
-        long insertSlice(int sourceIndex, int startEntry, int endEntry) {
+        boolean insertSlice(int sourceIndex, int startEntry, int endEntry) {
             Source source = uncheckedSources.get(sourceIndex);
             for (int entry = startEntry; entry < endEntry; entry++) {
                 int position = source.index.getPosition(entry);
@@ -110,28 +136,40 @@ public final class DuplicateKeySearch {
                 long code = source.index.getCode(entry);
                 int slot = findSlot(code, source, position);
                 if (slots[slot] != 0) {
-                    return source.firstAddress + position;
+                    if (!visitor.visitDuplicate(getAddress(slots[slot] - 1), source.firstAddress + position, true)) {
+                        return false;
+                    }
+                    continue;
                 }
+                int bit = computeFilterBit(code);
+                filter[bit >>> 6] |= 1L << bit;
                 codes[rowCount] = code;
                 sourceIndexes[rowCount] = sourceIndex;
                 positions[rowCount] = position;
                 slots[slot] = ++rowCount;
             }
-            return -1;
+            return true;
         }
 
-        long scanSlice(Source source, int startEntry, int endEntry) {
+        boolean scanSlice(Source source, int startEntry, int endEntry) {
             for (int entry = startEntry; entry < endEntry; entry++) {
+                long code = source.index.getCode(entry);
+                int bit = computeFilterBit(code);
+                if ((filter[bit >>> 6] >>> bit & 1) == 0) {
+                    continue;
+                }
                 int position = source.index.getPosition(entry);
-                int row = slots[findSlot(source.index.getCode(entry), source, position)] - 1;
-                if (row >= 0 && !source.isDeleted.test(position)) {
-                    return getAddress(row);
+                int row = slots[findSlot(code, source, position)] - 1;
+                if (row >= 0
+                        && !source.isDeleted.test(position)
+                        && !visitor.visitDuplicate(getAddress(row), source.firstAddress + position, false)) {
+                    return false;
                 }
             }
-            return -1;
+            return true;
         }
 
-        long probeSource(Source source) {
+        boolean probeSource(Source source) {
             KeyIndex index = source.index;
             long firstCode = index.getCode(0);
             long lastCode = index.getCode(index.size() - 1);
@@ -142,12 +180,18 @@ public final class DuplicateKeySearch {
                         : index.size();
                 for (; entry < index.size() && index.getCode(entry) == code; entry++) {
                     int position = index.getPosition(entry);
-                    if (!source.isDeleted.test(position) && hasSameKey(row, source, position)) {
-                        return getAddress(row);
+                    if (!source.isDeleted.test(position)
+                            && hasSameKey(row, source, position)
+                            && !visitor.visitDuplicate(getAddress(row), source.firstAddress + position, false)) {
+                        return false;
                     }
                 }
             }
-            return -1;
+            return true;
+        }
+
+        private int computeFilterBit(long code) {
+            return (int) ((code * FILTER_MULTIPLIER) >>> Integer.SIZE) & (filter.length * Long.SIZE - 1);
         }
 
         /** Returns the slot of the row with the key at {@code position} of {@code source}, or the empty slot for it. */

@@ -85,7 +85,7 @@ public final class KeyBatch {
         return strings;
     }
 
-    boolean isNull(int index) {
+    public boolean isNull(int index) {
         return nulls != null && nulls[index];
     }
 

@@ -1,0 +1,122 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares writes that join through the key index with the same writes on the general executor. */
+class KeyJoinTest extends EngineTestBase {
+    /** {@code value} derives the key columns from an integer {@code n}. */
+    record Key(String targetColumns, String sourceColumns, String value, String equality, String names) {}
+
+    private static final List<Key> KEYS = List.of(
+            new Key("k bigint", "k int", "n", "t.k = s.k", "k"),
+            new Key("k bigint", "k bigint", "n * 2654435761::bigint % 4294967311", "s.k = t.k", "k"),
+            new Key("k text", "k varchar(40)", "'a common prefix of keys ' || n", "t.k = s.k", "k"),
+            new Key(
+                    "k text, l numeric(9,1)",
+                    "k text, l numeric(12,3)",
+                    "'r' || n % 7, n / 7",
+                    "t.l = s.l AND t.k = s.k",
+                    "k, l"));
+
+    /** The placeholders stand for the key equality, the names of the key columns, and those of the source. */
+    private static final List<String> STATEMENTS = List.of(
+            "MERGE INTO t USING s ON @ON WHEN MATCHED THEN UPDATE SET amount = t.amount + s.amount, label = s.label"
+                    + " WHEN NOT MATCHED AND s.n IS NOT NULL THEN INSERT (@KEY, n, amount, label) VALUES (@SKEY, s.n, s.amount, s.label)",
+            "MERGE INTO t USING (SELECT * FROM s WHERE n % 2 = 0 AND n IN (SELECT n FROM s)) s ON @ON AND t.flag AND s.amount > 1"
+                    + " WHEN MATCHED AND t.label IS NULL THEN DELETE WHEN MATCHED AND t.n % 3 = 0 THEN DO NOTHING WHEN MATCHED THEN UPDATE SET ratio = t.ratio / 2"
+                    + " WHEN NOT MATCHED AND s.n >= 30000 THEN INSERT (@KEY, n) VALUES (@SKEY, s.n) RETURNING merge_action(), old.n, new.ratio, s.label",
+            "WITH c AS MATERIALIZED (SELECT * FROM s) MERGE INTO t USING (SELECT * FROM c WHERE n > (SELECT min(n) FROM c)) s ON @ON WHEN MATCHED THEN DELETE",
+            "UPDATE t SET label = t.label || s.label, added = t.added + 1 FROM s WHERE @ON AND s.n % 5 <> 0 AND t.amount <> s.amount AND t.label <> 'v3'",
+            "DELETE FROM t USING s, generate_series(1, 2) g WHERE @ON AND s.n % 4 < g RETURNING t.*",
+            "INSERT INTO t (@KEY, n, amount) SELECT @KEY, n, amount FROM s WHERE n IS NOT NULL"
+                    + " ON CONFLICT (@KEY) DO UPDATE SET amount = excluded.amount + t.amount WHERE t.flag",
+            "INSERT INTO t (@KEY, n) SELECT @KEY, n FROM s, generate_series(1, 2) WHERE n IS NOT NULL ON CONFLICT DO NOTHING");
+
+    static Stream<Key> listKeys() {
+        return KEYS.stream();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listKeys")
+    void changesTheSameRowsAsTheGeneralExecutor(Key key) {
+        createTables(key);
+        for (String template : STATEMENTS) {
+            String sql = template.replace("@ON", key.equality)
+                    .replace("@KEY", key.names)
+                    .replace("@SKEY", key.names.replaceAll("\\w", "s.$0"));
+            assertThat(local.query("EXPLAIN " + sql)).as(sql).anyMatch(line -> line.contains("Key join on t"));
+            assertThat(observeWrite(sql, true)).as(sql).isEqualTo(observeWrite(sql, false));
+        }
+    }
+
+    @Test
+    void reportsErrorsAndReleasesItsPermit() {
+        createTables(KEYS.getFirst());
+        String duplicates = "(SELECT * FROM s UNION ALL SELECT * FROM s WHERE n = 3001) s";
+        for (int round = 0; round < 2; round++) {
+            local.expectError("MERGE INTO t USING " + duplicates + " ON t.k = s.k WHEN MATCHED THEN DELETE", "21000");
+            local.expectError(
+                    "MERGE INTO t USING s ON t.k = s.k AND t.flag WHEN NOT MATCHED AND s.k > 0 THEN INSERT (k, n) VALUES (s.k, 1)",
+                    "23505");
+            local.expectError(
+                    "MERGE INTO t USING s ON t.k = s.k WHEN NOT MATCHED THEN INSERT (k, n) VALUES (s.k, 1)", "23502");
+            local.expectError("UPDATE t SET n = 1 / (s.n - 3001) FROM s WHERE t.k = s.k", "22012");
+            local.expectError("UPDATE t SET n = -1 FROM s WHERE t.k = s.k", "23514");
+        }
+        assertThat(local.queryValue("SELECT count(*) FROM t WHERE n < 0")).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE accounts t SET balance = 0 FROM accounts s WHERE t.balance = s.id",
+                "UPDATE accounts t SET balance = 0 FROM accounts s WHERE t.id = s.id AND t.id = 1",
+                "UPDATE accounts t SET balance = (SELECT max(id) FROM accounts) FROM accounts s WHERE t.id = s.id",
+                "MERGE INTO accounts t USING accounts s ON t.id = s.id WHEN NOT MATCHED BY SOURCE THEN DELETE",
+                "INSERT INTO accounts VALUES (1, 1) ON CONFLICT DO NOTHING"
+            })
+    void passesOtherWritesOn(String sql) {
+        local.execute("INSERT INTO accounts SELECT n, 0 FROM generate_series(3, 20000) n");
+        assertThat(local.query("EXPLAIN " + sql)).noneMatch(line -> line.contains("Key join"));
+    }
+
+    /** Both tables get files with deleted rows and a tail. The target also gets a column that its first file lacks. */
+    private void createTables(Key key) {
+        local.execute(
+                "CREATE TABLE t (%s, n int NOT NULL CHECK (n >= 0), amount numeric(12,2), label text, flag boolean, ratio float8, PRIMARY KEY (%s))"
+                        .formatted(key.targetColumns, key.names));
+        local.execute("CREATE TABLE s (%s, n int, amount numeric(12,2), label text)".formatted(key.sourceColumns));
+        String rows =
+                "INSERT INTO t SELECT %s, n, n %% 1000 / 4.0, CASE WHEN n %% 11 > 0 THEN 'v' || n %% 9 END, nullif(n %% 5, 4) > 0, n / 3.0"
+                        .formatted(key.value);
+        local.execute(rows + " FROM generate_series(0, 20999) n");
+        local.execute("ALTER TABLE t ADD COLUMN added int DEFAULT 5");
+        local.execute(rows + ", n FROM generate_series(29999, 21000, -1) n");
+        local.execute("DELETE FROM t WHERE n % 13 = 0; UPDATE t SET amount = 7 WHERE n % 50 = 1");
+        String sourceRows =
+                "INSERT INTO s SELECT %s, n, n %% 17, 'new ' || n FROM (SELECT 1 + i * 7919 %% 12000 * 3 AS n FROM generate_series(%d, %d) i) numbers";
+        local.execute(sourceRows.formatted(key.value, 0, 10999));
+        local.execute(sourceRows.formatted(key.value, 11000, 11999));
+        local.execute("INSERT INTO s (label) VALUES ('no key'); DELETE FROM s WHERE n % 19 = 0");
+    }
+
+    /** Returns the command tag, the sorted RETURNING rows and a digest of the table, and rolls the write back. */
+    private List<Object> observeWrite(String sql, boolean usesKeyJoin) {
+        local.execute("BEGIN; SET LOCAL enable_local_executor = " + usesKeyJoin);
+        TestSession.Result result = local.execute(sql);
+        List<String> rows = local.query("SELECT * FROM t");
+        local.execute("ROLLBACK");
+        assertThat(result.tag()).doesNotEndWith(" 0");
+        return List.of(
+                result.tag(),
+                result.rows().stream().sorted().toList().hashCode(),
+                rows.stream().sorted().toList().hashCode());
+    }
+}

@@ -1,0 +1,60 @@
+package io.wharf.executor.bulk;
+
+import io.wharf.data.VectorKind;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The conjuncts of a join with a write's target.
+ *
+ * @param keys for each column of the target's primary key, the expression over the source that it must equal
+ * @param others the remaining conjuncts
+ */
+record JoinCondition(List<Expression> keys, List<Expression> others) {
+    /** Returns null unless {@code conjuncts} equate every key column of {@code target} with an expression over {@code source}. */
+    static @Nullable JoinCondition splitConjuncts(List<Expression> conjuncts, Plan source, Plan.TableScan target) {
+        List<Expression> others = new ArrayList<>(conjuncts);
+        // A constant stands for a key column only if no column of the source does.
+        List<Expression> candidates = conjuncts.stream()
+                .sorted(Comparator.comparing(conjunct -> refersOnlyTo(conjunct, target)))
+                .toList();
+        List<Expression> keys = new ArrayList<>();
+        for (int columnIndex : target.table().primaryKey()) {
+            Symbol column = target.columns().get(columnIndex);
+            Optional<Expression> equality = candidates.stream()
+                    .filter(conjunct -> findPartner(conjunct, column, source) != null)
+                    .findFirst();
+            if (equality.isEmpty() || column.type().getVectorKind() == VectorKind.OBJECT) {
+                return null;
+            }
+            keys.add(Objects.requireNonNull(findPartner(equality.get(), column, source)));
+            others.remove(equality.get());
+        }
+        return keys.stream().allMatch(key -> refersOnlyTo(key, target)) ? null : new JoinCondition(keys, others);
+    }
+
+    static boolean refersOnlyTo(Expression expression, Plan plan) {
+        return plan.outputs().containsAll(Expressions.getReferencedSymbols(expression));
+    }
+
+    private static @Nullable Expression findPartner(Expression conjunct, Symbol column, Plan source) {
+        if (conjunct instanceof Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
+                && operator == ComparisonOperator.EQUAL) {
+            Expression reference = new Expression.Column(column);
+            Expression partner = left.equals(reference) ? right : right.equals(reference) ? left : null;
+            return partner != null && refersOnlyTo(partner, source) && Expressions.isRepeatable(partner)
+                    ? partner
+                    : null;
+        }
+        return null;
+    }
+}

@@ -1,0 +1,88 @@
+package io.wharf.executor.bulk;
+
+import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import io.wharf.table.DataFileCache;
+import io.wharf.table.DeletionMask;
+import io.wharf.table.Segment;
+import io.wharf.table.parquet.ParquetWriter;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks that decode and project all live rows of a table, a few pages each. */
+final class SourceScan implements TaskStream.TaskSource {
+    private static final int TASK_ROW_COUNT = 2 * ParquetWriter.PAGE_ROW_COUNT;
+
+    private final List<Segment> segments;
+    private final SegmentColumns columns;
+    private final List<Symbol> symbols;
+    private final Function<RowBatch, List<RowBatch>> projection;
+    private int segmentIndex;
+    private int position;
+
+    private SourceScan(
+            List<Segment> segments,
+            SegmentColumns columns,
+            List<Symbol> symbols,
+            Function<RowBatch, List<RowBatch>> projection) {
+        this.segments = segments;
+        this.columns = columns;
+        this.symbols = symbols;
+        this.projection = projection;
+    }
+
+    /** Returns null unless {@code source} only projects a table in the paged layout. An executor is better at filters. */
+    static @Nullable SourceScan createScan(
+            Plan source, DataFileCache files, QueryExecutor executor, ExecutionContext context) {
+        Plan input = source;
+        while (input instanceof Plan.Project project) {
+            input = project.input();
+        }
+        if (!(input instanceof Plan.TableScan scan) || RowProgram.hasSubquery(source)) {
+            return null;
+        }
+        List<Segment> segments =
+                List.copyOf(context.snapshot().getTable(scan.table().id()).getSegments());
+        RowProgram program = RowProgram.extractProgram(source);
+        return SegmentColumns.allowRandomAccess(segments)
+                ? new SourceScan(
+                        segments,
+                        new SegmentColumns(scan, files),
+                        program.inputs(),
+                        program.prepareProgram(executor, context))
+                : null;
+    }
+
+    @Override
+    public @Nullable Supplier<List<RowBatch>> createNextTask() {
+        if (segmentIndex == segments.size()) {
+            return null;
+        }
+        Segment segment = segments.get(segmentIndex);
+        int start = position;
+        int end = Math.min(segment.data().getRowCount(), start + TASK_ROW_COUNT);
+        position = end == segment.data().getRowCount() ? 0 : end;
+        segmentIndex += position == 0 ? 1 : 0;
+        return () -> {
+            int[] positions = listLivePositions(segment.deletions(), start, end);
+            return positions.length == 0
+                    ? List.of()
+                    : projection.apply(columns.readRows(segment.data(), symbols, positions));
+        };
+    }
+
+    private static int[] listLivePositions(DeletionMask deletions, int start, int end) {
+        return deletions.getDeletedCount() == 0
+                ? Indexes.createRange(start, end)
+                : IntStream.range(start, end)
+                        .filter(position -> !deletions.isDeleted(position))
+                        .toArray();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.bulk;
+
+import org.jspecify.annotations.NullMarked;
