@@ -3,6 +3,7 @@ package io.wharf.executor.local;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.executor.local.operator.JoinStep;
+import io.wharf.executor.local.operator.LateralStep;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Operator;
@@ -11,12 +12,13 @@ import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,15 +36,40 @@ final class JoinPlanner {
     }
 
     Operator compileJoin(Plan.Join join, List<Expression> outerConditions) {
-        if (join.lateral() || join.kind() == Plan.JoinKind.FULL || Planner.isVolatile(join.condition())) {
-            throw new FallbackException("a lateral, full or volatile join");
+        if (Planner.isVolatile(join.condition())) {
+            throw new FallbackException("a volatile join");
         }
         conditions.addAll(outerConditions);
+        if (isCorrelated(join)) {
+            return compileLateralJoin(join);
+        }
         return switch (join.kind()) {
             case LEFT -> compileLeftJoin(join.left(), join.right(), join.condition());
             case RIGHT -> compileLeftJoin(join.right(), join.left(), join.condition());
-            default -> compileInnerJoins(join);
+            case INNER -> compileInnerJoins(join);
+            case FULL -> planner.appendFilters(planner.delegateNode(join, List.of()), conditions);
         };
+    }
+
+    private static boolean isCorrelated(Plan.Join join) {
+        return join.lateral()
+                && !Collections.disjoint(
+                        Plans.getFreeSymbols(join.right()), join.left().outputs());
+    }
+
+    private Operator compileLateralJoin(Plan.Join join) {
+        if (Plans.isVolatile(join.right())) {
+            throw new FallbackException("a volatile lateral join");
+        }
+        planner.prepareExpression(join.condition());
+        Operator left = planner.compilePlan(
+                join.left(), takeConditions(conditions, join.right().outputs()));
+        return planner.appendFilters(
+                Pipeline.appendStep(
+                        left,
+                        new LateralStep(
+                                join, planner.compileSubquery(join.right()), planner.listLiveOutputs(join.right()))),
+                conditions);
     }
 
     private Operator compileLeftJoin(Plan left, Plan right, Expression condition) {
@@ -59,12 +86,12 @@ final class JoinPlanner {
         List<Symbol> unjoinedSymbols = new ArrayList<>(join.outputs());
         inputs.replaceAll(
                 input -> addFilter(input, takeConditions(conditions, subtractSymbols(unjoinedSymbols, input))));
-        Map<Plan, Operator> operators = new HashMap<>();
+        Map<Plan, Operator> operators = new LinkedHashMap<>();
         inputs.forEach(input -> operators.put(input, planner.compilePlan(input, List.of())));
         Plan driver = Collections.max(
                 inputs,
                 Comparator.comparingInt(input -> scoreDriver(input, Objects.requireNonNull(operators.get(input)))));
-        Operator operator = Objects.requireNonNull(operators.get(driver));
+        Operator operator = addKeyHints(driver, new LinkedHashMap<>(operators));
         List<Symbol> joinedSymbols = new ArrayList<>(driver.outputs());
         inputs.remove(driver);
         unjoinedSymbols.removeAll(driver.outputs());
@@ -88,10 +115,37 @@ final class JoinPlanner {
         return operator;
     }
 
+    /**
+     * Removes {@code input} from {@code operators} and returns its operator. If it scans a table, that is narrowed to the
+     * join keys of each neighbor that has an equality condition, directly or through its own neighbors.
+     */
+    private Operator addKeyHints(Plan input, Map<Plan, Operator> operators) {
+        Operator operator = Objects.requireNonNull(operators.remove(input));
+        if (!(operator instanceof Pipeline pipeline)) {
+            return operator;
+        }
+        TableAccess access = pipeline.access();
+        for (Expression condition : conditions) {
+            for (Plan neighbor : List.copyOf(operators.keySet())) {
+                List<Expression> keys = findJoinKeys(condition, input.outputs(), neighbor.outputs());
+                ColumnDefinition column = keys == null ? null : pipeline.findColumn(keys.getFirst());
+                if (keys != null
+                        && column != null
+                        && addKeyHints(neighbor, operators) instanceof Pipeline source
+                        && source.access().hasEqualityCondition()
+                        && !source.isVolatile()
+                        && source.findColumn(keys.getLast()) != null) {
+                    access = access.addKeyHint(column, execution -> source.findFewKeys(keys.getLast(), execution));
+                }
+            }
+        }
+        return new Pipeline(access, pipeline.steps());
+    }
+
     private void collectInputs(Plan plan) {
         if (plan instanceof Plan.Join join
                 && join.kind() == Plan.JoinKind.INNER
-                && !join.lateral()
+                && !isCorrelated(join)
                 && !Planner.isVolatile(join.condition())) {
             collectInputs(join.left());
             collectInputs(join.right());

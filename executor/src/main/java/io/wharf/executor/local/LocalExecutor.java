@@ -71,7 +71,7 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
 
     private PreparedQuery compileQuery(Plan plan) {
         try {
-            Planner planner = new Planner(plan, columns, summaries);
+            Planner planner = new Planner(plan, columns, summaries, general);
             return new LocalQuery(
                     plan.outputs(),
                     planner.compilePlan(plan, List.of()),

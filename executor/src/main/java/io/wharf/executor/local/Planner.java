@@ -2,17 +2,20 @@ package io.wharf.executor.local;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SqlType;
-import io.wharf.data.TypeKind;
-import io.wharf.data.VectorKind;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.operator.AggregateOperator;
+import io.wharf.executor.local.operator.DelegatedOperator;
+import io.wharf.executor.local.operator.DistinctOnOperator;
 import io.wharf.executor.local.operator.LimitOperator;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.RowOrder;
+import io.wharf.executor.local.operator.SetFunctionOperator;
 import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.operator.SummaryCache;
+import io.wharf.executor.local.operator.WindowOperator;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Membership;
@@ -20,6 +23,7 @@ import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.executor.local.scan.TableAccess;
+import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -30,31 +34,38 @@ import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Compiles one plan into local operators, pushing each condition down to its table. Anything unsupported is a {@link FallbackException}. */
+/** Compiles one plan into local operators, pushing each condition down to its table. A node without a local form is delegated to the general executor. Anything else that is unsupported is a {@link FallbackException}. */
 final class Planner {
     /** Rows that the caller has already materialized are cheaper to process here than to copy to DuckDB, up to a join or two. */
     private static final int BUDGET_PER_INPUT_ROW = 2;
 
+    private static final Expression ONE_ROW = new Expression.Constant(SqlType.BIGINT, 1L);
+    private static final Expression NO_OFFSET = new Expression.Constant(SqlType.BIGINT, 0L);
+
+    private record CommonTable(Operator operator, List<Symbol> outputs) {}
+
+    private final Plan root;
     private final ColumnCache columns;
     private final SummaryCache summaries;
-    private final Set<Symbol> referencedSymbols = new HashSet<>();
+    private final QueryExecutor general;
+    private final Set<Symbol> liveSymbols;
     private final IdentityHashMap<Plan, Subquery> subqueries = new IdentityHashMap<>();
-    private final Map<Integer, Plan> commonTablePlans = new HashMap<>();
-    private final Map<Integer, Operator> commonTables = new HashMap<>();
+    private final Map<Integer, CommonTable> commonTables = new HashMap<>();
 
-    Planner(Plan root, ColumnCache columns, SummaryCache summaries) {
+    Planner(Plan root, ColumnCache columns, SummaryCache summaries, QueryExecutor general) {
+        this.root = root;
         this.columns = columns;
         this.summaries = summaries;
-        referencedSymbols.addAll(root.outputs());
-        Plans.forEachNode(root, node -> referencedSymbols.addAll(Plans.getReferencedSymbols(node)));
+        this.general = general;
+        this.liveSymbols = LiveSymbols.findLiveSymbols(root);
     }
 
     IdentityHashMap<Plan, Subquery> getSubqueries() {
@@ -73,12 +84,12 @@ final class Planner {
             case Plan.Limit limit -> appendFilters(compileLimit(limit), conditions);
             case Plan.Values values -> appendFilters(compileValues(values), conditions);
             case Plan.InputRelation input -> appendFilters(compileInput(input), conditions);
-            case Plan.SetOperation union
-            when union.operator() == Plan.SetOperator.UNION && union.all() ->
-                appendFilters(compileUnion(union), conditions);
+            case Plan.SetOperation set -> compileSetOperation(set, conditions);
+            case Plan.Window window -> compileWindow(window, conditions);
+            case Plan.DistinctOn distinct -> compileDistinctOn(distinct, conditions);
+            case Plan.TableFunction function -> appendFilters(compileSetFunction(function), conditions);
             case Plan.With with -> compileWith(with, conditions);
             case Plan.CommonTableScan scan -> appendFilters(compileCommonTableScan(scan), conditions);
-            default -> throw new FallbackException(plan.getClass().getSimpleName());
         };
     }
 
@@ -117,17 +128,44 @@ final class Planner {
         Expressions.getOperands(expression).forEach(this::prepareExpression);
         Plan subquery = Expressions.getSubquery(expression);
         if (subquery != null && !subqueries.containsKey(subquery)) {
-            referencedSymbols.addAll(expression instanceof Expression.Exists ? List.of() : subquery.outputs());
             subqueries.put(
                     subquery,
-                    new Subquery(compilePlan(subquery, List.of()), List.copyOf(Plans.getFreeSymbols(subquery))));
+                    compileSubquery(
+                            expression instanceof Expression.Exists
+                                    ? new Plan.Limit(subquery, ONE_ROW, NO_OFFSET)
+                                    : subquery));
         }
         return expression;
     }
 
-    /** The order and equality of these types are not those of their vectors' values. */
-    static void requireComparable(SqlType type) {
-        if (type.kind() == TypeKind.JSONB || type.kind() == TypeKind.ARRAY) {
+    Subquery compileSubquery(Plan plan) {
+        return new Subquery(compilePlan(plan, List.of()), List.copyOf(Plans.getFreeSymbols(plan)));
+    }
+
+    List<Symbol> listLiveOutputs(Plan plan) {
+        return plan.outputs().stream().filter(liveSymbols::contains).distinct().toList();
+    }
+
+    /** Runs {@code node} on the general executor. {@code pushed} are conditions on its inputs. */
+    Operator delegateNode(Plan node, List<Expression> pushed) {
+        List<Plan> nodes = new ArrayList<>();
+        Plans.forEachNode(root, nodes::add);
+        if (nodes.stream().noneMatch(Plan.TableScan.class::isInstance) || Plans.isVolatile(root)) {
+            throw new FallbackException(
+                    node.getClass().getSimpleName() + " in a query that is volatile or scans no table");
+        }
+        return new DelegatedOperator(
+                node,
+                Plans.getInputs(node).stream()
+                        .map(input -> new DelegatedOperator.Input(
+                                compilePlan(input, pushed),
+                                node instanceof Plan.SetOperation ? input.outputs() : listLiveOutputs(input)))
+                        .toList(),
+                general);
+    }
+
+    private static void requireComparable(SqlType type) {
+        if (!Vectors.isComparable(type)) {
             throw new FallbackException("comparison of type " + type);
         }
     }
@@ -143,7 +181,7 @@ final class Planner {
 
     private Operator compileScan(Plan.TableScan scan, List<Expression> conditions) {
         conditions.forEach(this::prepareExpression);
-        TableAccess access = new TableAccess(scan, conditions, referencedSymbols, columns);
+        TableAccess access = TableAccess.createAccess(scan, conditions, liveSymbols, columns);
         return appendFilters(new Pipeline(access, List.of()), access.getResidualConditions());
     }
 
@@ -157,7 +195,8 @@ final class Planner {
 
     private Operator compileProject(Plan.Project project, List<Expression> conditions) {
         List<Plan.Assignment> computed = project.assignments().stream()
-                .filter(assignment -> !assignment.expression().equals(new Expression.Column(assignment.symbol())))
+                .filter(assignment -> liveSymbols.contains(assignment.symbol())
+                        && !assignment.expression().equals(new Expression.Column(assignment.symbol())))
                 .toList();
         computed.forEach(assignment -> prepareExpression(assignment.expression()));
         boolean hasVolatile = computed.stream().anyMatch(assignment -> isVolatile(assignment.expression()));
@@ -166,12 +205,7 @@ final class Planner {
         List<Expression> pushed = new ArrayList<>();
         List<Expression> retained = new ArrayList<>();
         for (Expression condition : conditions) {
-            boolean hasSubquery = Expressions.anyMatch(
-                    condition,
-                    part -> Expressions.getSubquery(part) != null
-                            && !Expressions.getReferencedSymbols(part).isEmpty()
-                            && Membership.findMembership(part) == null);
-            if (hasVolatile || hasSubquery) {
+            if (hasVolatile || hasCorrelatedSubquery(condition)) {
                 retained.add(condition);
             } else {
                 pushed.add(Expressions.replaceColumns(condition, definitions));
@@ -183,26 +217,70 @@ final class Planner {
                 retained);
     }
 
+    /** {@link Expressions#replaceColumns} cannot move such a condition below the node that defines its columns. */
+    private static boolean hasCorrelatedSubquery(Expression condition) {
+        return Expressions.anyMatch(condition, part -> {
+            Plan subquery = Expressions.getSubquery(part);
+            return subquery != null && !Plans.getFreeSymbols(subquery).isEmpty();
+        });
+    }
+
     private Operator compileAggregate(Plan.Aggregate aggregate, List<Expression> conditions) {
-        aggregate.keys().forEach(key -> requireComparable(key.type()));
-        aggregate.calls().forEach(call -> call.arguments().forEach(argument -> requireComparable(argument.type())));
-        List<Symbol> results =
-                aggregate.calls().stream().map(Plan.AggregateCall::symbol).toList();
+        List<Symbol> commonKeys = new ArrayList<>(aggregate.keys());
+        aggregate.groupingSets().forEach(commonKeys::retainAll);
+        return compileByKeys(
+                aggregate,
+                commonKeys,
+                conditions,
+                pushed -> AggregateOperator.isSupported(aggregate)
+                        ? new AggregateOperator(aggregate, compilePlan(aggregate.input(), pushed), summaries)
+                        : delegateNode(aggregate, pushed));
+    }
+
+    private Operator compileWindow(Plan.Window window, List<Expression> conditions) {
+        List<Symbol> commonKeys = new ArrayList<>(window.input().outputs());
+        window.calls().forEach(call -> commonKeys.retainAll(call.partitionBy()));
+        return compileByKeys(
+                window,
+                commonKeys,
+                conditions,
+                pushed -> window.calls().stream().allMatch(WindowOperator::isSupported)
+                        ? new WindowOperator(window, compilePlan(window.input(), pushed))
+                        : delegateNode(window, pushed));
+    }
+
+    private Operator compileDistinctOn(Plan.DistinctOn distinct, List<Expression> conditions) {
+        Plans.getReferencedSymbols(distinct).forEach(symbol -> requireComparable(symbol.type()));
+        return compileByKeys(
+                distinct,
+                distinct.keys(),
+                conditions,
+                pushed -> new DistinctOnOperator(distinct, compilePlan(distinct.input(), pushed)));
+    }
+
+    /** Compiles a node that treats the rows of each value of {@code keys} separately, and pushes conditions on those below it. */
+    private Operator compileByKeys(
+            Plan node, List<Symbol> keys, List<Expression> conditions, Function<List<Expression>, Operator> compiler) {
         // A condition could tell apart keys that are equal but print differently, such as the numerics 1.0 and 1.00.
-        boolean hasExactKeys = !aggregate.keys().isEmpty()
-                && aggregate.keys().stream()
-                        .map(key -> key.type().getVectorKind())
-                        .allMatch(kind -> kind == VectorKind.LONG || kind == VectorKind.BYTES);
-        List<Expression> pushed = conditions.stream()
-                .filter(condition ->
-                        hasExactKeys && Collections.disjoint(Expressions.getReferencedSymbols(condition), results))
+        List<Symbol> exactKeys = keys.stream()
+                .filter(key -> Vectors.hasExactEquality(key.type()))
                 .toList();
-        Operator operator = new AggregateOperator(aggregate, compilePlan(aggregate.input(), pushed), summaries);
+        List<Symbol> otherOutputs = new ArrayList<>(node.outputs());
+        otherOutputs.removeAll(exactKeys);
+        Map<Boolean, List<Expression>> byPushing = conditions.stream()
+                .collect(Collectors.partitioningBy(condition -> !exactKeys.isEmpty()
+                        && Collections.disjoint(Expressions.getReferencedSymbols(condition), otherOutputs)));
         return appendFilters(
-                operator,
-                conditions.stream()
-                        .filter(condition -> !pushed.contains(condition))
-                        .toList());
+                compiler.apply(byPushing.getOrDefault(true, List.of())), byPushing.getOrDefault(false, List.of()));
+    }
+
+    private Operator compileSetFunction(Plan.TableFunction function) {
+        List<Expression> arrays = SetFunctionOperator.listArrays(function);
+        if (arrays == null) {
+            return delegateNode(function, List.of());
+        }
+        arrays.forEach(this::prepareExpression);
+        return new SetFunctionOperator(function, arrays);
     }
 
     private Operator compileSort(Plan.Sort sort, List<Expression> conditions) {
@@ -259,9 +337,38 @@ final class Planner {
         };
     }
 
-    private Operator compileUnion(Plan.SetOperation union) {
-        Operator left = compileOutputs(union.left());
-        Operator right = compileOutputs(union.right());
+    private Operator compileSetOperation(Plan.SetOperation set, List<Expression> conditions) {
+        if (set.operator() != Plan.SetOperator.UNION) {
+            return appendFilters(delegateNode(set, List.of()), conditions);
+        }
+        if (!set.all()) {
+            Plan all = new Plan.SetOperation(set.operator(), true, set.left(), set.right(), set.outputs());
+            liveSymbols.addAll(set.outputs());
+            return compileAggregate(
+                    new Plan.Aggregate(all, set.outputs(), List.of(set.outputs()), List.of()), conditions);
+        }
+        return conditions.stream().anyMatch(Planner::hasCorrelatedSubquery)
+                ? appendFilters(compileUnion(set, List.of()), conditions)
+                : compileUnion(set, conditions);
+    }
+
+    private Operator compileBranch(Plan.SetOperation union, Plan branch, List<Expression> conditions) {
+        Map<Symbol, Expression> columnsByOutput = new HashMap<>();
+        for (int index = 0; index < union.outputs().size(); index++) {
+            columnsByOutput.put(
+                    union.outputs().get(index),
+                    new Expression.Column(branch.outputs().get(index)));
+        }
+        return compilePlan(
+                branch,
+                conditions.stream()
+                        .map(condition -> Expressions.replaceColumns(condition, columnsByOutput))
+                        .toList());
+    }
+
+    private Operator compileUnion(Plan.SetOperation union, List<Expression> conditions) {
+        Operator left = compileBranch(union, union.left(), conditions);
+        Operator right = compileBranch(union, union.right(), conditions);
         return execution -> Rows.of(
                 union.outputs(),
                 RowBatch.concatenate(
@@ -277,16 +384,16 @@ final class Planner {
             if (table.recursive() || !Plans.getFreeSymbols(table.query()).isEmpty()) {
                 throw new FallbackException("a recursive or correlated common table");
             }
-            commonTables.put(table.id(), compileOutputs(table.query()));
-            commonTablePlans.put(table.id(), table.query());
+            commonTables.put(
+                    table.id(),
+                    new CommonTable(
+                            compilePlan(table.query(), List.of()), table.query().outputs()));
         }
         return compilePlan(with.input(), conditions);
     }
 
     private Operator compileCommonTableScan(Plan.CommonTableScan scan) {
-        Operator table = Objects.requireNonNull(commonTables.get(scan.id()));
-        List<Symbol> tableOutputs =
-                Objects.requireNonNull(commonTablePlans.get(scan.id())).outputs();
+        CommonTable table = Objects.requireNonNull(commonTables.get(scan.id()));
         return execution -> Rows.of(
                 scan.outputs(),
                 execution
@@ -294,11 +401,8 @@ final class Planner {
                         .memoize(
                                 table,
                                 RowBatch.class,
-                                () -> table.execute(execution.getRoot()).getColumns(tableOutputs)));
-    }
-
-    private Operator compileOutputs(Plan plan) {
-        referencedSymbols.addAll(plan.outputs());
-        return compilePlan(plan, List.of());
+                                () -> table.operator()
+                                        .execute(execution.getRoot())
+                                        .getColumns(table.outputs())));
     }
 }

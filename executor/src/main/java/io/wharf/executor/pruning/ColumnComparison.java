@@ -21,7 +21,7 @@ public record ColumnComparison(Expression operand, ComparisonOperator operator, 
         return isRowIndependent(scan, left) ? new ColumnComparison(right, reverseOperator(operator), left) : null;
     }
 
-    static boolean isRowIndependent(Plan.TableScan scan, Expression value) {
+    public static boolean isRowIndependent(Plan.TableScan scan, Expression value) {
         return value instanceof Expression.Constant
                 || (Collections.disjoint(Expressions.getReferencedSymbols(value), scan.outputs())
                         && Expressions.getVolatility(value) != Volatility.VOLATILE);

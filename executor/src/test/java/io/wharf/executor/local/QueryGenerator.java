@@ -37,7 +37,11 @@ public final class QueryGenerator {
             "count(*) FILTER (WHERE f.flag)",
             "bool_or(f.flag)",
             "sum(CASE WHEN f.status = 'open' THEN f.quantity ELSE 0 END)",
-            "count(DISTINCT f.status)");
+            "count(DISTINCT f.status)",
+            "count(DISTINCT f.customer) FILTER (WHERE f.flag)",
+            "sum(DISTINCT f.quantity)",
+            "sum((f.price * 3 - f.quantity)::numeric(12, 1))",
+            "max(f.price::integer + f.customer)");
     private static final List<String> SORT_KEYS = List.of(
             "f.created",
             "f.price",
@@ -47,9 +51,44 @@ public final class QueryGenerator {
             "f.shipped",
             "f.id",
             "f.quantity + f.customer");
+    private static final List<String> ORDERED_AGGREGATES = List.of(
+            "percentile_cont(0.25) WITHIN GROUP (ORDER BY f.weight)",
+            "percentile_cont(0.5) WITHIN GROUP (ORDER BY f.quantity DESC)",
+            "percentile_disc(0.9) WITHIN GROUP (ORDER BY f.price DESC)",
+            "mode() WITHIN GROUP (ORDER BY f.status)",
+            "string_agg(DISTINCT f.status, ',' ORDER BY f.status)",
+            "string_agg(f.status, '' ORDER BY f.id DESC) FILTER (WHERE f.quantity > 50)",
+            "array_agg(f.price ORDER BY f.price DESC NULLS LAST)",
+            "json_agg(f.status ORDER BY f.id)::text",
+            "round(stddev(f.weight)::numeric, 6)",
+            "var_pop(f.price)",
+            "count(*)");
+    private static final List<String> PEER_WINDOW_FUNCTIONS = List.of(
+            "rank()", "dense_rank()", "count(*) FILTER (WHERE f.flag)", "sum(f.price)", "max(f.note)", "cume_dist()");
+    private static final List<String> ROW_WINDOW_FUNCTIONS = List.of(
+            "row_number()",
+            "lag(f.price)",
+            "lead(f.quantity, f.quantity % 3, -1)",
+            "first_value(f.note)",
+            "last_value(f.status)",
+            "avg(f.quantity)",
+            "min(f.weight)",
+            "count(f.flag)");
+    private static final List<String> ROW_FRAMES = List.of(
+            "",
+            "ROWS 3 PRECEDING",
+            "ROWS BETWEEN 2 FOLLOWING AND 4 FOLLOWING",
+            "ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING");
+    private static final List<String> TIME_BUCKETS = List.of(
+            "f.created::date",
+            "date_trunc('hour', f.created)",
+            "date_trunc('day', f.created::timestamptz)",
+            "(f.created AT TIME ZONE 'Asia/Tokyo')::date");
     private static final List<String> DIRECTIONS = List.of("", " DESC", " NULLS FIRST", " DESC NULLS LAST");
     private static final List<String> JOINS = List.of(
             " JOIN customers c ON c.id = f.customer",
+            " JOIN customers c ON c.id = f.customer AND c.name = 'customer 3'",
+            " JOIN customers c ON c.id = f.customer JOIN customers p ON p.id = c.tier AND p.id = 2 AND p.tier >= 0",
             " LEFT JOIN customers c ON c.id = f.customer AND c.tier > 1",
             " JOIN customers c ON c.tier = f.quantity AND c.id < 30",
             " JOIN (SELECT id, upper(name) AS name, 7 AS tier FROM customers) c ON c.id = f.customer",
@@ -67,7 +106,7 @@ public final class QueryGenerator {
         boolean joined = random.nextInt(3) == 0;
         String source = " FROM facts f" + (joined ? choose(JOINS) : "") + generateFilter();
         String dimension = joined ? ", c.name, c.tier" : "";
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(14)) {
             case 0, 1, 2 ->
                 createQuery(
                         "SELECT " + choose(GROUP_KEYS) + ", " + choose(AGGREGATES) + ", " + choose(AGGREGATES)
@@ -82,7 +121,9 @@ public final class QueryGenerator {
                                 + choose(List.of(0, 0, 3)),
                         true);
             case 8 -> createQuery("SELECT f.id, f.note, f.price" + dimension + source + " AND f.quantity < 5", false);
-            default -> createQuery(generateSubqueryForm(), false);
+            case 9 -> createQuery(generateSubqueryForm(), false);
+            case 10, 11 -> createQuery(generateWindowForm(), false);
+            default -> createQuery(generateReportForm(), false);
         };
     }
 
@@ -114,6 +155,54 @@ public final class QueryGenerator {
         };
     }
 
+    private String generateWindowForm() {
+        String partition = choose(List.of("", "PARTITION BY f.status", "PARTITION BY f.flag, f.shipped"));
+        String order = partition + " ORDER BY " + choose(SORT_KEYS) + choose(DIRECTIONS);
+        String byPeers = choose(PEER_WINDOW_FUNCTIONS) + " OVER ("
+                + choose(List.of(partition, order, order + " RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING")) + ")";
+        String byRows = choose(ROW_WINDOW_FUNCTIONS) + " OVER (" + order + ", f.id " + choose(ROW_FRAMES) + ")";
+        return "SELECT * FROM (SELECT f.id, f.status, " + byPeers + " a, " + byRows + " b FROM facts f"
+                + generateSelectiveFilter() + ") w"
+                + choose(List.of("", " WHERE status = 'open'", " WHERE id % 2 = 0"));
+    }
+
+    private String generateReportForm() {
+        String source = " FROM facts f" + generateSelectiveFilter();
+        return switch (random.nextInt(8)) {
+            case 0 ->
+                "SELECT * FROM (SELECT DISTINCT ON (f.status) f.status, f.id, f.price" + source + " ORDER BY f.status, "
+                        + choose(SORT_KEYS) + choose(DIRECTIONS) + ", f.id) d WHERE "
+                        + choose(List.of("status <> 'lost'", "price > 20"));
+            case 1 ->
+                "SELECT c.id, l.* FROM customers c " + choose(List.of("LEFT", ""))
+                        + " JOIN LATERAL (SELECT f.id, f.note FROM facts f" + generateFilter()
+                        + " AND f.customer = c.id ORDER BY f.created DESC, f.id LIMIT 2) l ON l.id % 3 > 0 WHERE c.id BETWEEN 20 AND 28";
+            case 2 ->
+                "SELECT d, n, t.total FROM generate_series(timestamp '2026-03-07', '2026-03-08', '3 hours') WITH ORDINALITY s(d, n) "
+                        + choose(List.of("LEFT", "FULL"))
+                        + " JOIN (SELECT date_trunc('hour', f.created) AS bucket, count(*) AS total" + source
+                        + " GROUP BY 1) t ON t.bucket = d";
+            case 3 ->
+                "SELECT * FROM (SELECT f.status, f.quantity" + source
+                        + choose(List.of(" UNION", " UNION ALL", " EXCEPT", " INTERSECT"))
+                        + " SELECT f.status, f.quantity FROM facts f" + generateSelectiveFilter()
+                        + ") u WHERE quantity > 30";
+            case 4 ->
+                "SELECT f.status, f.flag, " + choose(AGGREGATES) + source + " GROUP BY "
+                        + choose(List.of("ROLLUP (1, 2)", "1, CUBE (2)")) + " HAVING f.status IS DISTINCT FROM 'open'";
+            case 5 ->
+                "SELECT k, f.note FROM " + choose(List.of("unnest(ARRAY[5, NULL, 70])", "generate_series(3, 9)"))
+                        + " k LEFT JOIN facts f ON f.id = k";
+            default ->
+                "SELECT f.flag, " + choose(ORDERED_AGGREGATES) + ", " + choose(ORDERED_AGGREGATES) + source
+                        + " GROUP BY 1";
+        };
+    }
+
+    private String generateSelectiveFilter() {
+        return generateFilter() + " AND f.customer = 20 + " + generateValue(20);
+    }
+
     private String generateFilter() {
         StringBuilder filter = new StringBuilder(" WHERE true");
         for (int count = random.nextInt(4); count > 0; count--) {
@@ -124,7 +213,7 @@ public final class QueryGenerator {
 
     private String generateCondition() {
         String operator = choose(List.of(" < ", " <= ", " > ", " >= ", " = ", " <> "));
-        return switch (random.nextInt(18)) {
+        return switch (random.nextInt(24)) {
             case 0, 1, 2 -> "f.customer = " + generateValue(4);
             case 3, 4 -> "f.created" + operator + generateTimestamp();
             case 5 -> "f.created BETWEEN " + generateTimestamp() + " AND " + generateTimestamp();
@@ -149,6 +238,17 @@ public final class QueryGenerator {
             case 14 ->
                 "f.note " + choose(List.of("= 'note 77'", "IN ('note 1', 'note 9000')", "LIKE '%99'", "> 'note 8'"));
             case 15 -> "f.weight" + operator + "12.25";
+            case 17 -> "(f.customer = " + generateValue(40) + " OR f.note = 'note 5' OR f.id IN (1, 60000))";
+            case 18 -> "(" + generateValue(2) + " = 0 OR " + generateCondition() + ")";
+            case 19 -> "(f.created, f.id)" + operator + "(" + generateTimestamp() + ", 40000)";
+            case 20 ->
+                choose(TIME_BUCKETS) + operator + "date_trunc('" + choose(List.of("hour", "day")) + "', "
+                        + generateTimestamp() + ")";
+            case 21 ->
+                choose(List.of(
+                        "f.note LIKE 'note 77%'",
+                        "f.note LIKE 'note\\ 9_1'", "f.status LIKE 'lo%'", "f.note ^@ 'note 123'"));
+            case 22 -> "(f.quantity < " + generateValue(5) + " OR f.quantity BETWEEN 7 AND 9 AND f.flag)";
             case 16 -> "f.quantity % 7 = " + generateValue(7);
             default -> "f.created > (SELECT max(created) FROM facts) - interval '20 minutes'";
         };

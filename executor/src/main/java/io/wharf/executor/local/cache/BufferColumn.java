@@ -5,6 +5,7 @@ import io.wharf.data.VectorKind;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.column.BufferStore;
 import io.wharf.executor.local.column.EqualityIndex;
+import io.wharf.executor.local.column.PrefixIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
@@ -24,6 +25,7 @@ final class BufferColumn implements ColumnStructures {
     private volatile ZoneMap zoneMap = ZoneMap.EMPTY;
     private volatile EqualityIndex index = EqualityIndex.EMPTY;
     private volatile @Nullable RangeIndex rangeIndex;
+    private volatile @Nullable PrefixIndex prefixIndex;
 
     BufferColumn(ColumnDefinition column) {
         this.column = column;
@@ -60,6 +62,14 @@ final class BufferColumn implements ColumnStructures {
         }
         buildIfMissing(() -> rangeIndex == null, () -> rangeIndex = new RangeIndex(getValues(data), BufferStore.HEAP));
         return rangeIndex;
+    }
+
+    @Override
+    public @Nullable PrefixIndex findPrefixIndex(SegmentData data) {
+        buildIfMissing(
+                () -> prefixIndex == null && ((MemoryRows) data).isSealed(),
+                () -> prefixIndex = new PrefixIndex(getValues(data), BufferStore.HEAP));
+        return prefixIndex;
     }
 
     private void buildIfMissing(BooleanSupplier isMissing, Runnable builder) {

@@ -1,6 +1,7 @@
 package io.wharf.executor.local.cache;
 
 import io.wharf.executor.local.column.EqualityIndex;
+import io.wharf.executor.local.column.PrefixIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
@@ -21,4 +22,8 @@ interface ColumnStructures {
     /** Returns null for a buffer that still grows, and where the zone map suffices. */
     @Nullable
     RangeIndex findRangeIndex(SegmentData data);
+
+    /** Returns null for a buffer that still grows. */
+    @Nullable
+    PrefixIndex findPrefixIndex(SegmentData data);
 }

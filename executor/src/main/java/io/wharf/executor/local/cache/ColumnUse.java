@@ -8,6 +8,7 @@ public record ColumnUse(ColumnDefinition column, Kind kind) {
     public enum Kind {
         VALUES,
         EQUALITY,
+        PREFIX,
         RANGE
     }
 

@@ -3,6 +3,7 @@ package io.wharf.executor.local.cache;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.column.EqualityIndex;
+import io.wharf.executor.local.column.PrefixIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
@@ -18,6 +19,7 @@ final class FileColumn implements ColumnStructures {
     private final LazyStructure<Decoded> decoded;
     private final LazyStructure<EqualityIndex> index;
     private final LazyStructure<RangeIndex> rangeIndex;
+    private final LazyStructure<PrefixIndex> prefixIndex;
 
     FileColumn(Supplier<ColumnVector> reader, ColumnStorage.Allocation allocation, Executor loaders) {
         decoded = new LazyStructure<>(() -> decodeColumn(reader.get(), allocation), loaders);
@@ -25,6 +27,8 @@ final class FileColumn implements ColumnStructures {
                 () -> EqualityIndex.buildIndex(
                         decoded.getStructure().values(), decoded.getStructure().zoneMap(), allocation),
                 loaders);
+        prefixIndex =
+                new LazyStructure<>(() -> new PrefixIndex(decoded.getStructure().values(), allocation), loaders);
         rangeIndex =
                 new LazyStructure<>(() -> buildRangeIndex(decoded.getStructure().values(), allocation), loaders);
     }
@@ -47,6 +51,7 @@ final class FileColumn implements ColumnStructures {
         return switch (use) {
             case VALUES -> decoded;
             case EQUALITY -> index;
+            case PREFIX -> prefixIndex;
             case RANGE ->
                 decoded.isBuilt() && RangeIndex.isUseful(decoded.getStructure().zoneMap()) ? rangeIndex : decoded;
         };
@@ -70,5 +75,10 @@ final class FileColumn implements ColumnStructures {
     @Override
     public @Nullable RangeIndex findRangeIndex(SegmentData data) {
         return RangeIndex.isUseful(getZoneMap(data)) ? rangeIndex.getStructure() : null;
+    }
+
+    @Override
+    public PrefixIndex findPrefixIndex(SegmentData data) {
+        return prefixIndex.getStructure();
     }
 }

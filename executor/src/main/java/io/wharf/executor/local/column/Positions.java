@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 public final class Positions {
     private static final int[] NO_POSITIONS = {};
 
+    /** For sparser positions, a comparison sort is cheaper than a pass over a bitmap. */
+    private static final int MAX_ROWS_PER_POSITION_FOR_BITMAP = 1024;
+
     public static final Positions EMPTY = of(NO_POSITIONS);
 
     private final int[] array;
@@ -37,14 +40,31 @@ public final class Positions {
         return new Positions(positions.elements(), null, 0, positions.size());
     }
 
-    /** Sorts {@code positions} and removes their duplicates, in place. */
-    public static Positions sortPositions(IntArrayList positions) {
+    /** Sorts {@code positions}, which are below {@code rowCount}, and removes their duplicates, in place. */
+    public static Positions sortPositions(IntArrayList positions, int rowCount) {
         int[] array = positions.elements();
+        if (positions.size() > rowCount / MAX_ROWS_PER_POSITION_FOR_BITMAP) {
+            return sortByBitmap(array, positions.size(), rowCount);
+        }
         IntArrays.unstableSort(array, 0, positions.size());
         int distinctCount = 0;
         for (int index = 0; index < positions.size(); index++) {
             if (distinctCount == 0 || array[index] != array[distinctCount - 1]) {
                 array[distinctCount++] = array[index];
+            }
+        }
+        return new Positions(array, null, 0, distinctCount);
+    }
+
+    private static Positions sortByBitmap(int[] array, int count, int rowCount) {
+        long[] words = new long[Math.ceilDiv(rowCount, Long.SIZE)];
+        for (int index = 0; index < count; index++) {
+            words[array[index] / Long.SIZE] |= 1L << array[index];
+        }
+        int distinctCount = 0;
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+                array[distinctCount++] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
             }
         }
         return new Positions(array, null, 0, distinctCount);

@@ -2,8 +2,6 @@ package io.wharf.executor.local.column;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +23,7 @@ public final class RangeIndex {
 
     public RangeIndex(StoredColumn column, BufferStore store) {
         rowCount = column.size();
-        SplittableRandom random = new SplittableRandom(0);
-        LongStream samples = IntStream.range(0, column.size() / ROWS_PER_BUCKET)
-                .mapToLong(index -> column.getLong(index * ROWS_PER_BUCKET + random.nextInt(ROWS_PER_BUCKET)));
+        LongStream samples = column.samplePositions(ROWS_PER_BUCKET).mapToLong(column::getLong);
         boundaries = LongStream.concat(LongStream.of(Long.MIN_VALUE), samples)
                 .sorted()
                 .distinct()

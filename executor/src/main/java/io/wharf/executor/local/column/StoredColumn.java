@@ -5,6 +5,8 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** The values of one column of one segment, with random access by position. */
@@ -53,9 +55,22 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
 
     /** Returns the values from position {@code start} up to {@code end}. */
     final ColumnVector readRange(int start, int end) {
-        VectorBuilder builder = new VectorBuilder(type, end - start);
-        appendValues(builder, IntStream.range(start, end).toArray(), 0, end - start);
+        int[] positions = new int[end - start];
+        Arrays.setAll(positions, index -> start + index);
+        return readValues(positions, positions.length);
+    }
+
+    /** Returns the values at the first {@code count} of {@code positions}. */
+    public final ColumnVector readValues(int[] positions, int count) {
+        VectorBuilder builder = new VectorBuilder(type, count);
+        appendValues(builder, positions, 0, count);
         return builder.build();
+    }
+
+    /** Returns a position among each {@code stride} consecutive ones, at random so that periodic data is no special case. */
+    final IntStream samplePositions(int stride) {
+        SplittableRandom random = new SplittableRandom(0);
+        return IntStream.range(0, size / stride).map(index -> index * stride + random.nextInt(stride));
     }
 
     abstract boolean isNull(int position);

@@ -57,6 +57,7 @@ abstract sealed class Accumulator {
     }
 
     /** Adds ({@code sign} 1) or removes ({@code sign} -1) values. Returns false, leaving the state invalid, if it cannot remove one. */
+    @CanIgnoreReturnValue
     final boolean applyValues(int[] groupIds, ColumnVector values, int sign) {
         for (int index = 0; index < groupIds.length; index++) {
             int groupId = groupIds[index];
@@ -68,6 +69,16 @@ abstract sealed class Accumulator {
             }
         }
         return true;
+    }
+
+    /** Adds the values from index {@code start} up to {@code end} to group 0. */
+    final void addRange(ColumnVector values, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (!values.isNull(index)) {
+                applyValue(0, values, index, 1);
+                counts[0]++;
+            }
+        }
     }
 
     /** Adds each group {@code g} of {@code other}, which has the same class, to group {@code groupIds[g]}. */
@@ -87,6 +98,7 @@ abstract sealed class Accumulator {
 
     abstract void resizeValues(int groupCount);
 
+    @CanIgnoreReturnValue
     abstract boolean applyValue(int groupId, ColumnVector values, int index, int sign);
 
     abstract void mergeValue(int groupId, Accumulator other, int otherId);

@@ -3,16 +3,17 @@ package io.wharf.executor.local.operator;
 import io.wharf.data.SqlType;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.runtime.Execution;
-import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.scan.BoundScan;
 import io.wharf.executor.local.scan.ZoneScan;
+import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,27 +26,26 @@ public final class AggregateOperator implements Operator, Summarizer<Aggregation
     private final List<Supplier<Accumulator>> factories = new ArrayList<>();
     private final @Nullable SummaryShape shape;
 
-    /** Throws {@link FallbackException} if {@code plan} needs a feature that only the general executor has. */
+    /** {@code plan} is supported. */
     public AggregateOperator(Plan.Aggregate plan, Operator input, SummaryCache cache) {
         this.plan = plan;
         this.input = input;
         this.cache = cache;
         this.keyTypes = plan.keys().stream().map(Symbol::type).toList();
-        if (plan.groupingSets().size() != 1 || !plan.groupingSets().getFirst().containsAll(plan.keys())) {
-            throw new FallbackException("grouping sets");
-        }
-        for (Plan.AggregateCall call : plan.calls()) {
-            Supplier<Accumulator> factory = Accumulator.findFactory(call.function());
-            if (factory == null) {
-                throw new FallbackException(
-                        "aggregate function " + call.function().name());
-            }
-            factories.add(factory);
-        }
-        boolean mergeable = plan.calls().stream().noneMatch(Plan.AggregateCall::distinct);
-        this.shape = mergeable && input instanceof Pipeline pipeline
+        plan.calls().forEach(call -> factories.add(Objects.requireNonNull(Accumulator.findFactory(call.function()))));
+        this.shape = input instanceof Pipeline pipeline
                 ? SummaryShape.findShape(pipeline, List.of(plan.keys(), plan.calls()), cache)
                 : null;
+    }
+
+    public static boolean isSupported(Plan.Aggregate plan) {
+        return plan.groupingSets().size() == 1
+                && plan.groupingSets().getFirst().containsAll(plan.keys())
+                && plan.keys().stream().allMatch(key -> Vectors.isComparable(key.type()))
+                && plan.calls().stream()
+                        .allMatch(call -> Accumulator.findFactory(call.function()) != null
+                                && call.arguments().stream()
+                                        .allMatch(argument -> Vectors.isComparable(argument.type())));
     }
 
     @Override
@@ -56,7 +56,7 @@ public final class AggregateOperator implements Operator, Summarizer<Aggregation
             execution.extendBudget(scan.getGeneralCost());
             List<ZoneScan> directZones = new ZoneSummaries<>(cache, shape, this, execution)
                     .summarizeZones(scan.listZones(), (_, part) -> {
-                        execution.chargeRows(part.getGroupCount());
+                        execution.chargeRows(part.getEntryCount());
                         total.mergeAggregation(part);
                     });
             addZones(total, directZones, execution);

@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;
@@ -29,8 +28,8 @@ final class Aggregation implements Summarizer.Summary {
     private final Plan.Aggregate plan;
     private final GroupTable groups;
     private final Accumulator[] accumulators;
-    /** For each DISTINCT call, the pairs of group id and value that it has seen. */
-    private final Map<Integer, GroupTable> distinctValues = new HashMap<>(0);
+    /** By the index of a DISTINCT call. */
+    private final Map<Integer, DistinctValues> distinctValues = new HashMap<>(0);
 
     private long[] rowCounts = new long[0];
 
@@ -44,13 +43,23 @@ final class Aggregation implements Summarizer.Summary {
         reserveGroups();
     }
 
-    int getGroupCount() {
+    /** Returns the number of groups and distinct values. */
+    int getEntryCount() {
+        int entryCount = getGroupCount();
+        for (DistinctValues values : distinctValues.values()) {
+            entryCount += values.getPairCount();
+        }
+        return entryCount;
+    }
+
+    private int getGroupCount() {
         return groups.getGroupCount();
     }
 
     @Override
     public int getSizeBytes() {
-        return BYTES_PER_CELL * (getGroupCount() + 8) * (plan.keys().size() + accumulators.length + 1);
+        return BYTES_PER_CELL
+                * ((getGroupCount() + 8) * (plan.keys().size() + accumulators.length) + 2 * getEntryCount());
     }
 
     /** Adds ({@code sign} 1) or removes ({@code sign} -1) rows. Returns false, leaving the state invalid, if it cannot remove them. */
@@ -93,31 +102,23 @@ final class Aggregation implements Summarizer.Summary {
         ColumnVector values = call.arguments().isEmpty()
                 ? new LongVector(SqlType.BOOLEAN, groupIds.length, null, new long[0])
                 : rows.getColumn(call.arguments().getFirst());
-        return accumulators[callIndex].applyValues(
-                call.distinct() ? skipRepeatedValues(callIndex, groupIds, values) : groupIds, values, sign);
-    }
-
-    private int[] skipRepeatedValues(int callIndex, int[] groupIds, ColumnVector values) {
-        GroupTable seen = distinctValues.computeIfAbsent(
-                callIndex, _ -> new GroupTable(List.of(SqlType.BIGINT, values.getType())));
-        ColumnVector groupColumn = new LongVector(
-                SqlType.BIGINT,
-                groupIds.length,
-                null,
-                Arrays.stream(groupIds).asLongStream().toArray());
-        int nextPairId = seen.getGroupCount();
-        int[] pairIds = seen.addGroups(new RowBatch(List.of(groupColumn, values), groupIds.length));
-        int[] firstOccurrences = new int[groupIds.length];
-        for (int index = 0; index < pairIds.length; index++) {
-            boolean isNew = pairIds[index] == nextPairId;
-            nextPairId += isNew ? 1 : 0;
-            firstOccurrences[index] = isNew ? groupIds[index] : -1;
+        if (call.distinct()) {
+            if (sign < 0 && !Vectors.hasExactEquality(values.getType())) {
+                return false;
+            }
+            groupIds = getDistinctValues(callIndex).countValues(groupIds, values, sign);
         }
-        requireGroupLimit(seen);
-        return firstOccurrences;
+        return accumulators[callIndex].applyValues(groupIds, values, sign);
     }
 
-    /** Adds the rows of {@code other}, which it does not modify. Neither has a DISTINCT call. */
+    private DistinctValues getDistinctValues(int callIndex) {
+        return distinctValues.computeIfAbsent(
+                callIndex,
+                _ -> new DistinctValues(
+                        plan.calls().get(callIndex).arguments().getFirst().type()));
+    }
+
+    /** Adds the rows of {@code other}, which it does not modify.  */
     void mergeAggregation(Aggregation other) {
         int[] groupIds = groups.addGroups(other.groups.getKeys());
         reserveGroups();
@@ -125,7 +126,13 @@ final class Aggregation implements Summarizer.Summary {
             rowCounts[groupIds[otherId]] += other.rowCounts[otherId];
         }
         for (int index = 0; index < accumulators.length; index++) {
-            accumulators[index].mergeGroups(groupIds, other.accumulators[index]);
+            DistinctValues otherValues = other.distinctValues.get(index);
+            if (otherValues == null) {
+                accumulators[index].mergeGroups(groupIds, other.accumulators[index]);
+            } else {
+                accumulators[index].applyValues(
+                        getDistinctValues(index).mergeValues(groupIds, otherValues), otherValues.getValues(), 1);
+            }
         }
     }
 
@@ -152,7 +159,7 @@ final class Aggregation implements Summarizer.Summary {
         }
     }
 
-    private static void requireGroupLimit(GroupTable table) {
+    static void requireGroupLimit(GroupTable table) {
         if (table.getGroupCount() > MAX_GROUP_COUNT) {
             throw FallbackException.createCostLimit("the query has too many groups");
         }

@@ -87,14 +87,7 @@ public final class JoinStep implements Step {
                 rightIndexes.add(rightByGroup.getIndexes()[entry]);
             }
         }
-        Rows pairs = Rows.combineColumns(
-                left.selectRows(leftIndexes.elements(), leftIndexes.size()),
-                rightRows.selectRows(rightIndexes.elements(), rightIndexes.size()));
-        if (!keepsUnmatched) {
-            return Evaluator.filterRows(residual, pairs, execution);
-        }
-        return addUnmatched(
-                left, rightRows, leftIndexes, rightIndexes, Evaluator.findMatches(residual, pairs, execution));
+        return new RowPairs(left, rightRows, leftIndexes, rightIndexes).joinRows(residual, keepsUnmatched, execution);
     }
 
     private Rows readRight(GroupTable keys, Execution execution) {
@@ -115,35 +108,5 @@ public final class JoinStep implements Step {
             rightGroups[index] = nullRows[index] ? GroupTable.ABSENT : rightGroups[index];
         }
         return new Buckets(rightGroups, keys.getGroupCount());
-    }
-
-    private static Rows addUnmatched(
-            Rows left, Rows rightRows, IntArrayList leftIndexes, IntArrayList rightIndexes, IntArrayList matches) {
-        IntArrayList outputLeft = new IntArrayList(left.getRowCount());
-        IntArrayList outputMatches = new IntArrayList(left.getRowCount());
-        int[] matchedRight = new int[matches.size()];
-        int matchIndex = 0;
-        for (int leftIndex = 0; leftIndex < left.getRowCount(); leftIndex++) {
-            int firstMatchIndex = matchIndex;
-            for (;
-                    matchIndex < matches.size() && leftIndexes.getInt(matches.getInt(matchIndex)) == leftIndex;
-                    matchIndex++) {
-                matchedRight[matchIndex] = rightIndexes.getInt(matches.getInt(matchIndex));
-                outputLeft.add(leftIndex);
-                outputMatches.add(matchIndex);
-            }
-            if (matchIndex == firstMatchIndex) {
-                outputLeft.add(leftIndex);
-                outputMatches.add(-1);
-            }
-        }
-        Rows outputRight = rightRows
-                .selectRows(matchedRight, matchedRight.length)
-                .gatherRows(outputMatches.elements(), outputMatches.size());
-        return Rows.combineColumns(
-                outputLeft.size() == left.getRowCount()
-                        ? left
-                        : left.selectRows(outputLeft.elements(), outputLeft.size()),
-                outputRight);
     }
 }

@@ -1,6 +1,8 @@
 package io.wharf.executor.local.operator;
 
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.LosslessCasts;
 import io.wharf.executor.local.runtime.Operator;
@@ -8,6 +10,8 @@ import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.scan.KeyFilter;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.scan.TableRows;
+import io.wharf.executor.local.scan.ZoneScan;
+import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.sql.plan.Expression;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A table scan followed by steps. Because steps work row by row, any subset of the table's rows can pass through them. */
 public record Pipeline(TableAccess access, List<Step> steps) implements Operator {
+    private static final int MAX_HINT_ROW_COUNT = 1000;
+
     /** Returns {@code input} followed by {@code step}. */
     public static Operator appendStep(Operator input, Step step) {
         if (input instanceof Pipeline pipeline) {
@@ -32,8 +38,27 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
     }
 
     Rows executeFiltered(Execution execution, @Nullable KeyFilter filter) {
+        if (filter == null && !access.hasEqualityCondition() && !access.hasRangeCondition()) {
+            // Before the columns are loaded in vain.
+            execution.requireBudget(access.getTable(execution).getRowCount());
+        }
+        return readZones(access.bindScan(execution, filter).listZones(), execution);
+    }
+
+    /** Returns the distinct values of {@code key} in the output, or null if the scan is not selective enough for a cheap hint. */
+    public @Nullable RowBatch findFewKeys(Expression key, Execution execution) {
+        List<ZoneScan> zones = access.bindScan(execution, null).listZones();
+        if (zones.stream().mapToLong(ZoneScan::getCandidateCount).sum() > MAX_HINT_ROW_COUNT) {
+            return null;
+        }
+        GroupTable keys = new GroupTable(List.of(key.type()));
+        keys.addGroups(Evaluator.evaluateVectors(List.of(key), readZones(zones, execution), execution));
+        return keys.getKeys();
+    }
+
+    private Rows readZones(List<ZoneScan> zones, Execution execution) {
         TableRows.Builder rows = access.createBuilder();
-        access.readChunks(access.bindScan(execution, filter).listZones(), execution, rows::addRows);
+        access.readChunks(zones, execution, rows::addRows);
         return applySteps(rows.build(), execution);
     }
 

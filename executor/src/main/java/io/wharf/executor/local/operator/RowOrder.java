@@ -15,7 +15,7 @@ public final class RowOrder implements IntComparator {
     private final List<SortKey> keys;
     private final ColumnVector[] columns;
 
-    private RowOrder(Rows rows, List<SortKey> keys) {
+    RowOrder(Rows rows, List<SortKey> keys) {
         this.keys = keys;
         this.columns = new ColumnVector[keys.size()];
         Arrays.setAll(columns, index -> rows.getColumn(keys.get(index).symbol()));

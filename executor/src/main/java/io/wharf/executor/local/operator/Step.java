@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Transforms rows one by one: the output for a set of rows is the union of the outputs for each. */
-public sealed interface Step permits Step.Filter, Step.Project, JoinStep {
+public sealed interface Step permits Step.Filter, Step.Project, JoinStep, LateralStep {
     Rows transformRows(Rows rows, Execution execution);
 
     /** Returns the plan fragments and expressions that determine what the step computes. */

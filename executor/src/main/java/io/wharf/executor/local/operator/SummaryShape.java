@@ -1,8 +1,10 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
@@ -23,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * What a zone's summary depends on, apart from the zone's rows and its open ranges. Statements with the same structure
  * share one {@code token}.
  *
- * @param parameterIndexes the parameters that the steps use
+ * @param boundValues the parts of the steps that are the same for all rows but not for all executions, such as parameters and {@code current_date}
  * @param joinedTableIds the other tables that the steps read
  */
-record SummaryShape(Object token, List<Integer> parameterIndexes, List<Long> joinedTableIds) {
-    /** Returns null if the summary also depends on the time, a setting, an outer query, an input relation or chance. */
+record SummaryShape(Object token, List<Expression> boundValues, List<Long> joinedTableIds) {
+    /** Returns null if the summary also depends on a setting, an outer query, an input relation or chance. */
     static @Nullable SummaryShape findShape(Pipeline pipeline, Object summaryDefinition, SummaryCache cache) {
         Analysis analysis = new Analysis();
         List<Object> definition = new ArrayList<>(List.of(pipeline.access().getScan(), summaryDefinition));
@@ -47,22 +49,27 @@ record SummaryShape(Object token, List<Integer> parameterIndexes, List<Long> joi
             return null;
         }
         return new SummaryShape(
-                cache.internDefinition(definition),
-                List.copyOf(analysis.parameterIndexes),
-                List.copyOf(analysis.tableIds));
+                cache.internDefinition(definition), List.copyOf(analysis.boundValues), List.copyOf(analysis.tableIds));
     }
 
     /** Returns the shape of a summary that also depends on {@code value}. */
     SummaryShape addValue(Object value) {
-        return new SummaryShape(List.of(token, value), parameterIndexes, joinedTableIds);
+        return new SummaryShape(List.of(token, value), boundValues, joinedTableIds);
     }
 
-    /** Returns a value that is equal for two executions only if their steps compute the same function. */
+    /** Returns a value that is equal for two executions only if their steps compute the same function, or null if a value fails. */
+    @Nullable
     List<Object> bindValues(Execution execution) {
         ExecutionContext context = execution.getContext();
         List<Object> values = new ArrayList<>(List.of(token, context.session().getTimeZone()));
-        parameterIndexes.forEach(
-                index -> values.add(Optional.ofNullable(context.parameters().get(index))));
+        try {
+            for (Expression value : boundValues) {
+                values.add(Optional.ofNullable(Evaluator.evaluateScalar(value, execution)));
+            }
+        } catch (WharfException failure) {
+            // No row may need the value.
+            return null;
+        }
         joinedTableIds.forEach(tableId -> values.add(context.snapshot().getTable(tableId)));
         return values;
     }
@@ -70,7 +77,7 @@ record SummaryShape(Object token, List<Integer> parameterIndexes, List<Long> joi
     private static final class Analysis {
         private final Set<Symbol> definedSymbols = new HashSet<>();
         private final Set<Symbol> usedSymbols = new HashSet<>();
-        private final Set<Integer> parameterIndexes = new LinkedHashSet<>();
+        private final Set<Expression> boundValues = new LinkedHashSet<>();
         private final Set<Long> tableIds = new LinkedHashSet<>();
         private boolean repeatable = true;
 
@@ -85,9 +92,16 @@ record SummaryShape(Object token, List<Integer> parameterIndexes, List<Long> joi
         }
 
         void visitExpression(Expression expression) {
+            if (expression instanceof Expression.Constant) {
+                return;
+            }
+            if (Expressions.isRepeatable(expression)
+                    && Expressions.getReferencedSymbols(expression).isEmpty()) {
+                boundValues.add(expression);
+                return;
+            }
             switch (expression) {
                 case Expression.Column column -> usedSymbols.add(column.symbol());
-                case Expression.Parameter parameter -> parameterIndexes.add(parameter.index());
                 case Expression.Call call -> repeatable &= isRepeatable(call.function());
                 case Expression.Cast cast ->
                     repeatable &= cast.operand().type().getVectorKind() != VectorKind.BYTES

@@ -90,6 +90,9 @@ final class ZoneSummaries<S extends Summarizer.Summary> {
         Signature signature = signaturesByOpenRanges.get(zone.openRanges());
         if (signature == null) {
             List<Object> description = shape.bindValues(execution);
+            if (description == null) {
+                return null;
+            }
             description.add(zone.listOpenRanges());
             signature = cache.useSignature(description);
             signaturesByOpenRanges.put(zone.openRanges(), signature);

@@ -6,6 +6,7 @@ import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Expression;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -114,6 +115,10 @@ final class Conditionals {
     }
 
     private ColumnVector buildResult(SqlType type) {
+        if (resultVectors[0].size() == resultVectors.length
+                && Arrays.stream(resultVectors).allMatch(resultVectors[0]::equals)) {
+            return resultVectors[0];
+        }
         VectorBuilder builder = new VectorBuilder(type, resultVectors.length);
         for (int index = 0; index < resultVectors.length; index++) {
             builder.appendFrom(resultVectors[index], resultIndexes[index]);

@@ -1,13 +1,11 @@
 package io.wharf.executor.local.runtime;
 
 import io.wharf.data.Casts;
-import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.function.ScalarFunction;
-import io.wharf.sql.function.ScalarImplementation;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Call;
@@ -17,7 +15,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,13 +101,13 @@ public final class Evaluator {
             case Expression.Case caseExpression -> Conditionals.evaluateCase(caseExpression, rows, execution);
             case Expression.Coalesce coalesce -> Conditionals.evaluateCoalesce(coalesce, rows, execution);
             case Expression.ArrayConstructor array ->
-                applyFunction(
-                        array.type(),
-                        array.elements(),
-                        false,
+                BoxedCalls.applyFunction(
                         (elements, _) -> Arrays.asList(elements.clone()),
-                        rows,
-                        execution);
+                        false,
+                        evaluateOperands(array.elements(), rows, execution),
+                        array.type(),
+                        rows.getRowCount(),
+                        execution.getContext().session());
             case Expression.InList _, Expression.ArrayComparison _, Expression.SubqueryComparison _ ->
                 Membership.of(expression).evaluate(rows, execution);
             case Expression.ScalarSubquery subquery ->
@@ -138,11 +135,16 @@ public final class Evaluator {
         if (LosslessCasts.isLossless(cast)) {
             return Vectors.convertExactly(operand, cast.type());
         }
-        VectorBuilder builder = new VectorBuilder(cast.type(), operand.size());
-        for (int index = 0; index < operand.size(); index++) {
-            builder.appendValue(castValue(cast, operand.getValue(index), execution));
-        }
-        return builder.build();
+        ColumnVector result = Arithmetic.tryCast(operand, cast.type());
+        return result != null
+                ? result
+                : BoxedCalls.applyFunction(
+                        (values, _) -> castValue(cast, values[0], execution),
+                        false,
+                        new ColumnVector[] {operand},
+                        cast.type(),
+                        operand.size(),
+                        execution.getContext().session());
     }
 
     private static @Nullable Object castValue(Cast cast, @Nullable Object value, Execution execution) {
@@ -158,48 +160,24 @@ public final class Evaluator {
 
     private static ColumnVector evaluateCall(Call call, Rows rows, Execution execution) {
         ScalarFunction function = call.function();
-        ScalarImplementation implementation = Objects.requireNonNull(function.implementation());
-        return applyFunction(
-                call.type(),
-                call.arguments(),
-                function.volatility() == Volatility.VOLATILE,
-                function.strict()
-                        ? (arguments, session) -> hasNull(arguments) ? null : implementation.apply(arguments, session)
-                        : implementation,
-                rows,
-                execution);
+        ColumnVector[] operands = evaluateOperands(call.arguments(), rows, execution);
+        ColumnVector result = Arithmetic.tryOperator(function, operands);
+        return result != null
+                ? result
+                : BoxedCalls.applyFunction(
+                        function::applyFunction,
+                        function.volatility() == Volatility.VOLATILE,
+                        operands,
+                        call.type(),
+                        rows.getRowCount(),
+                        execution.getContext().session());
     }
 
-    private static boolean hasNull(@Nullable Object[] values) {
-        for (Object value : values) {
-            if (value == null) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static ColumnVector applyFunction(
-            SqlType resultType,
-            List<Expression> operands,
-            boolean differsByRow,
-            ScalarImplementation function,
-            Rows rows,
-            Execution execution) {
+    private static ColumnVector[] evaluateOperands(List<Expression> operands, Rows rows, Execution execution) {
         ColumnVector[] vectors = new ColumnVector[operands.size()];
-        int resultSize = differsByRow ? rows.getRowCount() : 1;
-        for (int operandIndex = 0; operandIndex < vectors.length; operandIndex++) {
-            vectors[operandIndex] = evaluate(operands.get(operandIndex), rows, execution);
-            resultSize = Math.max(resultSize, vectors[operandIndex].size());
+        for (int index = 0; index < vectors.length; index++) {
+            vectors[index] = evaluate(operands.get(index), rows, execution);
         }
-        VectorBuilder builder = new VectorBuilder(resultType, resultSize);
-        @Nullable Object[] arguments = new Object[vectors.length];
-        for (int index = 0; index < resultSize; index++) {
-            for (int operandIndex = 0; operandIndex < vectors.length; operandIndex++) {
-                arguments[operandIndex] = vectors[operandIndex].getValue(index & getIndexMask(vectors[operandIndex]));
-            }
-            builder.appendValue(function.apply(arguments, execution.getContext().session()));
-        }
-        return builder.build();
+        return vectors;
     }
 }

@@ -7,16 +7,11 @@ import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
-import io.wharf.sql.plan.Symbol;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates scalar, EXISTS and ARRAY subqueries: once if they are uncorrelated, otherwise once for each row. */
 final class Subqueries {
-    /** The fixed cost of one run of a subquery, in rows. */
-    private static final int RUN_COST = 200;
 
     private Subqueries() {}
 
@@ -27,25 +22,16 @@ final class Subqueries {
                     expression,
                     ColumnVector.class,
                     () -> Vectors.createSingleton(
-                            expression.type(), computeValue(expression, query, subquery, execution)));
+                            expression.type(),
+                            computeValue(expression, query, subquery.operator().execute(execution))));
         }
-        execution.requireBudget((long) RUN_COST * rows.getRowCount());
         VectorBuilder builder = new VectorBuilder(expression.type(), rows.getRowCount());
-        for (int index = 0; index < rows.getRowCount(); index++) {
-            execution.chargeRows(RUN_COST);
-            Map<Symbol, ColumnVector> outerValues = new HashMap<>();
-            for (Symbol symbol : subquery.outerSymbols()) {
-                ColumnVector column = Evaluator.getColumn(symbol, rows, execution);
-                outerValues.put(symbol, column.gather(new int[] {index & Evaluator.getIndexMask(column)}, 1));
-            }
-            builder.appendValue(computeValue(expression, query, subquery, execution.bindOuterValues(outerValues)));
-        }
+        subquery.executeForEachRow(
+                rows, execution, (result, _) -> builder.appendValue(computeValue(expression, query, result)));
         return builder.build();
     }
 
-    private static @Nullable Object computeValue(
-            Expression expression, Plan query, Subquery subquery, Execution execution) {
-        Rows result = subquery.operator().execute(execution);
+    private static @Nullable Object computeValue(Expression expression, Plan query, Rows result) {
         if (expression instanceof Expression.Exists) {
             return result.getRowCount() > 0;
         }

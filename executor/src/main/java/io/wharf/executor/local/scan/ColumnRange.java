@@ -88,6 +88,14 @@ public record ColumnRange(ColumnDefinition column, long minimum, long maximum) {
         return new ColumnRange(column, Math.max(minimum, other.minimum), Math.min(maximum, other.maximum));
     }
 
+    /** Returns the smallest range that holds both. */
+    ColumnRange spanRange(ColumnRange other) {
+        if (isEmpty() || other.isEmpty()) {
+            return isEmpty() ? other : this;
+        }
+        return new ColumnRange(column, Math.min(minimum, other.minimum), Math.max(maximum, other.maximum));
+    }
+
     boolean isEmpty() {
         return minimum > maximum;
     }

@@ -8,7 +8,6 @@ import io.wharf.executor.local.cache.ColumnUse;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.cache.TableCache.SegmentRows;
-import io.wharf.executor.local.column.KeySet;
 import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.column.Zone;
 import io.wharf.executor.local.runtime.Evaluator;
@@ -19,6 +18,7 @@ import io.wharf.table.TableSnapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +36,21 @@ record SegmentSelector(
     /** If an equality leaves more candidates than this, a range may leave fewer. */
     private static final int MAX_CANDIDATES_WITHOUT_RANGE_INDEX = 1024;
 
-    BoundScan selectSegments(List<KeyFilter> filters) {
+    /** Listing a larger share of a segment's rows costs more than scanning it. */
+    private static final int MAX_CANDIDATE_FRACTION_DIVISOR = 8;
+
+    private static final int MIN_CANDIDATE_LIMIT = 4096;
+
+    /** Reorders {@code probes}. */
+    BoundScan selectSegments(List<IndexProbe> probes) {
+        List<KeyFilter> filters = new ArrayList<>(probes.size());
+        for (IndexProbe probe : probes) {
+            if (probe instanceof IndexProbe.Keys keys) {
+                filters.add(keys.filter());
+            }
+        }
         RowBatch primaryKeys = combinePrimaryKeys(filters);
-        return primaryKeys == null ? selectByIndexes(filters) : selectByPrimaryKeys(primaryKeys);
+        return primaryKeys == null ? selectByIndexes(probes) : selectByPrimaryKeys(primaryKeys);
     }
 
     /** Returns null unless the filters cover the primary key, with at most one of them holding several keys. */
@@ -97,7 +109,7 @@ record SegmentSelector(
         return new BoundScan(segments, 0);
     }
 
-    private BoundScan selectByIndexes(List<KeyFilter> filters) {
+    private BoundScan selectByIndexes(List<IndexProbe> probes) {
         List<SegmentReader> readers = new ArrayList<>();
         long rowCount = 0;
         for (Segment segment : pruner.selectSegments(
@@ -107,15 +119,11 @@ record SegmentSelector(
             readers.add(cache.openSegment(segment));
             rowCount += segment.data().getRowCount();
         }
-        cache.admitScan(table, readers, listUses(filters));
-        List<KeySet> keySets = new ArrayList<>(filters.size());
-        for (KeyFilter filter : filters) {
-            keySets.add(new KeySet(filter.keys().getColumn(0)));
-            execution.chargeRows((long) PROBE_COST * filter.keys().rowCount() * readers.size());
-        }
+        cache.admitScan(table, readers, listUses(probes));
+        probes.sort(Comparator.comparingInt(IndexProbe::getLookupCount));
         List<SegmentScan> segments = new ArrayList<>(readers.size());
         for (SegmentReader reader : readers) {
-            Positions candidates = findCandidates(reader, filters, keySets);
+            Positions candidates = findCandidates(reader, probes);
             if (candidates == null || candidates.size() > MAX_CANDIDATES_WITHOUT_RANGE_INDEX) {
                 candidates = findRangeCandidates(reader, candidates);
             }
@@ -126,14 +134,18 @@ record SegmentSelector(
         return new BoundScan(segments, rowCount);
     }
 
-    /** Returns the fewest candidates that any filter yields, or null if there is no filter. */
-    private static @Nullable Positions findCandidates(
-            SegmentReader reader, List<KeyFilter> filters, List<KeySet> keySets) {
+    /** Returns the fewest candidates that any probe yields, or null if none narrows the segment. The cheapest probe is first. */
+    private @Nullable Positions findCandidates(SegmentReader reader, List<IndexProbe> probes) {
         Positions best = null;
-        for (int index = 0; index < filters.size() && (best == null || best.size() > 0); index++) {
+        int maxCount = Math.max(MIN_CANDIDATE_LIMIT, reader.getRowCount() / MAX_CANDIDATE_FRACTION_DIVISOR);
+        for (IndexProbe probe : probes) {
+            if (best != null && best.size() <= probe.getLookupCount()) {
+                break;
+            }
+            execution.chargeRows((long) PROBE_COST * probe.getLookupCount());
             Positions candidates =
-                    reader.findCandidates(filters.get(index).columns().getFirst(), keySets.get(index));
-            if (best == null || candidates.size() < best.size()) {
+                    probe.findCandidates(reader, best == null ? maxCount : Math.min(maxCount, best.size()));
+            if (candidates != null && (best == null || candidates.size() < best.size())) {
                 best = candidates;
             }
         }
@@ -155,20 +167,17 @@ record SegmentSelector(
                     : reader.findInRange(range.column(), range.minimum(), range.maximum(), maxCount);
             if (positions != null) {
                 range.retainMatches(reader.getValues(range.column()), positions);
-                Arrays.sort(positions.elements(), 0, positions.size());
-                return Positions.of(positions);
+                return Positions.sortPositions(positions, reader.getRowCount());
             }
         }
         return known;
     }
 
     /** A range index is loaded ahead only where no equality narrows the scan; otherwise few segments need one. */
-    private List<ColumnUse> listUses(List<KeyFilter> filters) {
+    private List<ColumnUse> listUses(List<IndexProbe> probes) {
         List<ColumnUse> uses = new ArrayList<>(valueUses);
-        for (KeyFilter filter : filters) {
-            uses.add(new ColumnUse(filter.columns().getFirst(), ColumnUse.Kind.EQUALITY));
-        }
-        if (filters.isEmpty()) {
+        probes.forEach(probe -> probe.addUses(uses));
+        if (probes.isEmpty()) {
             ranges.forEach(range -> uses.add(new ColumnUse(range.column(), ColumnUse.Kind.RANGE)));
         }
         return uses;

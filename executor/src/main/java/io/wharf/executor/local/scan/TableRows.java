@@ -82,7 +82,7 @@ public final class TableRows extends Rows {
 
     @Override
     protected @Nullable ColumnVector computeColumn(Symbol symbol) {
-        ColumnDefinition column = access.findColumn(symbol);
+        ColumnDefinition column = ScanColumns.findColumn(access.getScan(), symbol);
         if (column != null) {
             return readColumn(column);
         }

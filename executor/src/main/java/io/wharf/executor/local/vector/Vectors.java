@@ -30,6 +30,17 @@ public final class Vectors {
         return type.kind() == TypeKind.SMALLINT || type.kind() == TypeKind.INTEGER || type.kind() == TypeKind.BIGINT;
     }
 
+    /** Returns whether the order and equality of {@code type} are those of its vectors' values. */
+    public static boolean isComparable(SqlType type) {
+        return type.kind() != TypeKind.JSONB && type.kind() != TypeKind.ARRAY;
+    }
+
+    /** Returns whether equal values of {@code type} are indistinguishable, unlike 0 and -0, or 1.0 and 1.00. */
+    public static boolean hasExactEquality(SqlType type) {
+        return isComparable(type)
+                && (type.getVectorKind() == VectorKind.LONG || type.getVectorKind() == VectorKind.BYTES);
+    }
+
     /** Returns whether equal values of two comparable types have equal slots. */
     public static boolean haveSameLayout(SqlType left, SqlType right) {
         VectorKind kind = left.getVectorKind();

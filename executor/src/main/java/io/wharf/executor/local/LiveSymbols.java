@@ -1,0 +1,61 @@
+package io.wharf.executor.local;
+
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The symbols whose values a query needs. A column that only passes through {@code SELECT *} is not among them. */
+final class LiveSymbols {
+    private final Map<Symbol, Expression> definitions = new HashMap<>();
+    private final Set<Symbol> symbols = new HashSet<>();
+
+    private LiveSymbols() {}
+
+    static Set<Symbol> findLiveSymbols(Plan root) {
+        LiveSymbols analysis = new LiveSymbols();
+        List<Symbol> required = new ArrayList<>(root.outputs());
+        Plans.forEachNode(root, node -> analysis.visitNode(node, required));
+        while (!required.isEmpty()) {
+            Symbol symbol = required.removeLast();
+            Expression definition = analysis.definitions.get(symbol);
+            if (analysis.symbols.add(symbol) && definition != null) {
+                required.addAll(Expressions.getReferencedSymbols(definition));
+            }
+        }
+        return analysis.symbols;
+    }
+
+    private void visitNode(Plan node, List<Symbol> required) {
+        if (node instanceof Plan.Project project) {
+            for (Plan.Assignment assignment : project.assignments()) {
+                if (!assignment.expression().equals(new Expression.Column(assignment.symbol()))) {
+                    definitions.put(assignment.symbol(), assignment.expression());
+                }
+                if (!Expressions.isRepeatable(assignment.expression())) {
+                    required.add(assignment.symbol());
+                }
+            }
+        } else {
+            required.addAll(Plans.getReferencedSymbols(node));
+        }
+        if (node instanceof Plan.With with) {
+            with.tables().forEach(table -> required.addAll(table.query().outputs()));
+        }
+        for (Expression expression : Plans.getExpressions(node)) {
+            Expressions.forEachNode(expression, part -> {
+                Plan subquery = Expressions.getSubquery(part);
+                if (subquery != null && !(part instanceof Expression.Exists)) {
+                    required.addAll(subquery.outputs());
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.wharf.executor.local.operator;
+
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.Operator;
+import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.vector.Vectors;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.WindowCall;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Window functions. The rows come out in the order of the last call's window. */
+public record WindowOperator(Plan.Window plan, Operator input) implements Operator {
+    /** Sorting a row costs about as much as scanning this many. */
+    private static final int SORT_COST = 2;
+
+    @Override
+    public Rows execute(Execution execution) {
+        Rows rows = input.execute(execution);
+        WindowOrder order = null;
+        for (WindowCall call : plan.calls()) {
+            if (order == null || !order.servesCall(call)) {
+                execution.chargeRows((long) SORT_COST * rows.getRowCount());
+                rows = RowOrder.sortRows(rows, WindowOrder.listSortKeys(call), Long.MAX_VALUE);
+                order = new WindowOrder(rows, call);
+            }
+            ColumnVector values = new WindowEvaluation(call, rows, order, execution).computeValues();
+            rows = Rows.combineColumns(
+                    Rows.of(List.of(call.symbol()), new RowBatch(List.of(values), rows.getRowCount())), rows);
+        }
+        return rows;
+    }
+
+    public static boolean isSupported(WindowCall call) {
+        WindowCall.Frame frame = call.frame();
+        return (WindowEvaluation.NAVIGATION_FUNCTIONS.contains(call.function().name())
+                        || Accumulator.findFactory(call.function()) != null)
+                && frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
+                && Stream.of(frame.start(), frame.end())
+                        .allMatch(bound -> bound.offset() == null
+                                || (frame.unit() == WindowCall.FrameUnit.ROWS
+                                        && bound.offset() instanceof Expression.Constant(var _, Long offset)
+                                        && offset >= 0))
+                && call.arguments().stream().allMatch(argument -> Vectors.isComparable(argument.type()))
+                && WindowOrder.listSortKeys(call).stream()
+                        .allMatch(key -> Vectors.isComparable(key.symbol().type()));
+    }
+}
