@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class FaultsCommand extends WorkloadCommand {
     private static final String DATABASE = "bench_faults";
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(100);
     private static final Duration READ_INTERVAL = Duration.ofMillis(200);
+    private static final Duration OTHER_READ_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MERGE_INTERVAL = Duration.ofSeconds(4);
     private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
 
@@ -71,6 +73,12 @@ public final class FaultsCommand extends WorkloadCommand {
     @Option(names = "--other-databases", description = "The number of further databases, with light writes and reads.")
     private int otherDatabaseCount = 3;
 
+    @Option(names = "--readers", description = "The clients in each group that only read the main database.")
+    private int readerCount = 1;
+
+    @Option(names = "--other-readers", description = "The clients that only read each further database, once a second.")
+    private int otherReaderCount;
+
     @Option(names = "--history", paramLabel = "FILE", description = "Write every request and reply to this text file.")
     private @Nullable Path historyFile;
 
@@ -79,6 +87,9 @@ public final class FaultsCommand extends WorkloadCommand {
         requireOption(
                 faultCount >= 0 && ingestRowsPerSecond >= 0 && otherDatabaseCount >= 0,
                 "--faults, --ingest-rate and --other-databases must not be negative");
+        requireOption(
+                readerCount > 0 && otherReaderCount >= 0,
+                "--readers must be positive, and --other-readers not negative");
         requireOption(seconds > 0 && maxGapSeconds > 0, "--seconds and --max-gap-seconds must be positive");
         requireOption(mergeRowCount >= Ledger.HOT_KEY_COUNT, "--merge-rows must be at least " + Ledger.HOT_KEY_COUNT);
     }
@@ -148,13 +159,18 @@ public final class FaultsCommand extends WorkloadCommand {
                             WriteKind.INSERT,
                             REQUEST_INTERVAL));
                 }
+                for (int index = 0; index < otherReaderCount; index++) {
+                    roles.add(new FaultLoad.Role(
+                            history, ledger, groups.get(index % groups.size()), null, OTHER_READ_INTERVAL));
+                }
                 return;
             }
             for (Group group : groups) {
                 for (WriteKind kind : List.of(WriteKind.TRANSFER, WriteKind.INCREMENT, WriteKind.KEY_RACE)) {
                     roles.add(new FaultLoad.Role(history, ledger, group, kind, REQUEST_INTERVAL));
                 }
-                roles.add(new FaultLoad.Role(history, ledger, group, null, READ_INTERVAL));
+                roles.addAll(Collections.nCopies(
+                        readerCount, new FaultLoad.Role(history, ledger, group, null, READ_INTERVAL)));
             }
             roles.add(new FaultLoad.Role(history, ledger, groups.get(1), WriteKind.MERGE, MERGE_INTERVAL));
             long rowsPerClient = Ledger.COPY_ROW_COUNT * Duration.ofSeconds(1).dividedBy(REQUEST_INTERVAL);

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Adds the gaps in service to a report. A write gap is that of the worst database. A read gap is that of the first,
- * which alone has clients that only read. */
+ * which always has clients that only read. */
 record GapReport(List<AvailabilityChecker> databases, Report report) {
     private static final Duration MIN_REPORTED_GAP = Duration.ofMillis(500);
 

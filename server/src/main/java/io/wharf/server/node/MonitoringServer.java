@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -29,7 +30,8 @@ public final class MonitoringServer implements AutoCloseable {
 
     MonitoringServer(InetSocketAddress address, PrometheusMeterRegistry registry, Supplier<NodeState> stateSupplier)
             throws IOException {
-        List.of(gcMetrics, new JvmMemoryMetrics(), new ProcessorMetrics()).forEach(metrics -> metrics.bindTo(registry));
+        List.of(gcMetrics, new JvmMemoryMetrics(), new JvmThreadMetrics(), new ProcessorMetrics())
+                .forEach(metrics -> metrics.bindTo(registry));
         server = HttpServer.create(address, 0);
         server.setExecutor(
                 task -> Thread.ofPlatform().name("monitoring").daemon().start(task));
