@@ -49,11 +49,39 @@ been replaced and later files have been collected.
   write. The report now takes the read gap from the database that has dedicated readers. The limit still applies to all.
 - Closing a connection to a killed node throws, which at first counted as a failed request.
 
+## Review of the keepalive change
+
+A reviewer who had not written the change checked whether the test is as strict as before. Verdict: yes, on one condition.
+
+- The limits, the workload, the seeds and the checkers are unchanged; the change is one connection property.
+- The failure was the test's. A client that only waits sends nothing, and a restarted host knows nothing of the connection, so no server
+  could have answered it.
+- Keepalive cannot hide a server that hangs or is paused, because its kernel acknowledges the probes.
+- It could weaken a partition between a client and its node. Unanswered probes would end the connection early, and a write with a definite
+  reply would become one whose outcome may be either. The condition is therefore that the probes last as long as the client's own timeout
+  of 60 s (30 probes, 2 s apart), so that only a reset ends a connection sooner.
+- The property does nothing with Linux's default of 2 hours, and the manual did not name the host settings. It does now.
+
+## Second review
+
+| Finding | Change |
+|---|---|
+| `bench faults` did not check the store, whose linearizability was tested only in one process | Four clients race on keys of the storage nodes during the faults |
+| 53100 was tested only with injected errors and nodes in one process | `FullStorageTest`, through the new setting `storage.reserved_mb`. It found no defect |
+| Identity counters are safe under pauses and lost replies: a block is used only after its own conditional write succeeded. But during a storage outage each waiting statement awaited its own 5 s timeout in turn | Waiters share the failure; `IdentityCounterTest` |
+| Pins of a running node could expire after 10 s | See [garbage collection](garbage-collection.md) |
+| The first long simulation after a change of the file cache failed in all 16 processes within a minute: eviction emptied its queue and threw | Fixed, with a directed test |
+| A run of 330 s got 1,669 errors 54000, "at most 10000 prepared statements". With `prepareThreshold=1`, pgjdbc names every plain statement and closes it only after a garbage collection, which was rare in the client's 12 GB heap | The clients exceeded a documented limit, so they now use a threshold of 2. They send the same SQL, and their checks are unchanged |
+
+The tests of the pins, the counters' waiters and the silent owner each fail when their fix is removed.
+
 ## Builds that were tested
 
 The code changed while the runs went on: 208 faults ran on `ec2030a`, 200 on `7443184`, and 24 on `e9f2c4b`, the first build in which a
 write to a silent owner is refused after the takeover. The last run on separate machines also used `e9f2c4b`. The 30-minute scan ran
-once, shortly before `36ebd69`.
+once, shortly before `36ebd69`. After the second review, 216 faults and the run with the 54000 errors used `a32ad33`; 84 faults, the
+simulation of commits and the last run on separate machines used `57d4285` with the fix of the cache. That last run took 250 s and had no
+54000, but it was shorter than the run that had them.
 
 ## Not covered
 

@@ -69,6 +69,14 @@ At first that timeout also applied after `kill -9`, so the standing pin of a kil
 for refused connections is now recorded as the state `crashed`, and that node's pins expire after 10 s. They do not expire at
 once, because a firewall can also refuse connections; such a node registers again and keeps its pins.
 
+A review showed that the last claim was wrong. Behind such a firewall the node is evicted again within a second of each
+registration, so a collector saw `crashed` and unchanged pins in every round, and dropped them after 10 s. The timeout now
+restarts with each change of the node's record, which includes its incarnation. That also makes the 10 minutes count from the eviction,
+and not from the last renewal up to 30 s earlier. The other cases hold: the kernel of a paused process accepts connections, a
+partition gives timeouts or "no route", which are not refusals, and `evicted` never turns into `crashed`. `LongScanTest` passed
+with its reader's node stopped for 3 minutes. What remains is a firewall that rejects both the node's port and its own storage
+requests for over 10 s. Its readers may get 72000.
+
 ### Checkpoints share chunks, so they need a conditional write
 
 A paused ex-owner can finish a checkpoint that reuses chunks of its previous one after the collector has deleted them. A

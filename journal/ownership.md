@@ -59,9 +59,38 @@ outcome as an object of its own.
 
 "Writes without an owner are refused promptly" cannot hold for a write that a paused owner has already received: until the
 fence, that owner may wake and commit it. Answering 40003 after a second would be prompt, but would turn every failover
-into lookups for the client. Asking the owner whether it is alive before each write would add a round trip and only narrow
-the window. So such a write waits for the fence. The first version then sent it to the successor, which is a silent queue
+into lookups for the client. Asking the owner whether it is alive only narrows the window
+(see the next section). So such a write waits for the fence. The first version then sent it to the successor, which is a silent queue
 of 3 to 5 s; now it gets 57P03.
+
+### Ping before sending to an owner that has been quiet
+
+The first version noticed silence only through a write's own timeout, separately for each database. For 1.5 s after its first
+unanswered write a database kept sending, and all those writes waited for the fence.
+
+| Option | Verdict |
+|---|---|
+| A shorter write timeout, such as 100 ms | A slow put or a collector's pause would refuse writes that would have succeeded |
+| Refuse once the owner's heartbeat is late | A storage read, 0.5 s of resolution, and blind to a partition between the two nodes |
+| Ping before every write | One more round trip for every commit |
+| **Ping if the node has not responded for 25 ms; hold the write meanwhile, and refuse it only if the ping times out** | Chosen |
+
+Holding is what separates the two goals. A held write has not been sent, so it can still be refused, and a pause of under 1 s
+costs only its own length. An event loop answers the ping, so a long commit queue does not look like silence. The cost is one
+round trip for a write on a connection that has been idle for 25 ms; it was not measured by itself, and the 25 ms were not tuned.
+
+On separate virtual machines, with 40 databases and 92 writers in three groups, the 57P03 replies of one run were:
+
+| Fault of the owner, 8 to 10 s | Under 150 ms | Up to 1.5 s | Slower |
+|---|---|---|---|
+| Paused | 843 | 41 | 16 |
+| Peers cannot send to it | 2,750 | 71 | 21 |
+| Cut off from all nodes | 672 | 37 | 51 |
+| It cannot send to storage | 0 | 1 | 91 |
+
+A third of the writers were connected to the faulty node itself, and their replies are included. The last row is not improved: that
+owner answers pings, so every writer had sent a write, and with two writers a database most of those are in a put whose outcome only
+the fence decides. The old build was not run beside this one.
 
 ### A placeholder decides a batch that full storage refused
 
