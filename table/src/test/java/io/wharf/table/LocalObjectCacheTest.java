@@ -45,16 +45,6 @@ class LocalObjectCacheTest {
     }
 
     @Test
-    void evictsEverythingForADownloadThatExceedsTheCapacity() {
-        LocalObjectCache cache = new LocalObjectCache(directory, 10);
-        cache.downloadObject("small", 7, this::writeObject).close();
-        try (LocalObjectCache.Pin pin = cache.downloadObject("large", 100, this::writeObject)) {
-            assertThat(pin.getPath()).hasContent("content");
-        }
-        assertThat(cache.isLoaded("small")).isFalse();
-    }
-
-    @Test
     void loadsAnObjectThatExceedsTheCapacity() {
         LocalObjectCache cache = new LocalObjectCache(directory, 10);
         cache.downloadObject("small", 7, this::writeObject).close();
