@@ -18,7 +18,9 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,14 @@ final class PlanEncoding {
                     writeValue(output, ((ParameterizedType) type).getActualTypeArguments()[0], element);
                 }
             }
+            case Map<?, ?> entries -> {
+                Type[] entryTypes = ((ParameterizedType) type).getActualTypeArguments();
+                output.writeInt32NoTag(entries.size());
+                for (Map.Entry<?, ?> entry : entries.entrySet()) {
+                    writeValue(output, entryTypes[0], entry.getKey());
+                    writeValue(output, entryTypes[1], entry.getValue());
+                }
+            }
             case Expression.Constant constant -> {
                 writeValue(output, SqlType.class, constant.type());
                 output.writeBytesNoTag(RowBatchEncoding.encodeRows(
@@ -133,6 +143,15 @@ final class PlanEncoding {
             throws IOException, ReflectiveOperationException {
         if (!input.readBool()) {
             return null;
+        }
+        if (type instanceof ParameterizedType mapType && mapType.getRawType() == Map.class) {
+            Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+            for (int remainingCount = input.readInt32(); remainingCount > 0; remainingCount--) {
+                entries.put(
+                        readValue(input, mapType.getActualTypeArguments()[0]),
+                        readValue(input, mapType.getActualTypeArguments()[1]));
+            }
+            return entries;
         }
         if (type instanceof ParameterizedType listType) {
             List<@Nullable Object> elements = new ArrayList<>();
