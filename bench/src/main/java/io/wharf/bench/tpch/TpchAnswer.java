@@ -6,8 +6,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,11 @@ record TpchAnswer(List<List<Object>> rows) {
     }
 
     private List<List<Object>> sortRows() {
-        return rows.stream().sorted(Comparator.comparing(Object::toString)).toList();
+        return rows.stream()
+                .map(row -> Map.entry(row.toString(), row))
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     private static boolean matchValues(Object actual, Object expected) {

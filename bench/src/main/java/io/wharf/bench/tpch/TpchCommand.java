@@ -16,21 +16,34 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** The 22 queries of TPC-H, warm. DuckDB on Parquet files gives the expected answers and the times to compare with. */
 @Command(name = "tpch", description = "Runs the 22 TPC-H queries, and compares their answers and times with DuckDB's.")
 public final class TpchCommand extends WorkloadCommand {
-    private record Timing(double seconds, double duckdbSeconds, double ratio) {
-        Timing(double seconds, double duckdbSeconds) {
-            this(seconds, duckdbSeconds, seconds / duckdbSeconds);
+    /** @param generalSeconds the time with {@code enable_local_executor} off, so that no cached partial aggregate helps */
+    private record Timing(
+            double seconds, double generalSeconds, double duckdbSeconds, double ratio, double generalRatio) {
+        Timing(double seconds, double generalSeconds, double duckdbSeconds) {
+            this(seconds, generalSeconds, duckdbSeconds, seconds / duckdbSeconds, generalSeconds / duckdbSeconds);
+        }
+
+        Timing addTiming(Timing other) {
+            return new Timing(
+                    seconds + other.seconds,
+                    generalSeconds + other.generalSeconds,
+                    duckdbSeconds + other.duckdbSeconds);
         }
     }
 
     private static final String DATABASE = "bench_tpch";
     private static final int QUERY_COUNT = 22;
+    private static final Splitter STATEMENT_SPLITTER =
+            Splitter.on(';').trimResults().omitEmptyStrings();
 
     @Option(names = "--scale-factor", description = "The size of the data; 1 is about 1 GB of text.")
     private double scaleFactor = 1;
@@ -51,52 +64,71 @@ public final class TpchCommand extends WorkloadCommand {
     protected void runWorkload(Run run) throws SQLException, IOException {
         run.report().addValue("scale_factor", scaleFactor);
         try (DuckDbPeer duckDb = new DuckDbPeer();
-                Client client = new Client(run.target(), Group.SCIENCE, DATABASE)) {
+                Client client = new Client(run.target(), Group.SCIENCE, DATABASE);
+                Client generalClient = new Client(run.target(), Group.SCIENCE, DATABASE)) {
             TpchTables.loadTables(run, DATABASE, duckDb, scaleFactor);
-            run.printProgress("Running the queries");
-            List<Timing> timings = new ArrayList<>();
-            for (int number = 1; number <= QUERY_COUNT; number++) {
-                String name = "q" + number;
-                try {
-                    timings.add(timeQuery(run, name, client, duckDb));
-                    run.report().addRow("queries", name, timings.getLast());
-                } catch (SQLException exception) {
-                    run.findings().reportFailure(name, exception.getSQLState() + " " + exception.getMessage());
-                }
+            if (!run.target().isPostgres()) {
+                generalClient.executeStatements("SET enable_local_executor = off");
             }
-            run.report()
-                    .addRow(
-                            "queries",
-                            "total of " + timings.size(),
-                            new Timing(
-                                    timings.stream()
-                                            .mapToDouble(Timing::seconds)
-                                            .sum(),
-                                    timings.stream()
-                                            .mapToDouble(Timing::duckdbSeconds)
-                                            .sum()));
+            run.printProgress("Running the queries");
+            Map<String, List<String>> tpchQueries = new LinkedHashMap<>();
+            for (int number = 1; number <= QUERY_COUNT; number++) {
+                tpchQueries.put("q" + number, readStatements("q" + number));
+            }
+            List<Client> clients = List.of(client, generalClient);
+            timeQueries(run, "queries", tpchQueries, clients, duckDb);
+            timeQueries(run, "other_queries", readAnalyticQueries(), clients, duckDb);
         }
     }
 
-    private Timing timeQuery(Run run, String name, Client client, DuckDbPeer duckDb) throws SQLException, IOException {
-        List<String> statements = readStatements(name);
+    private void timeQueries(
+            Run run, String tableName, Map<String, List<String>> queries, List<Client> clients, DuckDbPeer duckDb) {
+        List<Timing> timings = new ArrayList<>();
+        queries.forEach((name, statements) -> {
+            try {
+                timings.add(timeQuery(run, name, statements, clients, duckDb));
+                run.report().addRow(tableName, name, timings.getLast());
+            } catch (SQLException exception) {
+                run.findings().reportFailure(name, exception.getSQLState() + " " + exception.getMessage());
+            }
+        });
+        timings.stream()
+                .reduce(Timing::addTiming)
+                .ifPresent(total -> run.report().addRow(tableName, "total of " + timings.size(), total));
+    }
+
+    private Timing timeQuery(Run run, String name, List<String> statements, List<Client> clients, DuckDbPeer duckDb)
+            throws SQLException {
         for (String setup : statements.subList(0, statements.size() - 1)) {
-            client.executeStatements(setup);
+            clients.getFirst().executeStatements(setup);
             duckDb.executeStatement(setup);
         }
         String sql = statements.getLast();
-        double[] seconds = new double[repetitionCount + 1];
+        double[][] seconds = new double[clients.size()][repetitionCount + 1];
         double[] duckDbSeconds = new double[repetitionCount + 1];
         for (int repetition = 0; repetition <= repetitionCount; repetition++) {
             long startTime = Clock.getNanos();
             TpchAnswer expected = TpchAnswer.runQuery(duckDb.getConnection(), sql);
             duckDbSeconds[repetition] = Clock.getSecondsSince(startTime);
-            startTime = Clock.getNanos();
-            TpchAnswer actual = client.sendRequest(connection -> TpchAnswer.runQuery(connection, sql));
-            seconds[repetition] = Clock.getSecondsSince(startTime);
-            run.findings().reportAnswer(name, actual.findDifference(expected));
+            for (int index = 0; index < clients.size(); index++) {
+                startTime = Clock.getNanos();
+                TpchAnswer actual = clients.get(index).sendRequest(connection -> TpchAnswer.runQuery(connection, sql));
+                seconds[index][repetition] = Clock.getSecondsSince(startTime);
+                run.findings().reportAnswer(name, actual.findDifference(expected));
+            }
         }
-        return new Timing(findWarmMedian(seconds), findWarmMedian(duckDbSeconds));
+        return new Timing(findWarmMedian(seconds[0]), findWarmMedian(seconds[1]), findWarmMedian(duckDbSeconds));
+    }
+
+    /** Reads the queries of other kinds than TPC-H has. A comment names each. */
+    private static Map<String, List<String>> readAnalyticQueries() throws IOException {
+        String text =
+                Resources.toString(Resources.getResource(TpchCommand.class, "analytic.sql"), StandardCharsets.UTF_8);
+        Map<String, List<String>> queries = new LinkedHashMap<>();
+        for (String query : STATEMENT_SPLITTER.split(text)) {
+            queries.put(query.substring("-- ".length(), query.indexOf('\n')), List.of(query));
+        }
+        return queries;
     }
 
     /** Reads a query from the generator's library, where the fraction in q11 is that of scale factor 1. */
@@ -109,7 +141,7 @@ public final class TpchCommand extends WorkloadCommand {
         String portableText = text.replaceAll("--.*", "")
                 .replaceAll("(?i)decimal '([0-9.]+)'", "$1")
                 .replace("* 0.0001", "* " + fraction);
-        return Splitter.on(';').trimResults().omitEmptyStrings().splitToList(portableText);
+        return STATEMENT_SPLITTER.splitToList(portableText);
     }
 
     private static double findWarmMedian(double[] seconds) {
