@@ -32,6 +32,8 @@ public interface DataFileCache {
 
     boolean isCached(DataFile file);
 
+    long getCapacityBytes();
+
     /** Returns the local copy, after a download if necessary. */
     LocalFile openFile(DataFile file);
 

@@ -10,6 +10,7 @@ import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +36,11 @@ final class LocalObjectCache {
     /** About a second of downloads. Beyond it, {@link #tryPinObjects} fails, which bounds the queue at the store. */
     private static final long MAX_PENDING_BYTES = 512 << 20;
 
+    /** Key indexes in use are evicted last while they take at most this part of the capacity: commits wait for them. */
+    private static final int PROTECTED_INDEX_DIVISOR = 4;
+
+    private static final Duration INDEX_PROTECTION_TIME = Duration.ofMinutes(1);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalObjectCache.class);
 
     /** Creates the file of an object that is not cached. */
@@ -51,6 +57,7 @@ final class LocalObjectCache {
     private long sizeBytes;
     private long pinnedBytes;
     private int pinnedCount;
+    private long indexBytes;
     /** The expected size of the pinned objects that are not loaded yet. */
     private long pendingBytes;
 
@@ -111,8 +118,10 @@ final class LocalObjectCache {
                 absentBytes += entry == null ? object.getValue() : 0;
             }
         }
-        boolean exceedsCapacity = (double) (pinnedBytes + unpinnedBytes) > (double) capacityBytes * maxCapacityFraction
-                || pinnedCount + unpinnedCount > MAX_ENTRY_COUNT * maxCapacityFraction;
+        long protectedBytes = Math.min(indexBytes, capacityBytes / PROTECTED_INDEX_DIVISOR);
+        boolean exceedsCapacity =
+                (double) (pinnedBytes + protectedBytes + unpinnedBytes) > (double) capacityBytes * maxCapacityFraction
+                        || pinnedCount + unpinnedCount > MAX_ENTRY_COUNT * maxCapacityFraction;
         if ((unpinnedCount > 0 && exceedsCapacity)
                 || (absentBytes > 0 && pendingBytes + absentBytes > MAX_PENDING_BYTES)) {
             return null;
@@ -208,18 +217,26 @@ final class LocalObjectCache {
     /** Returns the files of the removed entries. */
     private synchronized List<Path> removeExcessEntries(long maxSizeBytes) {
         List<Path> evictedFiles = new ArrayList<>();
+        long nowNanos = System.nanoTime();
         for (int stepsLeft = 2 * evictionQueue.size();
                 stepsLeft > 0
                         && !evictionQueue.isEmpty()
                         && (sizeBytes > maxSizeBytes || entries.size() > MAX_ENTRY_COUNT);
                 stepsLeft--) {
             Entry entry = evictionQueue.removeFirst();
-            if (entry.pinCount > 0 || entry.referenced) {
+            if (entry.referenced) {
+                entry.lastUseNanos = nowNanos;
+            }
+            boolean isProtected = entry.isIndex
+                    && indexBytes <= capacityBytes / PROTECTED_INDEX_DIVISOR
+                    && nowNanos - entry.lastUseNanos < INDEX_PROTECTION_TIME.toNanos();
+            if (entry.pinCount > 0 || entry.referenced || isProtected) {
                 entry.referenced = false;
                 evictionQueue.addLast(entry);
             } else {
                 entries.remove(entry.key);
                 sizeBytes -= entry.sizeBytes;
+                indexBytes -= entry.isIndex ? entry.sizeBytes : 0;
                 entry.mappedIndex = null;
                 evictedFiles.add(entry.path);
             }
@@ -255,6 +272,10 @@ final class LocalObjectCache {
         private final ReentrantLock lock = new ReentrantLock();
         private int pinCount;
         private long sizeBytes;
+        private boolean isIndex;
+        /** When eviction last found the entry referenced. */
+        private long lastUseNanos;
+
         private volatile boolean loaded;
         private volatile boolean referenced;
         private volatile @Nullable KeyIndex mappedIndex;
@@ -274,7 +295,7 @@ final class LocalObjectCache {
         }
 
         /** Maps the pinned object as a key index. The mapping outlives eviction for as long as it is reachable. */
-        KeyIndex mapIndex() {
+        private KeyIndex mapIndex() {
             lock.lock();
             try {
                 KeyIndex index = mappedIndex;
@@ -303,8 +324,13 @@ final class LocalObjectCache {
             this.entry = entry;
         }
 
-        Entry getEntry() {
-            return entry;
+        /** Maps the object as a key index. */
+        KeyIndex mapIndex() {
+            synchronized (LocalObjectCache.this) {
+                indexBytes += entry.isIndex ? 0 : entry.sizeBytes;
+                entry.isIndex = true;
+            }
+            return entry.mapIndex();
         }
 
         @Override

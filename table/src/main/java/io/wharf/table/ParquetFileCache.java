@@ -40,6 +40,11 @@ final class ParquetFileCache implements DataFileCache {
     }
 
     @Override
+    public long getCapacityBytes() {
+        return storage.getOptions().cacheCapacityBytes();
+    }
+
+    @Override
     public LocalFile openFile(DataFile file) {
         return storage.openObject(((StoredFile) file).getDescriptor().getObject());
     }

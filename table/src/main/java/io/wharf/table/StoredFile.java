@@ -170,7 +170,7 @@ final class StoredFile implements DataFile, SegmentRows {
                 ? storage.openObject(descriptor.getKeyIndex().getObject())
                 : openLocalKeyIndex()) {
 
-            return pin.getEntry().mapIndex();
+            return pin.mapIndex();
         }
     }
 

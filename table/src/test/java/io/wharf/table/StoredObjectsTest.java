@@ -12,6 +12,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.key.KeyIndex;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TransactionChanges;
 import java.math.BigDecimal;
@@ -110,6 +111,16 @@ class StoredObjectsTest {
                         Arrays.asList(-2048L, null),
                         Arrays.asList(-2048L, null),
                         Arrays.asList(-4999L, null));
+    }
+
+    @Test
+    void scansDoNotEvictAKeyIndexInUse() {
+        loadFiles(40);
+        StoredFile file = (StoredFile) getFirstFile(reader);
+        KeyIndex index = file.loadKeyIndex();
+        assertThat(reader.scanTable(reader.head)).hasSize(4000);
+        assertThat(reader.storage.getFileCache().isCached(file)).isFalse();
+        assertThat(file.findMappedKeyIndex()).isSameAs(index);
     }
 
     @Test

@@ -41,9 +41,12 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
 
     private final ColumnCache columns;
     private final SummaryCache summaries;
+    /** Warming more new files than this would evict the files in use, and then the first of the new ones. */
+    private final long maxWarmedBytes;
 
     public LocalExecutor(QueryExecutor general, DataFileCache files, ColumnCache.Settings cacheSettings) {
         this.general = general;
+        this.maxWarmedBytes = files.getCapacityBytes() / 2;
         this.workers = Executors.newFixedThreadPool(
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
                 Thread.ofPlatform().name("local-executor-", 0).daemon().factory());
@@ -87,7 +90,8 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
     @Override
     public void warmFiles(TableDefinition table, List<DataFile> files) {
         TableCache cache = columns.getTable(table.id());
-        if (!cache.getUsage().isInUse()) {
+        long sizeBytes = files.stream().mapToLong(DataFile::getSizeBytes).sum();
+        if (!cache.getUsage().isInUse() || sizeBytes > maxWarmedBytes) {
             return;
         }
         CompletableFuture<Void> warming = CompletableFuture.runAsync(
