@@ -3,12 +3,15 @@ package io.wharf.executor.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.Cancellation;
+import io.wharf.data.SqlType;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.FixedSession;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DatabaseSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -93,6 +96,27 @@ class ColumnCacheTest {
         }
     }
 
+    @Test
+    void addressesGatheredRowsByTheirCommittedRowIds() {
+        try (LocalExecutor local = openExecutor(0, Duration.ofMinutes(1))) {
+            database.insertFacts(BULK_ROW_COUNT, staged -> assertSameAddress(local, staged, 120_000));
+            assertSameAddress(local, database.getSnapshot(), 120_000);
+            assertThat(fallbackCount).hasValue(0);
+        }
+    }
+
+    private void assertSameAddress(LocalExecutor local, DatabaseSnapshot snapshot, long id) {
+        Plan lookup = TestQueries.bindQuery(
+                new QueryGenerator.Query("SELECT * FROM facts WHERE id = " + id, List.of(), false), snapshot);
+        Symbol address = new Symbol(1000, SqlType.BIGINT);
+        Plan plan = Plans.rewrite(lookup, node -> switch (node) {
+            case Plan.TableScan scan -> new Plan.TableScan(scan.table(), scan.columns(), address);
+            case Plan.Project project -> project.input();
+            default -> node;
+        });
+        assertSameRows(local, plan, snapshot);
+    }
+
     /** The heap budget suffices for zone maps only. */
     private LocalExecutor openExecutor(long diskBytes, Duration protection) {
         return new LocalExecutor(
@@ -104,6 +128,10 @@ class ColumnCacheTest {
     private void assertSameRows(LocalExecutor local, String sql) {
         DatabaseSnapshot snapshot = database.getSnapshot();
         Plan plan = TestQueries.bindQuery(new QueryGenerator.Query(sql, List.of(), false), snapshot);
+        assertSameRows(local, plan, snapshot);
+    }
+
+    private void assertSameRows(LocalExecutor local, Plan plan, DatabaseSnapshot snapshot) {
         ExecutionContext context =
                 new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation());
         assertThat(TestQueries.readRows(local.prepareQuery(plan), context, false))

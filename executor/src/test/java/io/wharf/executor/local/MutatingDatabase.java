@@ -24,6 +24,7 @@ import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -134,10 +135,16 @@ public final class MutatingDatabase implements AutoCloseable {
     }
 
     public void insertFacts(int rowCount) {
+        insertFacts(rowCount, _ -> {});
+    }
+
+    /** Inserts rows in bulk, and shows {@code beforeCommit} their files, which do not have their final row ids yet. */
+    public void insertFacts(int rowCount, Consumer<DatabaseSnapshot> beforeCommit) {
         nextId += rowCount;
-        commitChanges(
-                writeRows(FACTS, LongStream.range(nextId - rowCount, nextId).toArray(), true)
-                        .toChanges());
+        Workspace workspace =
+                writeRows(FACTS, LongStream.range(nextId - rowCount, nextId).toArray(), true);
+        beforeCommit.accept(workspace.getSnapshot());
+        commitChanges(workspace.toChanges());
     }
 
     private long[] chooseIds(int count) {

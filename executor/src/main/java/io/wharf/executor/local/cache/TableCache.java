@@ -28,8 +28,14 @@ public final class TableCache {
     /** A first or second query that needs cold files is likely to be ad hoc, and cheaper to answer from Parquet. */
     private static final int COLD_REQUESTS_BEFORE_LOAD = 3;
 
-    /** Once this many requests have each started a load, and again at each doubling, the whole table loads. */
-    private static final int LOADS_BEFORE_TABLE_LOAD = 8;
+    /** Once this many requests have each started a load, and again at each doubling, the newest files load ahead. */
+    private static final int LOADS_BEFORE_READ_AHEAD = 8;
+
+    /** Keeps the files that load ahead in proportion to those that queries have needed. */
+    private static final int READ_AHEAD_FILES_PER_LOAD = 4;
+
+    /** Reading single rows decodes a few pages, so a file is worth loading only after several lookups. */
+    private static final int COLD_LOOKUPS_BEFORE_LOAD = 16;
 
     /** Loading this much takes about as long as the smallest query on Parquet. */
     private static final long FREE_LOAD_BYTES = 4 << 20;
@@ -190,7 +196,7 @@ public final class TableCache {
                 <= FREE_LOAD_BYTES;
         long missingBytes = file.estimateMissingBytes(uses);
         if (missingBytes > 0) {
-            if (!(small || file.countColdLookup() >= COLD_REQUESTS_BEFORE_LOAD) || !cache.hasRoom(missingBytes)) {
+            if (!(small || file.countColdLookup() >= COLD_LOOKUPS_BEFORE_LOAD) || !cache.hasRoom(missingBytes)) {
                 return false;
             }
             startLoad(table, List.of(file), uses);
@@ -202,10 +208,10 @@ public final class TableCache {
         usage.recordUses(uses, ColumnCache.getClockSeconds());
         coldFiles.reversed().forEach(file -> file.requestStructures(uses));
         int loadCount = getColdRequests(uses).loadCount().incrementAndGet();
-        if (loadCount >= LOADS_BEFORE_TABLE_LOAD && Integer.bitCount(loadCount) == 1) {
+        if (loadCount >= LOADS_BEFORE_READ_AHEAD && Integer.bitCount(loadCount) == 1) {
             startWarming(
                     table.getSegments().reversed().stream()
-                            .limit(MAX_VISITED_FILE_COUNT)
+                            .limit(Math.min(MAX_VISITED_FILE_COUNT, (long) READ_AHEAD_FILES_PER_LOAD * loadCount))
                             .map(Segment::data)
                             .filter(DataFile.class::isInstance)
                             .map(DataFile.class::cast)
@@ -243,7 +249,7 @@ public final class TableCache {
         int[] positions = rows.positions().toIntArray();
         return new SegmentRows(
                 SegmentReader.wrapGatheredRows(new GatheredRows(
-                        file.getFirstRowId(),
+                        rows.reader().getRowAddress(0),
                         positions,
                         columns,
                         cache.getFiles().readRows(file, columns, positions))),

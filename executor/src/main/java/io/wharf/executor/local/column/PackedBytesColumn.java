@@ -77,15 +77,20 @@ final class PackedBytesColumn extends PackedColumn {
 
     @Override
     public void appendValues(VectorBuilder builder, int[] positions, int start, int end) {
-        for (int index = start; index < end; index++) {
-            int position = positions[index];
-            if (isNull(position)) {
+        int[] entries = Arrays.copyOfRange(positions, start, end);
+        long[] slots = new long[entries.length];
+        if (codes != null) {
+            codes.gatherLongs(entries, 0, entries.length, slots);
+            Arrays.setAll(entries, index -> (int) slots[index]);
+        }
+        offsets.gatherLongs(entries, 0, entries.length, slots);
+        for (int index = 0; index < entries.length; index++) {
+            if (isNull(positions[start + index])) {
                 builder.appendNull();
                 continue;
             }
-            int entry = codes == null ? position : codes.getInt(position);
-            int offset = offsets.getInt(entry);
-            int length = offsets.getInt(entry + 1) - offset;
+            int offset = (int) slots[index];
+            int length = offsets.getInt(entries[index] + 1) - offset;
             if (boxed) {
                 byte[] value = new byte[length];
                 bytes.get(offset, value);

@@ -24,7 +24,12 @@ abstract sealed class PackedColumn extends StoredColumn permits PackedNumberColu
     }
 
     @Override
-    final boolean isNull(int position) {
+    public final boolean hasNulls() {
+        return nullFlags != null;
+    }
+
+    @Override
+    public final boolean isNull(int position) {
         return nullFlags != null && nullFlags.getLong(position) != 0;
     }
 }

@@ -81,6 +81,13 @@ final class PackedLongs {
         return minimum + ((buffer.getLong(HEADER_BYTES + (int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & mask);
     }
 
+    /** Stores in {@code target[i]} the value at {@code indexes[i]}, for {@code i} from {@code start} up to {@code end}. The loop is short, so its cache misses overlap. */
+    void gatherLongs(int[] indexes, int start, int end, long[] target) {
+        for (int index = start; index < end; index++) {
+            target[index] = getLong(indexes[index]);
+        }
+    }
+
     int getInt(int index) {
         return (int) getLong(index);
     }

@@ -34,20 +34,21 @@ final class PackedNumberColumn extends PackedColumn {
 
     @Override
     public void appendValues(VectorBuilder builder, int[] positions, int start, int end) {
+        long[] values = new long[end - start];
+        slots.gatherLongs(Arrays.copyOfRange(positions, start, end), 0, values.length, values);
         for (int index = start; index < end; index++) {
-            int position = positions[index];
-            if (isNull(position)) {
+            if (isNull(positions[index])) {
                 builder.appendNull();
             } else if (floatingPoint) {
-                builder.appendDouble(Double.longBitsToDouble(slots.getLong(position)));
+                builder.appendDouble(Double.longBitsToDouble(values[index - start]));
             } else {
-                builder.appendLong(slots.getLong(position));
+                builder.appendLong(values[index - start]);
             }
         }
     }
 
     @Override
-    long getLong(int position) {
-        return slots.getLong(position);
+    public void gatherSlots(int[] positions, int start, int end, long[] target) {
+        slots.gatherLongs(positions, start, end, target);
     }
 }

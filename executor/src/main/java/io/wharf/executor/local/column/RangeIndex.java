@@ -1,5 +1,6 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.executor.local.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -23,7 +24,9 @@ public final class RangeIndex {
 
     public RangeIndex(StoredColumn column, BufferStore store) {
         rowCount = column.size();
-        LongStream samples = column.samplePositions(ROWS_PER_BUCKET).mapToLong(column::getLong);
+        long[] slots = new long[rowCount];
+        column.gatherSlots(Vectors.createIndexes(rowCount), 0, rowCount, slots);
+        LongStream samples = column.samplePositions(ROWS_PER_BUCKET).mapToLong(position -> slots[position]);
         boundaries = LongStream.concat(LongStream.of(Long.MIN_VALUE), samples)
                 .sorted()
                 .distinct()
@@ -31,7 +34,7 @@ public final class RangeIndex {
         int[] bucketIds = new int[column.size()];
         int bucketId = 0;
         for (int position = 0; position < bucketIds.length; position++) {
-            long value = column.getLong(position);
+            long value = slots[position];
             if (value < boundaries[bucketId]
                     || (bucketId + 1 < boundaries.length && value >= boundaries[bucketId + 1])) {
                 bucketId = findBucket(value);

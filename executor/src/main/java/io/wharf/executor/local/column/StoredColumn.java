@@ -40,14 +40,16 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
 
     /** Moves those of the first {@code count} positions whose LONG value is in the range to the front, and returns their number. */
     public final int retainInRange(int[] positions, int count, long minimum, long maximum) {
+        long[] slots = new long[count];
+        gatherSlots(positions, 0, count, slots);
         // Shifted like this, one signed comparison tests both bounds.
         long offset = Long.MIN_VALUE - minimum;
         long limit = maximum + offset;
+        boolean hasNulls = hasNulls();
         int matchCount = 0;
         for (int index = 0; index < count; index++) {
-            int position = positions[index];
-            if (getLong(position) + offset <= limit && !isNull(position)) {
-                positions[matchCount++] = position;
+            if (slots[index] + offset <= limit && !(hasNulls && isNull(positions[index]))) {
+                positions[matchCount++] = positions[index];
             }
         }
         return matchCount;
@@ -73,12 +75,15 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
         return IntStream.range(0, size / stride).map(index -> index * stride + random.nextInt(stride));
     }
 
-    abstract boolean isNull(int position);
-
-    /** Returns the slot value of a LONG column. It is arbitrary for a NULL. */
-    long getLong(int position) {
+    /** Stores in {@code slots[i]} the slot value of a LONG column at {@code positions[i]}, for {@code i} from {@code start} up to {@code end}. It is arbitrary for a NULL. */
+    public void gatherSlots(int[] positions, int start, int end, long[] slots) {
         throw new IllegalStateException("column of type " + type + " has no long slots");
     }
+
+    /** Returns false only if no value is NULL. */
+    public abstract boolean hasNulls();
+
+    public abstract boolean isNull(int position);
 
     /** Returns an upper bound on the number of distinct values. */
     int getMaxDistinctCount() {

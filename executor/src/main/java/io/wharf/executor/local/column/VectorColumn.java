@@ -21,12 +21,20 @@ final class VectorColumn extends StoredColumn {
     }
 
     @Override
-    boolean isNull(int position) {
+    public boolean isNull(int position) {
         return vector.isNull(position);
     }
 
     @Override
-    long getLong(int position) {
-        return ((LongVector) vector).getLong(position);
+    public boolean hasNulls() {
+        return vector.getNulls() != null;
+    }
+
+    @Override
+    public void gatherSlots(int[] positions, int start, int end, long[] slots) {
+        long[] values = ((LongVector) vector).getValues();
+        for (int index = start; index < end; index++) {
+            slots[index] = values[positions[index]];
+        }
     }
 }

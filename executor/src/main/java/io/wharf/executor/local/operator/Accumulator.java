@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one aggregate call for all groups. Each method takes the group id of each of its input values; a negative id is skipped. */
-abstract sealed class Accumulator {
+abstract class Accumulator {
     /** The number of non-NULL values of each group. */
     long[] counts = new long[0];
 
@@ -45,6 +45,8 @@ abstract sealed class Accumulator {
                 }
                 yield resultType.kind() == TypeKind.DOUBLE ? () -> new DoubleSum(average) : null;
             }
+            case "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop" ->
+                resultType.kind() == TypeKind.DOUBLE ? () -> new VarianceAccumulator(function.name()) : null;
             default -> null;
         };
     }
@@ -105,7 +107,7 @@ abstract sealed class Accumulator {
 
     abstract Object computeResult(int groupId);
 
-    private static final class Count extends Accumulator {
+    static final class Count extends Accumulator {
         @Override
         void resizeValues(int groupCount) {}
 

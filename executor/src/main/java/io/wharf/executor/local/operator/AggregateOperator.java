@@ -12,7 +12,9 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class AggregateOperator implements Operator, Summarizer<Aggregation
     private final SummaryCache cache;
     private final List<SqlType> keyTypes;
     private final List<Supplier<Accumulator>> factories = new ArrayList<>();
+    private final Map<Integer, CollectedCall.Finisher> finishers = new HashMap<>();
     private final @Nullable SummaryShape shape;
 
     /** {@code plan} is supported. */
@@ -32,8 +35,14 @@ public final class AggregateOperator implements Operator, Summarizer<Aggregation
         this.input = input;
         this.cache = cache;
         this.keyTypes = plan.keys().stream().map(Symbol::type).toList();
-        plan.calls().forEach(call -> factories.add(Objects.requireNonNull(Accumulator.findFactory(call.function()))));
-        this.shape = input instanceof Pipeline pipeline
+        for (Plan.AggregateCall call : plan.calls()) {
+            CollectedCall.Finisher finisher = Finishers.findFinisher(call.function());
+            if (finisher != null) {
+                finishers.put(factories.size(), finisher);
+            }
+            factories.add(Objects.requireNonNullElse(Accumulator.findFactory(call.function()), Accumulator.Count::new));
+        }
+        this.shape = finishers.isEmpty() && input instanceof Pipeline pipeline
                 ? SummaryShape.findShape(pipeline, List.of(plan.keys(), plan.calls()), cache)
                 : null;
     }
@@ -42,10 +51,19 @@ public final class AggregateOperator implements Operator, Summarizer<Aggregation
         return plan.groupingSets().size() == 1
                 && plan.groupingSets().getFirst().containsAll(plan.keys())
                 && plan.keys().stream().allMatch(key -> Vectors.isComparable(key.type()))
-                && plan.calls().stream()
-                        .allMatch(call -> Accumulator.findFactory(call.function()) != null
-                                && call.arguments().stream()
-                                        .allMatch(argument -> Vectors.isComparable(argument.type())));
+                && plan.calls().stream().allMatch(AggregateOperator::isSupported);
+    }
+
+    private static boolean isSupported(Plan.AggregateCall call) {
+        boolean hasComparableArguments =
+                call.arguments().stream().allMatch(argument -> Vectors.isComparable(argument.type()));
+        return Accumulator.findFactory(call.function()) != null
+                ? hasComparableArguments
+                : Finishers.findFinisher(call.function()) != null
+                        && (hasComparableArguments || !call.distinct())
+                        && call.orderBy().stream()
+                                .allMatch(
+                                        key -> Vectors.isComparable(key.symbol().type()));
     }
 
     @Override
@@ -63,7 +81,7 @@ public final class AggregateOperator implements Operator, Summarizer<Aggregation
         } else {
             total.applyRows(input.execute(execution), 1);
         }
-        return total.buildRows();
+        return total.buildRows(execution.getContext().session());
     }
 
     @Override
@@ -109,6 +127,6 @@ public final class AggregateOperator implements Operator, Summarizer<Aggregation
     }
 
     private Aggregation createAggregation() {
-        return new Aggregation(plan, keyTypes, factories);
+        return new Aggregation(plan, keyTypes, factories, finishers);
     }
 }

@@ -1,6 +1,7 @@
 package io.wharf.executor.local.operator;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +33,18 @@ final class Aggregation implements Summarizer.Summary {
     /** By the index of a DISTINCT call. */
     private final Map<Integer, DistinctValues> distinctValues = new HashMap<>(0);
 
+    /** By the index of a call that collects its values; its accumulator is unused. With one, rows cannot be merged or removed. */
+    private final Map<Integer, CollectedCall> collectedCalls = new HashMap<>(0);
+
     private long[] rowCounts = new long[0];
 
-    Aggregation(Plan.Aggregate plan, List<SqlType> keyTypes, List<Supplier<Accumulator>> factories) {
+    Aggregation(
+            Plan.Aggregate plan,
+            List<SqlType> keyTypes,
+            List<Supplier<Accumulator>> factories,
+            Map<Integer, CollectedCall.Finisher> finishers) {
+        finishers.forEach((callIndex, finisher) ->
+                collectedCalls.put(callIndex, new CollectedCall(plan.calls().get(callIndex), finisher)));
         this.plan = plan;
         this.groups = new GroupTable(keyTypes);
         this.accumulators = new Accumulator[factories.size()];
@@ -99,6 +110,11 @@ final class Aggregation implements Summarizer.Summary {
                 groupIds[index] = allGroupIds[indexes[index]];
             }
         }
+        CollectedCall collected = collectedCalls.get(callIndex);
+        if (collected != null) {
+            collected.addRows(groupIds, rows);
+            return sign > 0;
+        }
         ColumnVector values = call.arguments().isEmpty()
                 ? new LongVector(SqlType.BOOLEAN, groupIds.length, null, new long[0])
                 : rows.getColumn(call.arguments().getFirst());
@@ -137,7 +153,7 @@ final class Aggregation implements Summarizer.Summary {
     }
 
     /** Returns a row for each group that has rows; without keys, always one. */
-    Rows buildRows() {
+    Rows buildRows(SessionContext session) {
         int[] groupIds = new int[getGroupCount()];
         int count = 0;
         for (int groupId = 0; groupId < groupIds.length; groupId++) {
@@ -145,7 +161,7 @@ final class Aggregation implements Summarizer.Summary {
                 groupIds[count++] = groupId;
             }
         }
-        Rows allGroups = new GroupRows(Vectors.createIndexes(getGroupCount()), getGroupCount());
+        Rows allGroups = new GroupRows(Vectors.createIndexes(getGroupCount()), getGroupCount(), session);
         return count == getGroupCount() ? allGroups : allGroups.selectRows(groupIds, count);
     }
 
@@ -169,8 +185,11 @@ final class Aggregation implements Summarizer.Summary {
     private final class GroupRows extends Rows {
         private final int[] groupIds;
 
-        GroupRows(int[] groupIds, int count) {
+        private final SessionContext session;
+
+        GroupRows(int[] groupIds, int count, SessionContext session) {
             super(count);
+            this.session = session;
             this.groupIds = groupIds;
         }
 
@@ -178,16 +197,20 @@ final class Aggregation implements Summarizer.Summary {
         public Rows selectRows(int[] indexes, int count) {
             int[] selected = new int[count];
             Arrays.setAll(selected, index -> groupIds[indexes[index]]);
-            return new GroupRows(selected, count);
+            return new GroupRows(selected, count, session);
         }
 
         @Override
         protected @Nullable ColumnVector computeColumn(Symbol symbol) {
             for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
                 if (plan.calls().get(callIndex).symbol().id() == symbol.id()) {
+                    CollectedCall collected = collectedCalls.get(callIndex);
+                    IntFunction<@Nullable Object> results = collected == null
+                            ? accumulators[callIndex]::getResult
+                            : collected.prepareResults(getGroupCount(), session);
                     VectorBuilder builder = new VectorBuilder(symbol.type(), getRowCount());
                     for (int index = 0; index < getRowCount(); index++) {
-                        builder.appendValue(accumulators[callIndex].getResult(groupIds[index]));
+                        builder.appendValue(results.apply(groupIds[index]));
                     }
                     return builder.build();
                 }

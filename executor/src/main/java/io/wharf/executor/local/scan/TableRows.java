@@ -3,10 +3,12 @@ package io.wharf.executor.local.scan;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.cache.SegmentReader;
+import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -84,20 +86,46 @@ public final class TableRows extends Rows {
     protected @Nullable ColumnVector computeColumn(Symbol symbol) {
         ColumnDefinition column = ScanColumns.findColumn(access.getScan(), symbol);
         if (column != null) {
-            return readColumn(column);
+            return column.type().getVectorKind() == VectorKind.LONG ? readLongColumn(column) : readColumn(column);
         }
         return symbol.equals(access.getScan().rowAddress()) ? computeAddresses() : null;
     }
 
     private ColumnVector readColumn(ColumnDefinition column) {
         VectorBuilder builder = new VectorBuilder(column.type(), getRowCount());
-        for (int start = 0, end = 0; start < getRowCount(); start = end) {
-            while (end < getRowCount() && readers[end] == readers[start]) {
-                end++;
-            }
+        for (int start = 0, end; start < getRowCount(); start = end) {
+            end = findRunEnd(start);
             readers[start].getValues(column).appendValues(builder, positions, start, end);
         }
         return builder.build();
+    }
+
+    private ColumnVector readLongColumn(ColumnDefinition column) {
+        long[] slots = new long[getRowCount()];
+        boolean[] nulls = null;
+        for (int start = 0, end; start < slots.length; start = end) {
+            end = findRunEnd(start);
+            StoredColumn values = readers[start].getValues(column);
+            values.gatherSlots(positions, start, end, slots);
+            for (int index = values.hasNulls() ? start : end; index < end; index++) {
+                if (values.isNull(positions[index])) {
+                    nulls = nulls == null ? new boolean[slots.length] : nulls;
+                    nulls[index] = true;
+                    slots[index] = 0;
+                }
+            }
+        }
+        return new LongVector(column.type(), slots.length, nulls, slots);
+    }
+
+    /** Returns the end of the consecutive rows that are in the same segment as row {@code start}. */
+    @SuppressWarnings("ReferenceEquality") // A scan opens one reader for each segment.
+    private int findRunEnd(int start) {
+        int end = start + 1;
+        while (end < getRowCount() && readers[end] == readers[start]) {
+            end++;
+        }
+        return end;
     }
 
     private ColumnVector computeAddresses() {

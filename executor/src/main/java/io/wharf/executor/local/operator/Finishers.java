@@ -1,0 +1,88 @@
+package io.wharf.executor.local.operator;
+
+import io.wharf.data.TypeKind;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.ScalarFunction;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The aggregate functions that a {@link CollectedCall} computes. */
+final class Finishers {
+    private Finishers() {}
+
+    /** Returns null if {@code function} is not one of them. */
+    static CollectedCall.@Nullable Finisher findFinisher(AggregateFunction function) {
+        boolean isFloat = function.resultType().kind() == TypeKind.DOUBLE;
+        return switch (function.name()) {
+            case "array_agg" -> (arguments, _) -> arguments.getFirst();
+            case "string_agg" -> (arguments, _) -> joinTexts(arguments.getFirst(), arguments.getLast());
+            case "percentile_cont" ->
+                isFloat
+                        ? (arguments, _) ->
+                                interpolatePercentile(arguments.getFirst().getFirst(), listDoubles(arguments.getLast()))
+                        : null;
+            case "percentile_disc" ->
+                function.argumentTypes().getFirst().kind() == TypeKind.DOUBLE
+                        ? applyForm(
+                                function,
+                                arguments -> Arrays.asList(
+                                        getFraction(arguments.getFirst().getFirst()), arguments.getLast()))
+                        : null;
+            case "mode", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg" ->
+                applyForm(function, List::copyOf);
+            default -> null;
+        };
+    }
+
+    /** Reuses the Java function with which the general executor finishes the lists that DuckDB has collected. */
+    private static CollectedCall.Finisher applyForm(
+            AggregateFunction function, Function<List<List<@Nullable Object>>, List<?>> listParts) {
+        ScalarFunction finisher = FunctionCatalog.getAggregateForm(function).finisher();
+        return (arguments, session) ->
+                finisher.applyFunction(listParts.apply(arguments).toArray(), session);
+    }
+
+    private static @Nullable String joinTexts(List<@Nullable Object> texts, List<@Nullable Object> separators) {
+        StringBuilder result = null;
+        for (int index = 0; index < texts.size(); index++) {
+            if (texts.get(index) != null) {
+                result = result == null
+                        ? new StringBuilder()
+                        : result.append(Objects.requireNonNullElse(separators.get(index), ""));
+                result.append(texts.get(index));
+            }
+        }
+        return result == null ? null : result.toString();
+    }
+
+    private static @Nullable Double interpolatePercentile(@Nullable Object fraction, double[] sortedValues) {
+        double position = getFraction(fraction) * (sortedValues.length - 1);
+        if (sortedValues.length == 0) {
+            return null;
+        }
+        int lowerIndex = (int) position;
+        double lower = sortedValues[lowerIndex];
+        return position == lowerIndex
+                ? lower
+                : lower + (position - lowerIndex) * (sortedValues[lowerIndex + 1] - lower);
+    }
+
+    private static double getFraction(@Nullable Object value) {
+        if (value instanceof Double fraction && fraction >= 0 && fraction <= 1) {
+            return fraction;
+        }
+        throw new FallbackException("the fraction of a percentile is " + value);
+    }
+
+    private static double[] listDoubles(List<@Nullable Object> values) {
+        return values.stream()
+                .filter(Objects::nonNull)
+                .mapToDouble(Double.class::cast)
+                .toArray();
+    }
+}
