@@ -242,6 +242,7 @@ public final class TableCache {
         return tasks;
     }
 
+    /** The cached file may be the announced instance, whose row ids are not those of the segment. */
     private SegmentRows gatherRows(SegmentRows rows, List<ColumnUse> uses) {
         DataFile file = ((FileStructures) rows.reader().getStructures()).getFile();
         List<ColumnDefinition> columns =
