@@ -137,6 +137,14 @@ public final class DatabaseState implements DatabaseSnapshot {
         return newFiles;
     }
 
+    /** Returns {@link #listNewFiles}, without those of a very large write that this node is unlikely to read. */
+    public List<NewFiles> listFilesToPrefetch(TransactionChanges changes) {
+        return listNewFiles(changes).stream()
+                .map(files -> PrefetchSelection.selectFiles(
+                        getStorage(), getTableState(files.table().id()), files))
+                .toList();
+    }
+
     /**
      * Returns the distinct primary keys of the rows that were inserted, updated or deleted since {@code older}, an
      * ancestor of this state. A table that was altered, truncated or dropped in between is error 40001.

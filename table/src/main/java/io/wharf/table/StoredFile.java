@@ -81,6 +81,12 @@ final class StoredFile implements DataFile, SegmentRows {
         return entry == null ? null : entry.findMappedIndex();
     }
 
+    /** Returns whether this node has the file or its key index. */
+    boolean isCached() {
+        return storage.getObjectCache().findEntry(getObjectKey()) != null
+                || storage.getObjectCache().findEntry(getKeyIndexCacheKey()) != null;
+    }
+
     private String getKeyIndexCacheKey() {
         return hasStoredKeyIndex(descriptor, keyColumns)
                 ? descriptor.getKeyIndex().getObject().getKey()

@@ -137,6 +137,36 @@ class StoredObjectsTest {
     }
 
     @Test
+    void largeWriteIsPrefetchedOnlyWhereKeysWereRead(@TempDir Path smallDirectory) {
+        loadFiles(40);
+        Workspace workspace = writer.beginTransaction();
+        for (long firstKey = 0; firstKey < 4000; firstKey += 100) {
+            workspace = TestDatabase.insertRows(
+                    TestDatabase.deleteKeys(workspace, LongStream.range(firstKey, firstKey + 50)),
+                    createRows(LongStream.range(firstKey, firstKey + 50)));
+        }
+        TransactionChanges changes = workspace.toChanges();
+        List<DataFile> files =
+                writer.head.listFilesToPrefetch(changes).getFirst().files();
+        assertThat(files).hasSize(40);
+        long cacheBytes = 8 * files.stream().mapToLong(DataFile::getSizeBytes).sum();
+        try (TestDatabase small = new TestDatabase(
+                writer.store, new TableStorage.Options(smallDirectory, cacheBytes, 2, 1 << 26, 40, 3, 70))) {
+            small.head = Checkpoint.readState(
+                    small.storage,
+                    TestDatabase.PREFIX,
+                    Checkpoint.write(writer.head, null).getRoot());
+            assertThat(small.head
+                            .getTable(TABLE_ID)
+                            .findKeys(createRows(LongStream.of(710)).selectColumns(List.of(0))))
+                    .doesNotContain(-1L);
+            assertThat(small.head.listFilesToPrefetch(changes).getFirst().files())
+                    .extracting(DataFile::getObjectKey)
+                    .containsExactly(files.get(7).getObjectKey());
+        }
+    }
+
+    @Test
     void prefetchedCommitNeedsNoStore() {
         loadFiles(5);
         Workspace workspace = TestDatabase.deleteKeys(writer.beginTransaction(), LongStream.range(0, 400));

@@ -42,7 +42,7 @@ public final class Prefetcher {
         try {
             TransactionChanges changes = Messages.parseMessage(TransactionChanges.parser(), announcedChanges);
             replica.getHead().state().prefetchDeletes(changes);
-            for (var newFiles : replica.getHead().state().listNewFiles(changes)) {
+            for (var newFiles : replica.getHead().state().listFilesToPrefetch(changes)) {
                 if (replica.hasWritten(newFiles.table().id())) {
                     environment.tableStorage().prefetchKeyIndexes(newFiles.files());
                 }
