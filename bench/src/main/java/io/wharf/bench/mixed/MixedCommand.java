@@ -122,7 +122,7 @@ public final class MixedCommand extends WorkloadCommand {
         if (mergeAlone) {
             run.printProgress("Running a MERGE without load");
             try (Client client = new Client(run.target(), Group.ETL, DATABASE)) {
-                tables.warmUpMerge(client);
+                tables.warmUpMerge(client, Dataset.Merge.TRIAL);
                 run.report().addValue("merge_alone_seconds", tables.runMerge(client, Dataset.Merge.TRIAL));
             }
         }

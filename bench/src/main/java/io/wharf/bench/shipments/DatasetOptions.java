@@ -27,4 +27,8 @@ public final class DatasetOptions {
         }
         return new Dataset(run.seed(), rowCount, mergeRowCount, hasTrialMerge, randomKeys);
     }
+
+    public boolean hasRandomKeys() {
+        return randomKeys;
+    }
 }

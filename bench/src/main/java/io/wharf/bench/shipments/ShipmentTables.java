@@ -23,7 +23,7 @@ public final class ShipmentTables {
             service_level text NOT NULL, tracking_code text NOT NULL, weight_grams integer NOT NULL,
             charge numeric(12,2) NOT NULL, scan_count integer NOT NULL, created_at timestamp NOT NULL""";
 
-    public static final String CREATE_SHIPMENTS = "CREATE TABLE shipments (" + COLUMNS + ", PRIMARY KEY (shipment_id))";
+    public static final String CREATE_SHIPMENTS = formatCreation(PrimaryKey.BIGINT);
 
     /** The indexes that PostgreSQL needs to serve the dashboards. Wharf has no secondary indexes. */
     public static final List<String> DASHBOARD_INDEXES =
@@ -34,15 +34,22 @@ public final class ShipmentTables {
     private final Run run;
     private final String database;
     private final Dataset dataset;
+    private final PrimaryKey primaryKey;
 
     public ShipmentTables(Run run, String database, Dataset dataset) {
+        this(run, database, dataset, PrimaryKey.BIGINT);
+    }
+
+    public ShipmentTables(Run run, String database, Dataset dataset, PrimaryKey primaryKey) {
+        this.primaryKey = primaryKey;
         this.run = run;
         this.database = database;
         this.dataset = dataset;
     }
 
-    public static String formatMerge(Dataset.Merge merge) {
-        return "MERGE INTO shipments t USING " + merge.getSourceTable() + " s ON t.shipment_id = s.shipment_id\n" + """
+    public String formatMerge(Dataset.Merge merge) {
+        return "MERGE INTO shipments t USING " + merge.getSourceTable() + " s ON " + primaryKey.formatEquality() + "\n"
+                + """
                 WHEN MATCHED THEN UPDATE SET status = s.status, charge = t.charge + s.charge
                 WHEN NOT MATCHED THEN INSERT VALUES (s.shipment_id, s.customer_id, s.carrier_id, s.origin_id, s.destination_id,
                   s.status, s.service_level, s.tracking_code, s.weight_grams, s.charge, s.scan_count, s.created_at)""";
@@ -97,7 +104,7 @@ public final class ShipmentTables {
         if (run.target().isPostgres()) {
             try (Client client = new Client(run.target(), Group.ETL, database)) {
                 run.printProgress("Building indexes and statistics");
-                client.executeStatements("ALTER TABLE shipments ADD PRIMARY KEY (shipment_id)");
+                client.executeStatements("ALTER TABLE shipments ADD " + primaryKey.formatConstraint());
                 client.executeStatements(postgresIndexes.toArray(String[]::new));
                 client.executeStatements("VACUUM (FREEZE, ANALYZE)", "CHECKPOINT");
             }
@@ -115,12 +122,16 @@ public final class ShipmentTables {
         return Clock.getSecondsSince(startTime);
     }
 
-    /** Runs the trial MERGE and rolls it back, so that the next MERGE meets warm caches and compiled code. */
-    public void warmUpMerge(Client client) throws SQLException {
-        client.executeStatements("BEGIN", formatMerge(Dataset.Merge.TRIAL), "ROLLBACK");
+    /** Runs {@code merge} and rolls it back, so that the next MERGE meets warm caches and compiled code. */
+    public void warmUpMerge(Client client, Dataset.Merge merge) throws SQLException {
+        client.executeStatements("BEGIN", formatMerge(merge), "ROLLBACK");
         if (run.target().isPostgres()) {
             client.executeStatements("VACUUM shipments");
         }
+    }
+
+    private static String formatCreation(PrimaryKey primaryKey) {
+        return "CREATE TABLE shipments (" + COLUMNS + ", " + primaryKey.formatConstraint() + ")";
     }
 
     /** A MERGE that deadlocks with upserts does so on every plain retry, so the retry first locks out the other writers. */
@@ -172,7 +183,9 @@ public final class ShipmentTables {
         try (Client client = new Client(run.target(), Group.ETL, database)) {
             createDimensions(client);
             client.executeStatements(
-                    run.target().isPostgres() ? "CREATE TABLE shipments (" + COLUMNS + ")" : CREATE_SHIPMENTS);
+                    run.target().isPostgres()
+                            ? "CREATE TABLE shipments (" + COLUMNS + ")"
+                            : formatCreation(primaryKey));
             for (Dataset.Merge merge : dataset.listMerges()) {
                 client.executeStatements("CREATE TABLE " + merge.getSourceTable() + " (" + COLUMNS + ")");
             }

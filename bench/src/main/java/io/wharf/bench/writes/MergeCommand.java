@@ -9,6 +9,7 @@ import io.wharf.bench.model.Reconciliation;
 import io.wharf.bench.model.TableModel;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.DatasetOptions;
+import io.wharf.bench.shipments.PrimaryKey;
 import io.wharf.bench.shipments.ShipmentTables;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -35,36 +36,50 @@ public final class MergeCommand extends WorkloadCommand {
     @Option(names = "--duckdb", description = "Also time DuckDB's native MERGE into a table with a primary key.")
     private boolean compareWithDuckDb;
 
+    @Option(names = "--primary-key", description = "The type of the primary key: ${COMPLETION-CANDIDATES}.")
+    private PrimaryKey primaryKey = PrimaryKey.BIGINT;
+
+    @Option(
+            names = "--warmup-runs",
+            description = "How often the second MERGE runs and is rolled back before it is timed.")
+    private int warmupRunCount;
+
     @Override
     protected void validateOptions() {
+        requireOption(warmupRunCount >= 0, "--warmup-runs must not be negative");
+        requireOption(
+                primaryKey != PrimaryKey.TEXT || !datasetOptions.hasRandomKeys(),
+                "with --random-keys, the tracking codes of --primary-key TEXT are not unique");
         requireOption(datasetOptions.isValid(mergeRowCount) && mergeRowCount > 0, DatasetOptions.LIMITS);
     }
 
     @Override
     protected void runWorkload(Run run) throws SQLException, IOException {
         Dataset dataset = datasetOptions.createDataset(run, mergeRowCount, true);
-        ShipmentTables tables = new ShipmentTables(run, DATABASE, dataset);
+        ShipmentTables tables = new ShipmentTables(run, DATABASE, dataset, primaryKey);
         tables.createTables(List.of());
         run.printProgress("Merging");
         try (Client client =
                 Client.connectClients(run.target(), Group.ETL, DATABASE, 1).getFirst()) {
+            double firstSeconds = tables.runMerge(client, Dataset.Merge.TRIAL);
+            for (int count = 0; count < warmupRunCount; count++) {
+                tables.warmUpMerge(client, Dataset.Merge.MAIN);
+            }
             run.report()
                     .addRow(
                             "merge",
                             run.target().getName(),
-                            new Timing(
-                                    tables.runMerge(client, Dataset.Merge.TRIAL),
-                                    tables.runMerge(client, Dataset.Merge.MAIN)));
+                            new Timing(firstSeconds, tables.runMerge(client, Dataset.Merge.MAIN)));
         }
         TableModel model = new TableModel(dataset);
         model.getMergeCommit().markCommitted();
         Reconciliation.reportReconciliation(run, DATABASE, model, null);
         if (compareWithDuckDb) {
-            runOnDuckDb(run, model);
+            runOnDuckDb(run, tables, model);
         }
     }
 
-    private static void runOnDuckDb(Run run, TableModel model) throws SQLException, IOException {
+    private void runOnDuckDb(Run run, ShipmentTables tables, TableModel model) throws SQLException, IOException {
         Dataset dataset = model.getDataset();
         run.printProgress("Loading DuckDB");
         try (DuckDbPeer duckDb = new DuckDbPeer()) {
@@ -81,16 +96,15 @@ public final class MergeCommand extends WorkloadCommand {
                         (start, end) -> ShipmentTables.formatSourceRows(dataset, merge, start, end));
             }
             // The time of a MERGE includes its durable commit, but not the checkpoint that would follow.
-            duckDb.executeStatement(
-                    "ALTER TABLE shipments ADD PRIMARY KEY (shipment_id); CHECKPOINT; SET checkpoint_threshold = '1TB'");
+            duckDb.executeStatement("ALTER TABLE shipments ADD " + primaryKey.formatConstraint()
+                    + "; CHECKPOINT; SET checkpoint_threshold = '1TB'");
             run.printProgress("Merging in DuckDB");
-            run.report()
-                    .addRow(
-                            "merge",
-                            "DuckDB",
-                            new Timing(
-                                    duckDb.executeStatement(ShipmentTables.formatMerge(Dataset.Merge.TRIAL)),
-                                    duckDb.executeStatement(ShipmentTables.formatMerge(Dataset.Merge.MAIN))));
+            double firstSeconds = duckDb.executeStatement(tables.formatMerge(Dataset.Merge.TRIAL));
+            String secondMerge = tables.formatMerge(Dataset.Merge.MAIN);
+            for (int count = 0; count < warmupRunCount; count++) {
+                duckDb.executeStatement("BEGIN; " + secondMerge + "; ROLLBACK");
+            }
+            run.report().addRow("merge", "DuckDB", new Timing(firstSeconds, duckDb.executeStatement(secondMerge)));
             run.findings()
                     .reportAnswer(
                             "reconciliation of DuckDB",
