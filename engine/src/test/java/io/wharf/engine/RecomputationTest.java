@@ -25,7 +25,11 @@ class RecomputationTest extends EngineTestBase {
                 "SELECT DISTINCT ON (id) id, amount FROM events ORDER BY id, sequence_number DESC",
                 "SELECT id, amount FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY sequence_number) AS position"
                         + " FROM events) e WHERE e.position = 1",
-                "SELECT id, rank() OVER (ORDER BY amount) FROM events"
+                "SELECT id, rank() OVER (ORDER BY amount) FROM events",
+                "SELECT id, amount FROM events e WHERE NOT EXISTS (SELECT FROM accounts b WHERE b.id = e.id AND b.balance > amount)",
+                "SELECT e.id, sum(amount - b.balance) FROM events e LEFT JOIN accounts b ON b.id = e.id GROUP BY e.id",
+                "SELECT id, amount FROM events WHERE id NOT IN (SELECT id FROM accounts WHERE balance < 0)",
+                "SELECT id, balance * 2 FROM accounts"
             })
     void acceptsSourceWhoseChoicesAffectOneKey(String sourceSql) {
         assertThat(isRecomputable(MERGE.formatted(sourceSql))).isTrue();
@@ -38,7 +42,15 @@ class RecomputationTest extends EngineTestBase {
                 "SELECT id, row_number() OVER (ORDER BY amount) FROM events",
                 "SELECT id, amount FROM events LIMIT 5",
                 "SELECT id, amount FROM events WHERE random() < 0.5",
-                "SELECT id, max(balance) OVER () FROM accounts"
+                "SELECT id, max(balance) OVER () FROM accounts",
+                "SELECT id, amount FROM events WHERE amount > (SELECT max(balance) FROM accounts)",
+                "SELECT id + 1, balance FROM accounts",
+                "SELECT e.id, b.balance FROM events e JOIN accounts b ON b.id = e.sequence_number",
+                "SELECT e.id, b.balance FROM events e JOIN accounts b ON b.id = e.id OR b.balance = 0",
+                "SELECT b.id, amount FROM events e LEFT JOIN accounts b ON b.balance = e.amount",
+                "SELECT b.id, c.balance FROM accounts b, accounts c WHERE b.balance = c.balance",
+                "SELECT id, amount FROM events WHERE id IN (SELECT max(id) FROM accounts)",
+                "SELECT id, amount FROM events WHERE id IN (SELECT balance FROM accounts)"
             })
     void rejectsSourceWhoseChoicesAffectSeveralKeys(String sourceSql) {
         assertThat(isRecomputable(MERGE.formatted(sourceSql))).isFalse();

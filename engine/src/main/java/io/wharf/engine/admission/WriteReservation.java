@@ -8,6 +8,7 @@ public final class WriteReservation {
     private final WriteAdmission admission;
     private long changeBytes;
     private long retainedBytes;
+    private long indexedBytes;
     private long acquiredBytes;
     private boolean hasBulkPermit;
 
@@ -39,6 +40,19 @@ public final class WriteReservation {
         acquireUsedBytes();
     }
 
+    /** Accounts for rows that all later runs of the statement use. A refusal changes nothing. */
+    public void addIndexedRows(long sizeBytes) {
+        admission.acquireBytes(sizeBytes);
+        acquiredBytes += sizeBytes;
+        indexedBytes += sizeBytes;
+    }
+
+    public void releaseIndexedRows(long sizeBytes) {
+        admission.releaseBytes(sizeBytes);
+        acquiredBytes -= sizeBytes;
+        indexedBytes -= sizeBytes;
+    }
+
     /** Starts the accounting of another run of the statement, which reuses what the earlier runs acquired. */
     public void resetUsage() {
         changeBytes = 0;
@@ -65,10 +79,11 @@ public final class WriteReservation {
         finishRun();
         admission.releaseBytes(acquiredBytes);
         acquiredBytes = 0;
+        indexedBytes = 0;
     }
 
     private void acquireUsedBytes() {
-        long usedBytes = Math.min(changeBytes, WriteAdmission.BULK_THRESHOLD_BYTES) + retainedBytes;
+        long usedBytes = Math.min(changeBytes, WriteAdmission.BULK_THRESHOLD_BYTES) + retainedBytes + indexedBytes;
         if (usedBytes > acquiredBytes) {
             admission.acquireBytes(usedBytes - acquiredBytes);
             acquiredBytes = usedBytes;

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.TableDefinition;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -31,7 +32,7 @@ final class Recomputability {
     }
 
     /** {@code statement} is {@code changes} with its common tables; {@code keys} is the target key of a source row. */
-    static boolean isRecomputable(Plan statement, Plan changes, List<Expression> keys) {
+    static boolean isRecomputable(TableDefinition table, Plan statement, Plan changes, List<Expression> keys) {
         List<Plan> nodes = new ArrayList<>();
         Plans.forEachNode(statement, nodes::add);
         Recomputability analysis = new Recomputability(keys);
@@ -43,10 +44,26 @@ final class Recomputability {
                         .forEach(assignment -> analysis.definitions.put(assignment.symbol(), assignment.expression()));
             }
         }
+        List<Plan.TableScan> otherTargetScans = nodes.stream()
+                .filter(Plan.TableScan.class::isInstance)
+                .map(Plan.TableScan.class::cast)
+                .filter(scan -> scan.table().id() == table.id() && scan.rowAddress() == null)
+                .toList();
+        if (!otherTargetScans.isEmpty() && !analysis.readsOnlyOwnKey(nodes, otherTargetScans)) {
+            return false;
+        }
         // The final projection computes each new row by itself, so a volatile call there affects one key.
         return nodes.stream()
                 .allMatch(
                         node -> (node instanceof Plan.Project && node.equals(changes)) || analysis.isRepeatable(node));
+    }
+
+    /** A window over several keys would carry what one of them read of the target to the others. */
+    private boolean readsOnlyOwnKey(List<Plan> nodes, List<Plan.TableScan> targetScans) {
+        return targetScans.stream().allMatch(new KeyLocality(nodes, keys, this::findOrigin)::isKeyLocal)
+                && nodes.stream()
+                        .allMatch(node -> !(node instanceof Plan.Window window)
+                                || window.calls().stream().allMatch(call -> determinesKey(call.partitionBy())));
     }
 
     private boolean isRepeatable(Plan node) {

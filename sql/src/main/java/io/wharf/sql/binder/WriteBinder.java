@@ -10,7 +10,6 @@ import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -70,12 +69,11 @@ final class WriteBinder {
                 .mapToObj(index -> new ResultColumn(names.get(index), types.get(index)))
                 .toList();
         KeyRestriction restriction = operation.restriction();
-        boolean restrictable =
-                !table.primaryKey().isEmpty() && Collections.frequency(context.getScannedTableIds(), table.id()) == 1;
+
         Plan statement = addCommonTables.apply(changes);
         Plan keyRestricted = restriction != null
-                        && restrictable
-                        && Recomputability.isRecomputable(statement, changes, restriction.keys())
+                        && !table.primaryKey().isEmpty()
+                        && Recomputability.isRecomputable(table, statement, changes, restriction.keys())
                 ? addCommonTables.apply(restriction.restrictPlan(context, table, changes))
                 : null;
         return new Write(operation.kind(), table, statement, operation.repeatPolicy(), returning, keyRestricted);
