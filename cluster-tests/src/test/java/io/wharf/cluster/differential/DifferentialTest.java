@@ -29,8 +29,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Runs the same statements on Wharf and on PostgreSQL, and compares rows, column names, types, row counts and SQLSTATEs. */
 class DifferentialTest {
     private static final String NODE = "ingest-0";
-    private static final String SCRIPTS = "queries,writes,schema_changes,parameters,types,dialect,guards,analytics,etl,"
-            + "transactions,copy,constraints,exactness,quotients,migrations";
+    private static final String SCRIPTS =
+            "queries,writes,literal_rows,schema_changes,parameters,types,dialect,guards,analytics,etl,"
+                    + "transactions,copy,constraints,exactness,quotients,migrations";
     private static final int GENERATED_STATEMENT_COUNT = 300;
 
     private static TestCluster cluster;

@@ -9,8 +9,10 @@ import java.util.List;
 
 /** A node's parsed statement texts and, through them, their plans. Thread-safe and bounded. */
 public final class StatementCache {
-    /** A longer text is nearly always a one-off statement with literal rows, and bypasses the cache. */
-    private static final int MAX_CACHED_TEXT_LENGTH = 8192;
+    /** A longer text without parameters is nearly always a one-off statement with literal rows, and bypasses the cache. */
+    private static final int MAX_LITERAL_TEXT_LENGTH = 8192;
+
+    private static final int MAX_TEXT_LENGTH = 256 << 10;
 
     private static final long MAX_TOTAL_TEXT_LENGTH = 2 << 20;
     private static final int MIN_ENTRY_WEIGHT = 128;
@@ -30,7 +32,7 @@ public final class StatementCache {
 
     /** Returns the statements in {@code sql}. Sessions of one database get the same instances. */
     public List<SharedStatement> parseStatements(String databaseId, String sql) {
-        if (sql.length() > MAX_CACHED_TEXT_LENGTH) {
+        if (sql.length() > MAX_TEXT_LENGTH || (sql.length() > MAX_LITERAL_TEXT_LENGTH && !sql.contains("$1"))) {
             return parseText(sql);
         }
         Key key = new Key(databaseId, sql);

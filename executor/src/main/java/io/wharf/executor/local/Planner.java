@@ -25,6 +25,7 @@ import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.ConstantRows;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -308,6 +309,9 @@ final class Planner {
     }
 
     private Operator compileValues(Plan.Values values) {
+        if (values.rows() instanceof ConstantRows constants) {
+            return _ -> Rows.of(values.outputs(), constants.getBatch());
+        }
         values.rows().forEach(row -> row.forEach(this::prepareExpression));
         return execution -> {
             List<VectorBuilder> builders = values.outputs().stream()

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -14,14 +16,12 @@ import io.wharf.sql.plan.Expression;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Gives literals and parameters their types, and inserts casts. A cast of a constant is evaluated at once. */
 final class Coercions {
-    private static final Set<TypeKind> NUMBER_KINDS = EnumSet.of(
+    static final ImmutableSet<TypeKind> NUMBER_KINDS = Sets.immutableEnumSet(
             TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.REAL, TypeKind.DOUBLE, TypeKind.NUMERIC);
 
     private final BindContext context;

@@ -4,14 +4,17 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.LiteralRows;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.binder.WriteBinder.Operation;
 import io.wharf.sql.binder.WriteTarget.RowChange;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.ConstantRows;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -24,6 +27,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT. ON CONFLICT is a left join of the proposed rows to the table on its primary key. */
 final class InsertBinder {
@@ -65,9 +69,23 @@ final class InsertBinder {
             return bindValues(insert, List.of(List.of()));
         }
         if (source.isBare() && source.body() instanceof QuerySyntax.ValuesList values) {
-            return bindValues(insert, values.rows());
+            BoundQuery decoded = values.rows() instanceof LiteralRows rows ? decodeLiteralRows(insert, rows) : null;
+            return decoded != null ? assignRows(insert, decoded) : bindValues(insert, values.rows());
         }
-        BoundQuery query = QueryBinder.bindQuery(context, source, outer);
+        return assignRows(insert, QueryBinder.bindQuery(context, source, outer));
+    }
+
+    private @Nullable BoundQuery decodeLiteralRows(WriteSyntax.Insert insert, LiteralRows rows) {
+        List<SqlType> types = target.resolveInsertColumns(insert.columnNames(), rows.getColumnCount()).stream()
+                .map(index -> table.columns().get(index).type())
+                .toList();
+        RowBatch batch = new LiteralRowDecoder(rows, context.getEnvironment().timeZone()).decodeRows(types);
+        return batch == null
+                ? null
+                : BoundQuery.of(new Plan.Values(context.createSymbols(types), new ConstantRows(batch)), List.of());
+    }
+
+    private BoundQuery assignRows(WriteSyntax.Insert insert, BoundQuery query) {
         if (!insert.overridesIdentity()) {
             target.resolveInsertColumns(insert.columnNames(), query.outputs().size())
                     .forEach(target::checkAssignable);

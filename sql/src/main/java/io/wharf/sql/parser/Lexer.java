@@ -2,6 +2,7 @@ package io.wharf.sql.parser;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.sql.ast.LiteralRows;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -12,26 +13,37 @@ import java.util.List;
 /** Splits SQL into tokens by PostgreSQL's lexical rules, with {@code standard_conforming_strings} on. */
 final class Lexer {
     private static final int MAX_IDENTIFIER_BYTES = 63;
-    private static final int MAX_TOKEN_COUNT = 5_000_000;
+    static final int MAX_TOKEN_COUNT = 5_000_000;
     private static final int MAX_NUMBER_LENGTH = 1000;
     private static final int MAX_LONG_DIGITS = 18;
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
     private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
 
     private final String source;
-    private final List<String> notices;
+    private final List<String> notices = new ArrayList<>();
+    private final List<LiteralRows> literalRows = new ArrayList<>();
     private int index;
     private int tokenOffset;
 
-    private Lexer(String source, List<String> notices) {
-        this.notices = notices;
+    /** Reads {@code source} from {@code startOffset}. */
+    Lexer(String source, int startOffset) {
         this.source = source;
+        this.index = startOffset;
     }
 
-    /** Returns the tokens of {@code source}; the last is END. Adds to {@code notices} for each truncated identifier. */
-    static List<Token> tokenize(String source, List<String> notices) {
-        Lexer lexer = new Lexer(source, notices);
-        List<Token> tokens = new ArrayList<>(Math.min(source.length() / 3 + 4, 1 << 15));
+    /** Returns a notice for each identifier that {@link #tokenize} truncated. */
+    List<String> getNotices() {
+        return notices;
+    }
+
+    LiteralRows getLiteralRows(Token token) {
+        return literalRows.get((int) token.number());
+    }
+
+    /** Returns the tokens that start before {@code endOffset}, followed by END. */
+    List<Token> tokenize(int endOffset) {
+        List<Token> tokens = new ArrayList<>();
+        int statementIndex = 0;
         Token token;
         do {
             if (tokens.size() == MAX_TOKEN_COUNT) {
@@ -40,10 +52,30 @@ final class Lexer {
                                 "query text has more than " + MAX_TOKEN_COUNT + " tokens")
                         .withHint("Use COPY to load many rows.");
             }
-            token = lexer.readToken();
+            token = index < endOffset ? readToken() : new Token(TokenKind.END, "", 0, index, index);
             tokens.add(token);
+            if (token.matches(";")) {
+                statementIndex = tokens.size();
+            } else if (token.matches("values") && tokens.get(statementIndex).matches("insert")) {
+                readLiteralRows(tokens);
+            }
         } while (token.kind() != TokenKind.END);
         return tokens;
+    }
+
+    private void readLiteralRows(List<Token> tokens) {
+        LiteralRowScanner scanner = new LiteralRowScanner(source, index);
+        LiteralRows rows = scanner.scanRows();
+        if (rows != null) {
+            tokens.add(new Token(
+                    TokenKind.LITERAL_ROWS,
+                    "",
+                    literalRows.size(),
+                    source.indexOf('(', index),
+                    scanner.getEndOffset()));
+            literalRows.add(rows);
+            index = scanner.getEndOffset();
+        }
     }
 
     private char peekCharacter(int distance) {
@@ -90,7 +122,7 @@ final class Lexer {
         };
     }
 
-    private static boolean isDigit(char character) {
+    static boolean isDigit(char character) {
         return character >= '0' && character <= '9';
     }
 
@@ -101,7 +133,7 @@ final class Lexer {
                 || character >= 0x80;
     }
 
-    private static boolean isWhitespace(char character) {
+    static boolean isWhitespace(char character) {
         return character == ' ' || (character >= '\t' && character <= '\r');
     }
 

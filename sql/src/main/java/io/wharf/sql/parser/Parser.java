@@ -72,6 +72,12 @@ public final class Parser {
         return parseWhole(sql, parser -> parser.tokens.parseNameSuffix(parser.tokens.parseLabel(), 0));
     }
 
+    /** Parses the rows of a VALUES list, which span {@code sql} between the offsets. */
+    static List<List<ExpressionSyntax>> parseValuesRows(String sql, int startOffset, int endOffset) {
+        TokenStream tokens = new TokenStream(sql, startOffset, endOffset);
+        return tokens.parseList(new QueryParser(tokens)::parseValuesRow);
+    }
+
     private static <T> T parseWhole(String sql, Function<Parser, T> rule) {
         Parser parser = new Parser(sql);
         T result = rule.apply(parser);

@@ -3,6 +3,7 @@ package io.wharf.sql.parser;
 import io.wharf.common.SqlState;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.LiteralRows;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.QuerySyntax.SelectItem;
 import io.wharf.sql.ast.QuerySyntax.SortItem;
@@ -73,7 +74,7 @@ final class QueryParser {
         Token keyword = tokens.peek(leadingCount);
         if (leadingCount == 0
                 || !keyword.matchesAny(QUERY_KEYWORDS)
-                || (keyword.matches("values") && !tokens.peek(leadingCount + 1).matches("("))) {
+                || (keyword.matches("values") && !tokens.peek(leadingCount + 1).startsParentheses())) {
             return false;
         }
         int depth = leadingCount;
@@ -218,7 +219,9 @@ final class QueryParser {
             return tokens.parseParenthesized(this::parseQuery);
         }
         if (tokens.accept("values")) {
-            return QuerySyntax.of(new QuerySyntax.ValuesList(tokens.parseList(this::parseValuesRow)));
+            LiteralRows literalRows = tokens.acceptLiteralRows();
+            return QuerySyntax.of(new QuerySyntax.ValuesList(
+                    literalRows != null ? literalRows : tokens.parseList(this::parseValuesRow)));
         }
         if (tokens.accept("table")) {
             List<SelectItem> star =

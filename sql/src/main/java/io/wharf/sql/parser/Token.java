@@ -2,7 +2,7 @@ package io.wharf.sql.parser;
 
 import java.util.Set;
 
-/** {@code number} is the value of an INTEGER or a PARAMETER, whose {@code text} is empty. */
+/** {@code number} is the value of an INTEGER or a PARAMETER, or the index of LITERAL_ROWS. Their {@code text} is empty. */
 record Token(TokenKind kind, String text, long number, int offset, int endOffset) {
     /** Returns whether this is the keyword, operator or punctuation {@code expected}. */
     boolean matches(String expected) {
@@ -25,5 +25,9 @@ record Token(TokenKind kind, String text, long number, int offset, int endOffset
     /** Returns whether the token can follow a dot or AS, where every keyword is allowed. */
     boolean isLabel() {
         return kind == TokenKind.QUOTED_IDENTIFIER || kind == TokenKind.WORD;
+    }
+
+    boolean startsParentheses() {
+        return matches("(") || kind == TokenKind.LITERAL_ROWS;
     }
 }

@@ -11,5 +11,7 @@ enum TokenKind {
     PARAMETER,
     OPERATOR,
     PUNCTUATION,
+    /** All rows of a VALUES list of plain literals in an INSERT. */
+    LITERAL_ROWS,
     END
 }

@@ -3,10 +3,12 @@ package io.wharf.sql.parser;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.LiteralRows;
 import io.wharf.sql.ast.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A cursor over the tokens of one source text, with the steps that all parts of the grammar share. */
 final class TokenStream {
@@ -14,13 +16,24 @@ final class TokenStream {
 
     private final String source;
     private final Token[] tokens;
-    private final List<String> notices = new ArrayList<>();
+    private final Lexer lexer;
     private int index;
     private int nestingDepth;
 
     TokenStream(String source) {
+        this(source, 0, source.length());
+    }
+
+    TokenStream(String source, int startOffset, int endOffset) {
         this.source = source;
-        this.tokens = Lexer.tokenize(source, notices).toArray(Token[]::new);
+        this.lexer = new Lexer(source, startOffset);
+        this.tokens = lexer.tokenize(endOffset).toArray(Token[]::new);
+    }
+
+    /** Consumes and returns the next token's rows if it is LITERAL_ROWS. */
+    @Nullable
+    LiteralRows acceptLiteralRows() {
+        return peek().kind() == TokenKind.LITERAL_ROWS ? lexer.getLiteralRows(next()) : null;
     }
 
     Token peek() {
@@ -200,7 +213,7 @@ final class TokenStream {
 
     /** Returns the notices about the identifiers in the source that were truncated. */
     List<String> getNotices() {
-        return notices;
+        return lexer.getNotices();
     }
 
     /** Runs {@code parser} one nesting level deeper. */

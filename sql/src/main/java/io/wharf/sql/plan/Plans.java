@@ -25,10 +25,10 @@ public final class Plans {
         return inputs;
     }
 
-    /** Returns the expressions that the node itself holds. */
+    /** Returns the expressions that the node itself holds. {@link ConstantRows} count as data. */
     public static List<Expression> getExpressions(Plan plan) {
         List<Expression> expressions = new ArrayList<>();
-        if (plan instanceof Plan.Values values) {
+        if (plan instanceof Plan.Values values && !(values.rows() instanceof ConstantRows)) {
             values.rows().forEach(expressions::addAll);
             return expressions;
         }
@@ -85,6 +85,7 @@ public final class Plans {
                     Plan.DistinctOn _,
                     Plan.SetOperation _,
                     Plan.With _ -> plan;
+            case Plan.Values values when values.rows() instanceof ConstantRows -> plan;
             case Plan.Values values ->
                 new Plan.Values(values.outputs(), mapAll(values.rows(), row -> mapAll(row, mapper)));
             case Plan.TableFunction function ->
