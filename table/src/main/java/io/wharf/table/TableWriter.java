@@ -36,6 +36,8 @@ public final class TableWriter implements AutoCloseable {
     /** With {@link RepeatedKeyPolicy#SKIP}: a table of the rows that this statement has accepted. */
     private TableState acceptedRows;
 
+    private boolean keysAreVacant;
+
     TableWriter(Workspace workspace, TableState original, RepeatedKeyPolicy policy) {
         this.workspace = workspace;
         this.original = original;
@@ -77,6 +79,11 @@ public final class TableWriter implements AutoCloseable {
         }
         fileWriter.appendRows(rows);
         return new BitSet();
+    }
+
+    /** Declares that the statement deletes each row of the table whose key it inserts, so that only its own rows can collide. */
+    public void assumeVacantKeys() {
+        keysAreVacant = true;
     }
 
     /** Checks the keys (23505 or 21000), waits for the uploads, and returns the workspace with the statement's changes. */
@@ -175,7 +182,7 @@ public final class TableWriter implements AutoCloseable {
         }
         // Without this statement's deletes, the search for an updated key ends at its newest version instead of
         // visiting all.
-        long[] addresses = original.findKeys(keys);
+        long[] addresses = (keysAreVacant ? original.withTree(SegmentTree.EMPTY) : original).findKeys(keys);
         for (int index = 0; index < addresses.length; index++) {
             if (repeated.get(index) || (addresses[index] != TableSnapshot.ABSENT && masked.isLive(addresses[index]))) {
                 throw TableErrors.createUniqueViolation(original, keyColumns, index);

@@ -15,9 +15,7 @@ final class VectorColumn extends StoredColumn {
 
     @Override
     public void appendValues(VectorBuilder builder, int[] positions, int start, int end) {
-        for (int index = start; index < end; index++) {
-            builder.appendFrom(vector, positions[index]);
-        }
+        builder.appendSelected(vector, positions, start, end);
     }
 
     @Override
