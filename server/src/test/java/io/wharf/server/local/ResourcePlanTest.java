@@ -27,7 +27,7 @@ class ResourcePlanTest {
         assertThat(GROUPS.stream().flatMap(group -> plan.computeCoreIds(group).stream()))
                 .isEqualTo(Machine.parseCoreList("8-39"));
         assertThat(GROUPS.stream().map(group -> plan.computeCoreIds(group).size()))
-                .containsExactly(4, 5, 7, 9, 3, 1, 3);
+                .containsExactly(5, 5, 7, 9, 3, 1, 2);
     }
 
     @Test

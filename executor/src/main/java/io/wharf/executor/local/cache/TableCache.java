@@ -220,7 +220,7 @@ public final class TableCache {
         }
     }
 
-    /** Loads as many of {@code dataFiles} as fit, in their order and at idle priority. */
+    /** Loads as many of {@code dataFiles} as fit, in their order and in the background. */
     @CanIgnoreReturnValue
     private List<CompletableFuture<Void>> startWarming(List<DataFile> dataFiles, List<ColumnUse> uses) {
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
@@ -236,7 +236,7 @@ public final class TableCache {
                     .collect(Collectors.groupingBy(ColumnUse::column))
                     .values()) {
                 tasks.add(CompletableFuture.runAsync(
-                        () -> file.buildStructures(columnUses), cache.getPools().getIdleLoaders()));
+                        () -> file.buildStructures(columnUses), cache.getPools().getBackgroundLoaders()));
             }
         }
         return tasks;
