@@ -40,3 +40,23 @@ doubles, which loses cents at 10^15. Wharf must give PostgreSQL's answer or an e
   `0.00`, so its type is unconstrained.
 - **Equal structs are not equal numerics.** `DISTINCT`, `UNION` and `array_agg(DISTINCT ...)` kept both `1.0` and `1.00`
   until they compared `value` alone. Numbers inside `jsonb` had the same fault.
+
+## Removing the rounding at 20 digits
+
+Rounding intermediate quotients was a silent wrong answer: `sum(amount / 7e9)` differed from PostgreSQL, and
+`CREATE TABLE AS` with a small ratio failed.
+
+| Option | Result |
+|---|---|
+| Fail when a digit would be lost | Refuses `avg(x) / sum(y)` in any subquery. Rejected |
+| Run the query again in a text form after the first lost digit | Rows may already have been sent. Not built |
+| A third field with the remaining digits | Chosen |
+
+`value` is now the floor at 20 digits, and `excess` holds the digits of the remainder as text, usually empty. Flooring
+makes the remainder non-negative, so `(value, excess)` orders like the number, and `min`, `max`, sorting and joins need no
+Java. A comparison of a column with a constant is printed on the fields. `sum` adds `excess` in two decimal limbs of 28
+digits. Grouping and joining on such a numeric now use a struct key; that cost has not been measured.
+
+- The scale was one byte. A recursive loan schedule gains 20 digits a month, so it is a `SMALLINT` now.
+- `read_parquet` on several files takes the first file's struct, and silently drops a field that only later files have.
+  So descriptors record a layout version, and a scan groups files by it.

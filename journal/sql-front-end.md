@@ -75,3 +75,15 @@ row before it looks for a conflict, and our join discarded that row. The next 55
 `real` and `varchar`, the parameter types of an IN list, a function alias used as a column, and lost `char(n)` padding.
 All but the padding are fixed, and a statement that would show the lost padding is refused.
 Message texts and positions still differ for about 25 errors; only SQLSTATEs are compared.
+
+## Silent differences that targeted queries found
+
+The statement generator found none of these. Queries aimed at DuckDB's optimizer rules and at RE2 did.
+
+- **DuckDB treats equal intervals as interchangeable.** `t + interval '1 month', t + interval '30 days'` returned the
+  first column twice, and a subquery correlated on an interval reused the result of an equal one. The printer makes the
+  second such constant volatile, and passes correlated intervals as text.
+- **A `RANGE` frame of `'1 day'` was 24 hours** in every time zone. The offset is now computed for each row.
+- **RE2 does not choose PostgreSQL's match.** There the first quantifier makes the whole pattern greedy or lazy, and an
+  alternation takes its longest branch. `\s` and `[\W]` also lacked their non-ASCII members. Spelling the classes out as
+  ranges made RE2/J loop forever when it folded the case of U+1C80 to U+1C88, so those are left out when case is ignored.

@@ -86,7 +86,6 @@ SELECT region, string_agg(DISTINCT tier, '/' ORDER BY tier), array_agg(id ORDER 
 SELECT count(*) FROM orders WHERE note LIKE 'né\_1%' OR note ILIKE 'NÉ_2_\%' OR status = '';
 SELECT count(*) FROM orders WHERE NOT (status = 'paid' OR quantity > 5) AND is_paid IS NOT TRUE;
 SELECT count(*) FROM orders WHERE status > 'S' AND status <= 'paid' AND ordered_on < timestamp '2024-06-01 12:00';
-SELECT count(DISTINCT (customer_id, status)) FROM orders; -- refused
 SELECT row_to_json(c) FROM customers c WHERE id < 4; -- refused
 SELECT json_agg(s) FROM (SELECT id, name FROM customers ORDER BY id LIMIT 1) s; -- refused
 SELECT to_jsonb(c) FROM customers c WHERE id < 4; -- refused
@@ -123,3 +122,13 @@ SELECT string_agg(name, ? ORDER BY id), percentile_cont(?) WITHIN GROUP (ORDER B
 SELECT round(amount, ?), lag(id, ?) OVER (ORDER BY id), sum(id) OVER (ORDER BY id ROWS ? PRECEDING) FROM orders WHERE id < 9; -- parameters: 1 | 2 | 1
 SELECT n, name FROM unnest(?::int[]) n LEFT JOIN customers ON id = n; -- parameters: {1,13,1}
 SELECT ?, ?, ?, ?, ?::date, ?::uuid, ?::jsonb, ?::bytea, ?::interval, ?::time, ?::numeric[]; -- parameters: 1 | 1.50 | 1.5D | 'é' | 2024-02-29 | a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11 | {"a":1} | \x00ff | 1 day | 10:00 | {1.50}
+
+-- A day in a RANGE frame follows the session's time zone.
+SET TimeZone = 'America/New_York';
+SELECT id, count(*) OVER (ORDER BY t RANGE '1 day' PRECEDING), count(*) OVER (ORDER BY t DESC RANGE BETWEEN '1 day' PRECEDING AND '1 day 2 hours' FOLLOWING) FROM (SELECT n AS id, timestamptz '2024-03-09 00:00' + nullif(n, 7) * interval '1 hour' AS t FROM generate_series(1, 80) n) s;
+SET TimeZone = 'UTC';
+SELECT count(DISTINCT (status, quantity)), count(DISTINCT (discount, note, shipped_at)), count((status, note)) FROM orders;
+SELECT status, percentile_cont(0.37) WITHIN GROUP (ORDER BY shipped_at - ordered_on) FROM orders GROUP BY 1;
+SELECT width_bucket(quantity, ARRAY[0, 5, 10]), width_bucket(amount, ARRAY[0.5, 100]), count(*) FROM orders GROUP BY 1, 2;
+SELECT ntile(0) OVER () FROM orders;
+SELECT v, pg_input_is_valid(v, 'integer'), pg_input_is_valid(v, 'numeric(3,1)'), pg_input_is_valid(v, 'date'), pg_input_is_valid(v, 'varchar(2)') FROM (VALUES ('12'), (' 1.25'), ('n/a'), ('2024-02-30'), ('2024-02-29'), (''), (NULL), ('99999999999')) s (v);

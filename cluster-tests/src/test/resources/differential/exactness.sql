@@ -67,3 +67,16 @@ SELECT ARRAY['codes'::regclass]::regclass[]; -- refused
 SELECT 'codes'::regclass = ANY (ARRAY['codes'::regclass]::regclass[]);
 SELECT pg_typeof(c) = 'char'::regtype, pg_typeof(id) IN ('int4'::regtype), pg_typeof(t)::text, pg_typeof(1.5)::oid, pg_typeof(NULL)::text, pg_typeof(ARRAY[id])::text FROM codes;
 SELECT pg_typeof(1) = 'int4';
+
+-- Intervals that are equal, but not interchangeable.
+CREATE TABLE plans (id int PRIMARY KEY, period interval, started timestamp);
+INSERT INTO plans VALUES (1, '1 month', '2024-02-01'), (2, '30 days', '2024-02-01'), (3, '720 hours', '2024-01-31'), (4, NULL, '2024-03-01 12:00');
+SELECT started + interval '1 month', started + interval '30 days', CASE WHEN id > 1 THEN interval '720 hours' END FROM plans;
+SELECT max(started + interval '1 year'), max(started + interval '360 days') FROM plans;
+SELECT id FROM plans WHERE (started + interval '1 month' > '2024-03-01' AND id = 3) OR (started + interval '30 days' > '2024-03-01' AND id = 1);
+SELECT id, count(*) OVER (ORDER BY started RANGE '1 month' PRECEDING), count(*) OVER (ORDER BY started RANGE '30 days' PRECEDING) FROM plans;
+SELECT id, period, (SELECT count(*) FROM plans q WHERE q.started < p.started + p.period) FROM plans p ORDER BY id;
+SELECT id FROM plans p WHERE EXISTS (SELECT FROM plans q WHERE q.id = 4 AND q.started < p.started + p.period);
+SELECT id, l.* FROM plans p LEFT JOIN LATERAL (SELECT max(q.started + p.period) FROM plans q) l ON true;
+SELECT id, g FROM plans, generate_series(started, '2024-04-01', period) g;
+UPDATE plans p SET started = (SELECT min(q.started) + p.period FROM plans q WHERE q.id = 1) RETURNING *;

@@ -38,3 +38,6 @@ SELECT count(*) FROM raw WHERE divisor + 1 > 5;
 SELECT count(*) FROM raw WHERE 6::bigint = divisor * 2;
 SELECT count(*) FROM raw WHERE divisor - -1 IN (5);
 SELECT coalesce(id, 1 / (id - 2)), coalesce(divisor, 1 / (id - 2) + 1) FROM raw WHERE id < 5;
+SELECT id, CASE WHEN (SELECT count(*) FROM raw r WHERE r.id / 10 = raw.id * 20) = 1 THEN (SELECT kind FROM raw r WHERE r.id / 10 = raw.id * 20) END FROM raw WHERE id < 5;
+SELECT id, coalesce(id, (SELECT id FROM raw)), CASE WHEN id < 3 THEN (SELECT r.id / 7e9 FROM raw r WHERE r.id = raw.id + 8) END FROM raw WHERE id < 5;
+SELECT id, CASE WHEN id = 2 THEN (SELECT id FROM raw) END FROM raw WHERE id < 5;

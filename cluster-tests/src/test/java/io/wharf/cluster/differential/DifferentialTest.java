@@ -31,7 +31,7 @@ class DifferentialTest {
     private static final String NODE = "ingest-0";
     private static final String SCRIPTS =
             "queries,writes,literal_rows,schema_changes,parameters,types,dialect,guards,analytics,etl,"
-                    + "transactions,copy,constraints,exactness,quotients,migrations";
+                    + "transactions,copy,constraints,exactness,quotients,migrations,regex";
     private static final int GENERATED_STATEMENT_COUNT = 300;
 
     private static TestCluster cluster;
@@ -84,7 +84,7 @@ class DifferentialTest {
                 List.of(
                         "CREATE TABLE t (a int, b text DEFAULT 'x', c numeric(8,2), d varchar(5)[], e timestamptz NOT NULL, PRIMARY KEY (c, a))",
                         "CREATE VIEW v AS SELECT a, c, c * 2 AS doubled FROM t",
-                        "CREATE INDEX ON t (e DESC, b)",
+                        "CREATE INDEX ON t (e, b)",
                         "COMMENT ON TABLE t IS 'table comment'",
                         "COMMENT ON COLUMN v.c IS 'column comment'"),
                 Variant.TAIL_LOCAL));

@@ -3,6 +3,7 @@ package io.wharf.executor.printer;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.executor.printer.SelectBlock.Clause;
 import io.wharf.sql.function.AggregateForm;
 import io.wharf.sql.function.AggregateFunction;
@@ -166,7 +167,7 @@ final class AggregatePrinter {
                         ? ""
                         : "PARTITION BY " + ExpressionPrinter.printKeys(call.partitionBy()) + " ")
                 + (call.orderBy().isEmpty() ? "" : "ORDER BY " + printWindowOrder(call) + " ") + frame.unit()
-                + " BETWEEN " + printBound(frame.start()) + " AND " + printBound(frame.end())
+                + " BETWEEN " + printBound(call, frame.start()) + " AND " + printBound(call, frame.end())
                 + (frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
                         ? ""
                         : " EXCLUDE " + printKeywords(frame.exclusion()));
@@ -190,7 +191,7 @@ final class AggregatePrinter {
                 : sql;
     }
 
-    private String printBound(WindowCall.Bound bound) {
+    private String printBound(WindowCall call, WindowCall.Bound bound) {
         if (bound.offset() instanceof Expression.Constant offset) {
             if (offset.value() == null) {
                 throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
@@ -200,8 +201,20 @@ final class AggregatePrinter {
                         SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
             }
         }
-        return (bound.offset() == null ? "" : printRangeValue(ComparisonPrinter.narrowNumeric(bound.offset())) + " ")
-                + printKeywords(bound.kind());
+        if (bound.offset() == null) {
+            return printKeywords(bound.kind());
+        }
+        boolean dependsOnTimeZone = !expressions.isUtc()
+                && call.frame().unit() == WindowCall.FrameUnit.RANGE
+                && call.orderBy().getFirst().symbol().type().kind() == TypeKind.TIMESTAMPTZ;
+        Expression offset = dependsOnTimeZone
+                ? new Expression.Coalesce(
+                        SqlType.INTERVAL,
+                        List.of(
+                                Lowering.lowerCalendarOffset(call.orderBy().getFirst(), bound.kind(), bound.offset()),
+                                bound.offset()))
+                : ComparisonPrinter.narrowNumeric(bound.offset());
+        return printRangeValue(offset) + " " + printKeywords(bound.kind());
     }
 
     private static String printKeywords(Enum<?> constant) {

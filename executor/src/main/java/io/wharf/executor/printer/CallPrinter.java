@@ -35,6 +35,10 @@ final class CallPrinter {
         this.printExpression = printExpression;
     }
 
+    boolean isUtc() {
+        return isUtc;
+    }
+
     /** Prints a {@link Expression.Call} or a {@link Expression.Cast}. */
     String printCall(Expression expression) {
         Expression.Call call = convertToCall(expression);

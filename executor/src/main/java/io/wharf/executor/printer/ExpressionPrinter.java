@@ -3,6 +3,7 @@ package io.wharf.executor.printer;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.Values;
 import io.wharf.data.VectorKind;
 import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.sql.function.NumericTypes;
@@ -16,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Prints expressions. Each result is atomic, so it needs no parentheses, and has exactly the expression's type. */
 final class ExpressionPrinter {
@@ -34,6 +37,12 @@ final class ExpressionPrinter {
     private final CallPrinter calls;
     private final ComparisonPrinter comparisons;
     private final Map<Symbol, String> fragments = new HashMap<>();
+
+    /** For each type, the first constant that was printed of each set of equal intervals. */
+    private final Map<SqlType, Map<Object, Object>> firstIntervals = new HashMap<>();
+
+    /** Whether the expression being printed is in a branch that not every row takes. */
+    private boolean isInBranch;
 
     ExpressionPrinter(PlanPrinter plans, PrintTarget target, ZoneId timeZone) {
         this.plans = plans;
@@ -80,6 +89,10 @@ final class ExpressionPrinter {
         return (key.descending() ? " DESC" : " ASC") + (key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST");
     }
 
+    boolean isUtc() {
+        return calls.isUtc();
+    }
+
     /** Returns an expression that prints as the atomic {@code sql}. */
     Expression wrapFragment(String sql, SqlType type) {
         Symbol symbol = new Symbol(-1 - fragments.size(), type);
@@ -89,15 +102,15 @@ final class ExpressionPrinter {
 
     String printExpression(Expression expression) {
         return switch (expression) {
-            case Expression.Constant constant -> ConstantPrinter.printConstant(constant.type(), constant.value());
+            case Expression.Constant constant -> printConstant(constant);
             case Expression.Parameter parameter -> throw new IllegalArgumentException("unbound " + parameter);
             case Expression.Column column -> fragments.getOrDefault(column.symbol(), printSymbol(column.symbol()));
             case Expression.Call _, Expression.Cast _ -> calls.printCall(expression);
             case Expression.Case conditional -> printCase(conditional);
             case Expression.Coalesce coalesce -> printCoalesce(coalesce.operands());
             case Expression.ArrayConstructor array ->
-                ConstantPrinter.printCast("list_value" + printList(array.elements(), ", "), array.type());
-            case Expression.ScalarSubquery subquery -> "(" + plans.printQuery(subquery.query()) + ")";
+                ConstantPrinter.printCast("list_value" + printList(array.elements()), array.type());
+            case Expression.ScalarSubquery subquery -> printScalarSubquery(subquery.query());
             case Expression.ArraySubquery subquery -> "ARRAY(" + plans.printQuery(subquery.query()) + ")";
             case Expression.And and -> printShortCircuit(and.operands(), true);
             case Expression.Or or -> printShortCircuit(or.operands(), false);
@@ -146,20 +159,67 @@ final class ExpressionPrinter {
         return sql.isEmpty() ? "(NOT " + decidingValue + ")" : "(" + sql + ")";
     }
 
-    private String printList(List<Expression> expressions, String separator) {
-        return expressions.stream().map(this::printExpression).collect(Collectors.joining(separator, "(", ")"));
+    /**
+     * DuckDB merges expressions whose constants are equal, such as {@code t + '1 month'} and {@code t + '30 days'}, unless
+     * one of them is volatile.
+     */
+    private String printConstant(Expression.Constant constant) {
+        Object value = constant.value();
+        String sql = ConstantPrinter.printConstant(constant.type(), value);
+        if (value == null || !CorrelatedIntervals.holdsIntervals(constant.type())) {
+            return sql;
+        }
+        Object first = firstIntervals
+                .computeIfAbsent(constant.type(), _ -> new TreeMap<>(Values::compareValues))
+                .computeIfAbsent(value, _ -> value);
+        return first.equals(value) ? sql : "(CASE WHEN random() < 2 THEN " + sql + " END)";
+    }
+
+    private String printBranch(Expression expression) {
+        boolean wasInBranch = isInBranch;
+        isInBranch = true;
+        String sql = printExpression(expression);
+        isInBranch = wasInBranch;
+        return sql;
+    }
+
+    /** DuckDB runs a subquery for all rows, so in a branch the check of its row count is deferred to the rows that use it. */
+    private String printScalarSubquery(Plan query) {
+        boolean defersCheck = isInBranch && !hasSingleRow(query);
+        String sql = "(" + plans.printQuery(query) + ")";
+        return defersCheck
+                ? "invoke(lambda l: CASE WHEN len(l) > 1 THEN error('21000:more than one row returned by a subquery "
+                        + "used as an expression') ELSE l[1] END, ARRAY" + sql + ")"
+                : sql;
+    }
+
+    private static boolean hasSingleRow(Plan query) {
+        return switch (query) {
+            case Plan.Project project -> hasSingleRow(project.input());
+            case Plan.Aggregate aggregate ->
+                aggregate.keys().isEmpty() && aggregate.groupingSets().size() <= 1;
+            case Plan.Limit limit -> limit.count() instanceof Expression.Constant(var _, Long count) && count <= 1;
+            default -> false;
+        };
+    }
+
+    private String printList(List<Expression> expressions) {
+        return expressions.stream().map(this::printExpression).collect(Collectors.joining(", ", "(", ")"));
     }
 
     /** DuckDB computes a repeated subexpression of COALESCE for every row, but one of CASE only where it is needed. */
     private String printCoalesce(List<Expression> operands) {
         Expression first = operands.getFirst();
-        String sql = "coalesce" + printList(operands, ", ");
+        String firstSql = printExpression(first);
+        String sql = Stream.concat(
+                        Stream.of(firstSql), operands.stream().skip(1).map(this::printBranch))
+                .collect(Collectors.joining(", ", "coalesce(", ")"));
         if (!Expressions.isRepeatable(first)
                 || sql.length() > MAX_GUARD_LENGTH
                 || operands.stream().skip(1).noneMatch(Expressions::mayRejectInput)) {
             return sql;
         }
-        return "(CASE WHEN %1$s IS NULL THEN %2$s ELSE %1$s END)".formatted(printExpression(first), sql);
+        return "(CASE WHEN %1$s IS NULL THEN %2$s ELSE %1$s END)".formatted(firstSql, sql);
     }
 
     private String printCase(Expression.Case conditional) {
@@ -171,10 +231,10 @@ final class ExpressionPrinter {
             sql.append(" WHEN ")
                     .append(printExpression(when.condition()))
                     .append(" THEN ")
-                    .append(printExpression(when.result()));
+                    .append(printBranch(when.result()));
         }
         return sql.append(" ELSE ")
-                .append(printExpression(conditional.otherwise()))
+                .append(printBranch(conditional.otherwise()))
                 .append(" END)")
                 .toString();
     }

@@ -4,12 +4,15 @@ import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.Values;
 import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.WindowCall;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,19 @@ final class Lowering {
                             "a RANGE offset on numerics with more than 20 fractional digits");
                 });
         return new Expression.Call(function, List.of(numeric));
+    }
+
+    /** Returns, for each row, the elapsed time that {@code offset} spans from {@code key} in the session's time zone. */
+    static Expression lowerCalendarOffset(SortKey key, WindowCall.BoundKind kind, Expression offset) {
+        Expression timestamp = new Expression.Column(key.symbol());
+        return (kind == WindowCall.BoundKind.PRECEDING) != key.descending()
+                ? applyOperator("-", timestamp, applyOperator("-", timestamp, offset))
+                : applyOperator("-", applyOperator("+", timestamp, offset), timestamp);
+    }
+
+    private static Expression applyOperator(String symbol, Expression left, Expression right) {
+        return new Expression.Call(
+                FunctionCatalog.resolveOperator(symbol, List.of(left.type(), right.type())), List.of(left, right));
     }
 
     /** Lowers {@code (a, b) IN (query)} and its negation to EXISTS tests with the same three-valued result. */

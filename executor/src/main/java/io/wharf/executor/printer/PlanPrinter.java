@@ -40,8 +40,9 @@ public final class PlanPrinter {
         this.aggregates = new AggregatePrinter(expressions);
     }
 
-    /** Returns a query whose first columns are the outputs of {@code plan}. */
-    public static String printPlan(Plan plan, PrintTarget target, ZoneId timeZone) {
+    /** Returns a query whose first columns are the outputs of {@code original}. */
+    public static String printPlan(Plan original, PrintTarget target, ZoneId timeZone) {
+        Plan plan = CorrelatedIntervals.rewritePlan(original);
         PlanPrinter printer = new PlanPrinter(target, timeZone);
         Plans.forEachNode(plan, node -> printer.usedSymbols.addAll(Plans.getReferencedSymbols(node)));
         return printer.printQuery(plan);

@@ -188,7 +188,11 @@ final class CallBinder {
                             : "WITHIN GROUP is required for ordered-set aggregate " + name);
         }
         ExpressionBinder argumentBinder = binder.withClause(Clause.of(Aggregation.ARGUMENT_CLAUSE));
-        List<Expression> arguments = argumentBinder.bindAll(call.arguments());
+        List<Expression> arguments = name.equals("count")
+                        && call.arguments().size() == 1
+                        && call.arguments().getFirst() instanceof ExpressionSyntax.Row row
+                ? List.of(encodeRow(argumentBinder.bindAll(row.fields())))
+                : argumentBinder.bindAll(call.arguments());
         List<SortExpression> orderBy = argumentBinder.bindSortItems(modifiers.orderBy());
         if (modifiers.withinGroup()) {
             orderBy.forEach(key -> arguments.add(key.expression()));
@@ -216,6 +220,17 @@ final class CallBinder {
                         modifiers.distinct(),
                         filter,
                         SortExpression.mapAll(orderBy, key -> guardArgument(key, filter))));
+    }
+
+    /** Returns a value that is never NULL, and is equal for exactly the rows of {@code fields} that are not distinct. */
+    private Expression encodeRow(List<Expression> fields) {
+        for (Expression field : fields) {
+            if (Set.of(TypeKind.INTERVAL, TypeKind.JSON, TypeKind.JSONB, TypeKind.ARRAY)
+                    .contains(field.type().kind())) {
+                throw WharfException.createUnsupported("counting rows that have a field of type " + field.type());
+            }
+        }
+        return createFunctionCall("jsonb_build_array", fields);
     }
 
     /** Arguments are computed before the aggregation, so one that can fail must skip the rows that FILTER rejects. */

@@ -108,6 +108,9 @@ final class AggregateFunctions {
                 registry.define("percentile_cont(float8[], float8) -> float8[]"),
                 "percentile_cont({0}) WITHIN GROUP ()",
                 SqlType.createArray(SqlType.DOUBLE));
+        registry.define("percentile_cont(float8, interval) -> interval")
+                .withParts(site -> List.of(new Part("any_value({0})", SqlType.DOUBLE), collectValues(site, 1)))
+                .withJava(call -> interpolateIntervals(call.getList(1), call.getDouble(0)));
         registry.define("percentile_disc(float8, anyelement) -> anyelement")
                 .withParts(site -> List.of(new Part("any_value({0})", SqlType.DOUBLE), collectValues(site, 1)))
                 .withJava(call -> selectPercentile(call.getList(1), call.getDouble(0)));
@@ -121,11 +124,31 @@ final class AggregateFunctions {
                 .withJava(call -> selectMode(call.getList(0)));
     }
 
-    private static @Nullable Object selectPercentile(List<?> sortedValues, double fraction) {
+    private static @Nullable Interval interpolateIntervals(List<?> sortedValues, double fraction) {
+        checkFraction(fraction);
+        List<Interval> values = sortedValues.stream()
+                .filter(Objects::nonNull)
+                .map(Interval.class::cast)
+                .toList();
+        if (values.isEmpty()) {
+            return null;
+        }
+        double position = fraction * (values.size() - 1);
+        Interval lower = values.get((int) position);
+        Interval difference =
+                Intervals.addIntervals(values.get((int) Math.ceil(position)), Intervals.negateInterval(lower));
+        return Intervals.addIntervals(lower, Intervals.scaleInterval(difference, field -> field * (position % 1)));
+    }
+
+    private static void checkFraction(double fraction) {
         if (!(fraction >= 0 && fraction <= 1)) {
             throw new WharfException(
                     SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "percentile value " + fraction + " is not between 0 and 1");
         }
+    }
+
+    private static @Nullable Object selectPercentile(List<?> sortedValues, double fraction) {
+        checkFraction(fraction);
         List<?> values = sortedValues.stream().filter(Objects::nonNull).toList();
         return values.isEmpty() ? null : values.get(Math.max(0, (int) Math.ceil(fraction * values.size()) - 1));
     }

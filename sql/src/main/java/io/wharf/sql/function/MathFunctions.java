@@ -8,7 +8,9 @@ import io.wharf.data.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleUnaryOperator;
@@ -45,6 +47,7 @@ final class MathFunctions {
                 .withJava(call -> call.getDecimal(0).stripTrailingZeros());
         registry.define("width_bucket(T, T, T, int4) -> int4 for T in numeric, float8")
                 .withJava(MathFunctions::computeBucket);
+        registry.define("width_bucket(anyelement, anyarray) -> int4").withJava(MathFunctions::searchBucket);
         registry.define("random() -> float8")
                 .withVolatility(Volatility.VOLATILE)
                 .withSql("random()")
@@ -239,5 +242,24 @@ final class MathFunctions {
                         .divideToIntegralValue(call.getDecimal(2).subtract(call.getDecimal(1)))
                         .longValue()
                 + 1;
+    }
+
+    /** Returns the number of thresholds, which are sorted, that do not exceed the operand. */
+    private static int searchBucket(Arguments call) {
+        List<?> thresholds = call.getList(1);
+        if (thresholds.stream().anyMatch(Objects::isNull)) {
+            throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
+        }
+        int low = 0;
+        int high = thresholds.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (Values.compareValues(call.getValue(0), thresholds.get(middle)) < 0) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
     }
 }

@@ -1,6 +1,5 @@
 package io.wharf.sql.function;
 
-import com.google.re2j.Matcher;
 import io.wharf.common.WharfException;
 import io.wharf.data.TypeKind;
 import java.nio.charset.StandardCharsets;
@@ -21,14 +20,14 @@ final class RegexFunctions {
         defineOperator(registry, "!~", "", false);
         defineOperator(registry, "!~*", "i", false);
         registry.define("regexp_like(text, text, text?) -> bool")
-                .withJava(call -> createMatcher(call, rejectGlobalFlag(call, 2)).find());
+                .withJava(call -> createMatcher(call, rejectGlobalFlag(call, 2)).hasMatch());
         registry.define("substring(text, text) -> text").withJava(call -> {
-            Matcher matcher = createMatcher(call, "");
-            return matcher.find() ? listGroups(matcher).getFirst() : null;
+            RegexMatcher matcher = createMatcher(call, "");
+            return matcher.findNext() ? listGroups(matcher).getFirst() : null;
         });
         registry.define("regexp_match(text, text, text?) -> text[]").withJava(call -> {
-            Matcher matcher = createMatcher(call, rejectGlobalFlag(call, 2));
-            return matcher.find() ? listGroups(matcher) : null;
+            RegexMatcher matcher = createMatcher(call, rejectGlobalFlag(call, 2));
+            return matcher.findNext() ? listGroups(matcher) : null;
         });
         registry.define("regexp_count(text, text, int4?, text?) -> int4")
                 .withJava(call -> findMatches(call, 3).size());
@@ -39,17 +38,17 @@ final class RegexFunctions {
                     return occurrence > matches.size() ? null : matches.get(occurrence - 1);
                 });
         registry.define("regexp_instr(text, text) -> int4").withJava(call -> {
-            Matcher matcher = createMatcher(call, "");
-            return matcher.find() ? call.getText(0).codePointCount(0, matcher.start()) + 1 : 0;
+            RegexMatcher matcher = createMatcher(call, "");
+            return matcher.findNext() ? call.getText(0).codePointCount(0, matcher.getStart()) + 1 : 0;
         });
         registry.define("regexp_replace(text, text, text, text?) -> text").withJava(RegexFunctions::replaceMatches);
         registry.define("regexp_split_to_array(text, text, text?) -> text[]").withJava(RegexFunctions::splitText);
         setColumns.define("regexp_split_to_table(text, text, text?) -> text[]").withJava(RegexFunctions::splitText);
         setColumns.define("regexp_matches(text, text, text?) -> text[][]").withJava(call -> {
             String flags = call.getText(2, "");
-            Matcher matcher = createMatcher(call, flags);
+            RegexMatcher matcher = createMatcher(call, flags);
             List<List<@Nullable String>> matches = new ArrayList<>();
-            while ((matches.isEmpty() || flags.contains("g")) && matcher.find()) {
+            while ((matches.isEmpty() || flags.contains("g")) && matcher.findNext()) {
                 matches.add(listGroups(matcher));
             }
             return matches;
@@ -59,7 +58,7 @@ final class RegexFunctions {
     private static void defineOperator(Registry registry, String symbol, String flags, boolean expectsMatch) {
         registry.define(symbol + "(T, text) -> bool for T in text, bpchar")
                 .withSqlRule(site -> findMatchTemplate(site, flags, expectsMatch))
-                .withJava(call -> createMatcher(call, flags).find() == expectsMatch);
+                .withJava(call -> createMatcher(call, flags).hasMatch() == expectsMatch);
     }
 
     private static @Nullable String findMatchTemplate(CallSite site, String flags, boolean expectsMatch) {
@@ -68,9 +67,12 @@ final class RegexFunctions {
             return null;
         }
         try {
+            RegularExpressions.Compiled compiled = RegularExpressions.compilePattern(pattern, flags);
+            if (compiled.hasWordBoundary()) {
+                return null;
+            }
             // Hexadecimal keeps the user's text apart from the template's own syntax.
-            byte[] translated =
-                    RegularExpressions.compilePattern(pattern, flags).pattern().getBytes(StandardCharsets.UTF_8);
+            byte[] translated = compiled.ordered().whole().pattern().getBytes(StandardCharsets.UTF_8);
             return (expectsMatch ? "" : "NOT ") + "regexp_matches({0}, decode(unhex('"
                     + HexFormat.of().formatHex(translated) + "')))";
         } catch (WharfException reportedByJavaForm) {
@@ -78,8 +80,8 @@ final class RegexFunctions {
         }
     }
 
-    private static Matcher createMatcher(Arguments call, String flags) {
-        return RegularExpressions.compilePattern(call.getText(1), flags).matcher(call.formatValue(0));
+    private static RegexMatcher createMatcher(Arguments call, String flags) {
+        return new RegexMatcher(RegularExpressions.compilePattern(call.getText(1), flags), call.formatValue(0));
     }
 
     private static String rejectGlobalFlag(Arguments call, int flagsIndex) {
@@ -98,22 +100,22 @@ final class RegexFunctions {
     }
 
     /** Returns the captured groups, or the whole match if the pattern has none. */
-    private static List<@Nullable String> listGroups(Matcher matcher) {
-        return IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
-                .mapToObj(matcher::group)
+    private static List<@Nullable String> listGroups(RegexMatcher matcher) {
+        return IntStream.rangeClosed(Math.min(1, matcher.getGroupCount()), matcher.getGroupCount())
+                .mapToObj(matcher::getGroup)
                 .toList();
     }
 
     /** Returns the matches from the 1-based position in argument 2. */
     private static List<String> findMatches(Arguments call, int flagsIndex) {
-        Matcher matcher = createMatcher(call, rejectGlobalFlag(call, flagsIndex));
+        RegexMatcher matcher = createMatcher(call, rejectGlobalFlag(call, flagsIndex));
         int start = checkPositive(call.getInt(2, 1), "start") - 1;
         String text = call.getText(0);
         List<String> matches = new ArrayList<>();
-        boolean found =
-                start <= StringFunctions.countCodePoints(text) && matcher.find(text.offsetByCodePoints(0, start));
-        for (; found; found = matcher.find()) {
-            matches.add(matcher.group());
+        matcher.setSearchOffset(
+                start <= StringFunctions.countCodePoints(text) ? text.offsetByCodePoints(0, start) : Integer.MAX_VALUE);
+        while (matcher.findNext()) {
+            matches.add(text.substring(matcher.getStart(), matcher.getEnd()));
         }
         return matches;
     }
@@ -121,18 +123,18 @@ final class RegexFunctions {
     private static String replaceMatches(Arguments call) {
         String text = call.getText(0);
         String flags = call.getText(3, "");
-        Matcher matcher = createMatcher(call, flags);
+        RegexMatcher matcher = createMatcher(call, flags);
         StringBuilder result = new StringBuilder();
         int copiedEnd = 0;
-        for (boolean found = matcher.find(); found; found = flags.contains("g") && matcher.find()) {
-            appendReplacement(result.append(text, copiedEnd, matcher.start()), call.getText(2), matcher);
+        for (boolean found = matcher.findNext(); found; found = flags.contains("g") && matcher.findNext()) {
+            appendReplacement(result.append(text, copiedEnd, matcher.getStart()), call.getText(2), matcher);
             Results.checkGeneratedLength(result.length());
-            copiedEnd = matcher.end();
+            copiedEnd = matcher.getEnd();
         }
         return result.append(text, copiedEnd, text.length()).toString();
     }
 
-    private static void appendReplacement(StringBuilder result, String replacement, Matcher matcher) {
+    private static void appendReplacement(StringBuilder result, String replacement, RegexMatcher matcher) {
         int index = 0;
         while (index < replacement.length()) {
             char symbol = replacement.charAt(index++);
@@ -141,7 +143,9 @@ final class RegexFunctions {
                     : -1;
             if (group >= 0) {
                 result.append(
-                        group <= matcher.groupCount() ? Objects.requireNonNullElse(matcher.group(group), "") : "");
+                        group <= matcher.getGroupCount()
+                                ? Objects.requireNonNullElse(matcher.getGroup(group), "")
+                                : "");
             } else {
                 result.append(symbol);
             }
@@ -152,13 +156,13 @@ final class RegexFunctions {
     /** An empty match at either end of the text, or right after another match, does not split. */
     private static List<String> splitText(Arguments call) {
         String text = call.getText(0);
-        Matcher matcher = createMatcher(call, rejectGlobalFlag(call, 2));
+        RegexMatcher matcher = createMatcher(call, rejectGlobalFlag(call, 2));
         List<String> fields = new ArrayList<>();
         int fieldStart = 0;
-        while (matcher.find()) {
-            if (matcher.end() > fieldStart && matcher.start() < text.length()) {
-                fields.add(text.substring(fieldStart, matcher.start()));
-                fieldStart = matcher.end();
+        while (matcher.findNext()) {
+            if (matcher.getEnd() > fieldStart && matcher.getStart() < text.length()) {
+                fields.add(text.substring(fieldStart, matcher.getStart()));
+                fieldStart = matcher.getEnd();
             }
         }
         fields.add(text.substring(fieldStart));

@@ -6,7 +6,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates PostgreSQL's regular expressions to RE2's syntax, which both DuckDB and RE2/J read. RE2 matches in linear
@@ -15,45 +15,73 @@ import java.util.Map;
 final class RegularExpressions {
     private record Key(String pattern, String flags) {}
 
-    /** RE2's classes are limited to ASCII; PostgreSQL's are not. */
-    private static final Map<String, String> UNICODE_CLASSES = Map.of(
-            "[:alpha:]",
-            "\\pL",
-            "[:alnum:]",
-            "\\pL0-9",
-            "[:upper:]",
-            "\\p{Lu}",
-            "[:lower:]",
-            "\\p{Ll}",
-            "[:word:]",
-            "\\pL0-9_");
+    /**
+     * @param withNextCharacter present if the shortest match is required: the pattern followed by any character, which
+     *     gives {@code $} and word boundaries their context in a prefix of the text
+     */
+    record Forms(Pattern whole, @Nullable Pattern withNextCharacter) {}
 
-    private static final java.util.regex.Pattern LAZY_QUANTIFIER =
-            java.util.regex.Pattern.compile("(?<!\\\\)[*+?}]\\?");
-    private static final java.util.regex.Pattern LOOKAROUND = java.util.regex.Pattern.compile("\\(\\?<?[=!]");
-    private static final Cache<Key, Pattern> PATTERNS =
+    /**
+     * @param reversed present if it differs from {@code ordered}; see {@link RegexStructure}
+     * @param allowsMasking whether the pattern treats an underscore like a non-ASCII letter
+     */
+    record Compiled(Forms ordered, @Nullable Forms reversed, boolean hasWordBoundary, boolean allowsMasking) {}
+
+    private static final java.util.regex.Pattern EMBEDDED_FLAGS = java.util.regex.Pattern.compile("\\(\\?([a-z]+)\\)");
+    private static final java.util.regex.Pattern MASK_SENSITIVE =
+            java.util.regex.Pattern.compile("[_\\P{ASCII}]|\\[:|\\\\x|[ -^]-[`-~]");
+    private static final java.util.regex.Pattern UNFOLDABLE = java.util.regex.Pattern.compile(
+            "[" + RegexClasses.UNFOLDABLE_RANGE + "]|\\[[^]]{0,200}[\\x00-\\x{1C7F}]-[^\\x00-\\x{1C88}]");
+    private static final int MAX_PATTERN_LENGTH = 100_000;
+
+    private static final Cache<Key, Compiled> PATTERNS =
             CacheBuilder.newBuilder().maximumSize(256).build();
 
     private RegularExpressions() {}
 
-    static Pattern compilePattern(String pattern, String flags) {
+    static Compiled compilePattern(String pattern, String flags) {
         Key key = new Key(pattern, flags);
-        Pattern compiled = PATTERNS.getIfPresent(key);
+        Compiled compiled = PATTERNS.getIfPresent(key);
         if (compiled == null) {
-            try {
-                // PostgreSQL prefers the longest match, not the first alternative, unless a quantifier is lazy.
-                compiled = Pattern.compile(
-                        translateFlags(flags) + translatePattern(pattern),
-                        LAZY_QUANTIFIER.matcher(pattern).find() ? 0 : Pattern.LONGEST_MATCH);
-            } catch (PatternSyntaxException exception) {
-                throw new WharfException(
-                        SqlState.INVALID_REGULAR_EXPRESSION,
-                        "invalid regular expression: " + exception.getDescription(),
-                        exception);
-            }
+            java.util.regex.Matcher embedded = EMBEDDED_FLAGS.matcher(pattern);
+            compiled = embedded.lookingAt()
+                    ? compileBody(pattern.substring(embedded.end()), flags + embedded.group(1))
+                    : compileBody(pattern, flags);
             PATTERNS.put(key, compiled);
         }
         return compiled;
+    }
+
+    private static Compiled compileBody(String pattern, String flags) {
+        if (pattern.length() > MAX_PATTERN_LENGTH) {
+            throw new WharfException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "regular expression is longer than " + MAX_PATTERN_LENGTH + " characters");
+        }
+        RegexStructure structure = RegexStructure.analyzePattern(pattern);
+        String prefix = translateFlags(flags);
+        boolean isShortest = structure.preference() == RegexStructure.Preference.SHORTEST;
+        boolean orderMatters = structure.hasCaptures() && !structure.reversed().equals(structure.ordered());
+        return new Compiled(
+                compileForms(prefix, structure.ordered(), isShortest),
+                orderMatters ? compileForms(prefix, structure.reversed(), isShortest) : null,
+                pattern.contains("\\y") || pattern.contains("\\Y"),
+                !MASK_SENSITIVE.matcher(pattern).find());
+    }
+
+    private static Forms compileForms(String flagPrefix, String pattern, boolean isShortest) {
+        String translated = flagPrefix + "(?:"
+                + translatePattern(pattern, flagPrefix.contains("m"), flagPrefix.contains("i")) + ")";
+        try {
+            return isShortest
+                    ? new Forms(Pattern.compile(translated), Pattern.compile(translated + "(?s:.)"))
+                    : new Forms(Pattern.compile(translated, Pattern.LONGEST_MATCH), null);
+        } catch (PatternSyntaxException exception) {
+            throw new WharfException(
+                    SqlState.INVALID_REGULAR_EXPRESSION,
+                    "invalid regular expression: " + exception.getDescription(),
+                    exception);
+        }
     }
 
     private static String translateFlags(String flags) {
@@ -73,7 +101,11 @@ final class RegularExpressions {
         return "(?" + (ignoresCase ? "i" : "") + (isLineBased ? "m)" : "s)");
     }
 
-    private static String translatePattern(String pattern) {
+    private static String translatePattern(String pattern, boolean isLineBased, boolean ignoresCase) {
+        if (ignoresCase && UNFOLDABLE.matcher(pattern).find()) {
+            throw WharfException.createUnsupported(
+                    "ignoring case in a regular expression that covers U+1C80 to U+1C88");
+        }
         StringBuilder result = new StringBuilder();
         int bracketStart = -1;
         int index = 0;
@@ -81,35 +113,34 @@ final class RegularExpressions {
             char symbol = pattern.charAt(index);
             int end = index + 1;
             if (symbol == '\\' && end < pattern.length()) {
-                result.append(translateEscape(pattern.charAt(end++), bracketStart >= 0));
-            } else if (bracketStart >= 0 && pattern.startsWith("[:", index) && pattern.indexOf(":]", index) > 0) {
-                end = pattern.indexOf(":]", index) + 2;
-                result.append(
-                        UNICODE_CLASSES.getOrDefault(pattern.substring(index, end), pattern.substring(index, end)));
+                result.append(translateEscape(pattern.charAt(end++), bracketStart >= 0, ignoresCase));
+            } else if (bracketStart >= 0 && pattern.startsWith("[:", index) && pattern.indexOf(":]", index + 2) > 0) {
+                end = pattern.indexOf(":]", index + 2) + 2;
+                result.append(RegexClasses.formatClass(pattern.substring(index + 2, end - 2), false, ignoresCase));
+            } else if (bracketStart < 0 && symbol == '[') {
+                boolean negated = pattern.startsWith("^", end);
+                end += negated ? 1 : 0;
+                bracketStart = end;
+                result.append(!negated ? "[" : isLineBased ? "[^\\n-\\n" : "[^");
             } else {
-                if (bracketStart < 0
-                        && symbol == '('
-                        && LOOKAROUND
-                                .matcher(pattern)
-                                .region(index, pattern.length())
-                                .lookingAt()) {
-                    throw WharfException.createUnsupported("lookahead or lookbehind in a regular expression");
-                } else if (bracketStart < 0 && symbol == '[') {
-                    bracketStart = pattern.startsWith("^", end) ? end + 1 : end;
-                } else if (symbol == ']' && index > bracketStart) {
-                    bracketStart = -1;
-                }
-                result.append(symbol);
+                boolean isLiteralBracket = symbol == ']' && index == bracketStart;
+                bracketStart = symbol == ']' && !isLiteralBracket ? -1 : bracketStart;
+                result.append(isLiteralBracket ? "\\]" : symbol);
             }
             index = end;
         }
         return result.toString();
     }
 
-    private static String translateEscape(char letter, boolean isInBrackets) {
+    private static String translateEscape(char letter, boolean isInBrackets, boolean ignoresCase) {
         return switch (letter) {
-            case 'w' -> isInBrackets ? "\\pL0-9_" : "[\\pL0-9_]";
-            case 'W' -> isInBrackets ? "\\W" : "[^\\pL0-9_]";
+            case 'w', 'W', 's', 'S' -> {
+                String ranges = RegexClasses.formatClass(
+                        Character.toLowerCase(letter) == 'w' ? "word" : "space",
+                        Character.isUpperCase(letter),
+                        ignoresCase);
+                yield isInBrackets ? ranges : "[" + ranges + "]";
+            }
             case 'y' -> "\\b";
             case 'Y' -> "\\B";
             case 'Z' -> "\\z";

@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.format.TextFormat;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.parser.Parser;
 import java.util.List;
@@ -24,6 +25,9 @@ final class TypeNameFunctions {
                 .withJava(call ->
                         call.findValue(0) instanceof Long oid ? formatType(oid, (Long) call.findValue(1)) : null);
         registry.define("to_regtype(text) -> oid").withJava(call -> findTypeOid(call.getText(0)));
+        registry.define("pg_input_is_valid(text, text) -> bool")
+                .withSession()
+                .withJava(TypeNameFunctions::isValidInput);
         registry.define("wharf_normalize_name(text) -> text").withJava(call -> normalizeName(call.getText(0)));
         registry.define("wharf_reject_name(text, text) -> oid")
                 .withVolatility(Volatility.VOLATILE)
@@ -38,6 +42,19 @@ final class TypeNameFunctions {
                 });
         registry.define("pg_size_pretty(T) -> text for T in int8, numeric")
                 .withJava(call -> formatSize(((Number) call.getValue(0)).longValue()));
+    }
+
+    private static boolean isValidInput(Arguments call) {
+        SqlType type = Parser.parseType(call.getText(1));
+        try {
+            Objects.requireNonNull(TextFormat.parseValue(call.getText(0), type, call.getTimeZone()));
+            return true;
+        } catch (WharfException error) {
+            if (error.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED) {
+                throw error;
+            }
+            return false;
+        }
     }
 
     private static String formatType(long oid, @Nullable Long modifiers) {

@@ -14,7 +14,10 @@ final class WindowFunctions {
         for (String name : List.of("percent_rank", "cume_dist")) {
             AggregateFunctions.defineNative(registry.define(name + "() -> float8"), name + "()", SqlType.DOUBLE);
         }
-        AggregateFunctions.defineNative(registry.define("ntile(int4) -> int4"), "ntile({0})", SqlType.INTEGER);
+        AggregateFunctions.defineNative(
+                registry.define("ntile(int4) -> int4"),
+                "ntile(CASE WHEN {0} < 1 THEN error('22014:argument of ntile must be greater than zero') ELSE {0} END)",
+                SqlType.INTEGER);
         for (String name : List.of("lag", "lead")) {
             AggregateFunctions.defineSameType(
                     registry.define(name + "(anyelement, int4?, anyelement?) -> anyelement"), name + "({*})");

@@ -1,0 +1,17 @@
+-- Which match and which captures a regular expression chooses, and what its classes contain.
+CREATE TABLE samples (t text);
+INSERT INTO samples VALUES ('abc123'), ('aXbXc'), ('Mrs. Smith, Mr Jones'), ('<b>x</b> <i>y</i>'), ('k = v1 ; k = v2 ;'), ('a=1&key=x y&z=2'), (''), (',a,,b'), (E'one\ntwo\n'), (E'Öst\u00a0été_№5 — “x” €3\u000b'), ('हिन्दी Ⅷ'), ('a😀b😀1😀22'), ('xabcy'), ('aaa');
+SELECT t, regexp_match(t, '(.*?)(\d+)'), regexp_match(t, '^(.*?)(\d+)$'), regexp_match(t, '\s*(.*?)\s*;'), regexp_match(t, 'key=(.*?)(&|$)'), regexp_match(t, '(a+?)(a*)') FROM samples;
+SELECT t, regexp_replace(t, '<.*?>', '', 'g'), regexp_replace(t, '.*?X|c', '-', 'g'), regexp_replace(t, 'a.*?b.*', '[\&]'), regexp_replace(t, '.*?', '-', 'g'), regexp_replace(t, 'x*', '-', 'g'), regexp_replace(t, '.+?😀*\d*', '<\&>', 'g') FROM samples;
+SELECT t, regexp_match(t, '^(Mr|Mrs)\.?\s*(.*)'), regexp_match(t, '(a|ab)(c|bc)'), regexp_match(t, '(^|,)(.*)'), regexp_match(t, '(\d+|[a-z]+)=(.)'), regexp_match(t, '(a)|(ab)'), regexp_match(t, '(?:a{1}b*?)(.*)') FROM samples;
+SELECT t, regexp_split_to_array(t, ',*?b'), regexp_split_to_array(t, ''), regexp_count(t, '.+?\d?', 2), regexp_substr(t, '[a-z]+?[a-c]*', 1, 2) FROM samples;
+SELECT t, regexp_replace(t, '\s+', '~', 'g'), regexp_replace(t, '[\W_]+', '~', 'g'), regexp_replace(t, '\w', '~', 'g'), regexp_replace(t, '[^\S\n]', '~', 'g'), regexp_replace(t, '[[:punct:]]', '~', 'g'), regexp_replace(t, '[^[:print:]]', '~', 'g'), regexp_replace(t, '[[:upper:][:blank:]]', '~', 'g'), regexp_replace(t, '[^[:alnum:]]', '~', 'gi') FROM samples;
+SELECT t, t ~ '^\w+\s\w+$', t ~ 'st\s', t ~* '^\S+$', t ~ '\yst', t ~ '\ySmith\y', regexp_replace(t, '\y\w', '[\&]', 'g') FROM samples;
+SELECT t, regexp_match(t, '[^x]+', 'n'), regexp_match(t, '(?n)^t.*'), regexp_match(t, '(?i)MRS.'), regexp_match(t, '[^]a]+', 'n'), regexp_match(t, '[]a]+'), regexp_match(t, '[^-e]+', 'n') FROM samples;
+SELECT regexp_match('1.5 kg', '(\d+|\d+\.\d+)(.*)'); -- refused
+SELECT 'é' ~ '\yé'; -- refused
+SELECT 'a' ~ '(a';
+SELECT 'a' ~ 'a)';
+SELECT 'a' ~ 'a(?i)';
+SELECT 'a' ~ '[a';
+SELECT 'a' ~* '[a-😀]'; -- refused

@@ -1,0 +1,120 @@
+package io.wharf.sql.function;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import io.wharf.common.WharfException;
+import java.nio.CharBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the successive matches in one text that PostgreSQL would choose. See {@link RegexStructure}. */
+final class RegexMatcher {
+    /** {@code groups} has the captures, and may extend one character past {@code end}. */
+    private record Match(Matcher groups, int end) {}
+
+    private final RegularExpressions.Compiled pattern;
+    private final String text;
+    private final String searchedText;
+    private int searchOffset;
+    private @Nullable Match match;
+    private @Nullable Match reversedMatch;
+
+    RegexMatcher(RegularExpressions.Compiled pattern, String text) {
+        this.pattern = pattern;
+        this.text = text;
+        this.searchedText = pattern.hasWordBoundary() ? maskLetters(text, pattern.allowsMasking()) : text;
+    }
+
+    /** RE2's word boundaries know only ASCII letters, so an underscore stands in for each other letter. */
+    private static String maskLetters(String text, boolean allowsMasking) {
+        StringBuilder masked = new StringBuilder(text.length());
+        text.codePoints().forEach(codePoint -> {
+            boolean needsMask = codePoint > Byte.MAX_VALUE && Character.isAlphabetic(codePoint);
+            if (needsMask && !(allowsMasking && Character.isBmpCodePoint(codePoint))) {
+                throw WharfException.createUnsupported(
+                        "a word boundary in this regular expression, on text with non-ASCII letters,");
+            }
+            masked.appendCodePoint(needsMask ? '_' : codePoint);
+        });
+        return masked.toString();
+    }
+
+    boolean hasMatch() {
+        return pattern.ordered().whole().matcher(searchedText).find();
+    }
+
+    void setSearchOffset(int offset) {
+        searchOffset = offset;
+    }
+
+    boolean findNext() {
+        match = searchOffset > text.length() ? null : findMatch(pattern.ordered(), searchOffset);
+        reversedMatch = null;
+        if (match != null) {
+            int end = match.end;
+            searchOffset = end > getStart() ? end : end == text.length() ? end + 1 : text.offsetByCodePoints(end, 1);
+        }
+        return match != null;
+    }
+
+    int getStart() {
+        return Objects.requireNonNull(match).groups.start();
+    }
+
+    int getEnd() {
+        return Objects.requireNonNull(match).end;
+    }
+
+    int getGroupCount() {
+        return pattern.ordered().whole().groupCount();
+    }
+
+    /** Returns the text of capture {@code number}, or of the whole match for 0. */
+    @Nullable
+    String getGroup(int number) {
+        if (number == 0) {
+            return text.substring(getStart(), getEnd());
+        }
+        String group = extractGroup(Objects.requireNonNull(match), number);
+        if (pattern.reversed() != null) {
+            reversedMatch = reversedMatch == null ? findMatch(pattern.reversed(), getStart()) : reversedMatch;
+            if (!Objects.equals(group, extractGroup(Objects.requireNonNull(reversedMatch), number))) {
+                throw WharfException.createUnsupported(
+                                "a capture that depends on which of several matching alternatives is chosen")
+                        .withHint("Make the alternatives of the regular expression mutually exclusive.");
+            }
+        }
+        return group;
+    }
+
+    private @Nullable String extractGroup(Match source, int number) {
+        int start = source.groups.start(number);
+        return start < 0 ? null : text.substring(start, source.groups.end(number));
+    }
+
+    private @Nullable Match findMatch(RegularExpressions.Forms forms, int offset) {
+        Matcher matcher = forms.whole().matcher(searchedText);
+        if (!matcher.find(offset)) {
+            return null;
+        }
+        Match found = new Match(matcher, matcher.end());
+        return forms.withNextCharacter() == null ? found : shortenMatch(forms.withNextCharacter(), found);
+    }
+
+    /** Searches for the earliest end by bisection. The first probe usually shows that {@code match} has it already. */
+    private Match shortenMatch(Pattern withNextCharacter, Match match) {
+        int start = match.groups.start();
+        Match shortest = match;
+        int lowerBound = start;
+        for (int limit = match.end; lowerBound < shortest.end; limit = (lowerBound + shortest.end + 1) >>> 1) {
+            int prefixLength = Character.isHighSurrogate(text.charAt(limit - 1)) ? limit + 1 : limit;
+            Matcher probe = withNextCharacter.matcher(CharBuffer.wrap(searchedText, 0, prefixLength));
+            if (probe.find(start) && probe.start() == start) {
+                shortest = new Match(probe, text.offsetByCodePoints(probe.end(), -1));
+            } else {
+                lowerBound = limit;
+            }
+        }
+        return shortest;
+    }
+}
