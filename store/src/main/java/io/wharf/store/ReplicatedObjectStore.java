@@ -7,53 +7,66 @@ import io.wharf.store.proto.NodeStatus;
 import io.wharf.store.protocol.Messages;
 import io.wharf.store.protocol.PaxosObjectStore;
 import io.wharf.store.protocol.RpcEnvironment;
-import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.ShardRouter;
+import io.wharf.store.protocol.StoreMembership;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The client of a cluster of storage nodes. One instance serves a whole process. */
 public final class ReplicatedObjectStore extends PaxosObjectStore implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
 
     private final RpcEnvironment environment;
-    private final int nodeCount;
+    private final ShardRouter router;
 
     /**
      * Creates a client, which connects on demand.
      *
-     * @param nodeAddresses all storage nodes, in the order of their indexes
+     * @param nodeAddresses storage nodes by index, from which the client learns the others
      * @param transport the source of credentials; the client has threads of its own
      * @param group the compute group whose share of bulk bandwidth this client uses
      */
-    public ReplicatedObjectStore(List<InetSocketAddress> nodeAddresses, RpcTransport transport, String group) {
+    public ReplicatedObjectStore(Map<Integer, InetSocketAddress> nodeAddresses, RpcTransport transport, String group) {
         this(nodeAddresses, transport, group, DEFAULT_TIMEOUT);
     }
 
     /** Creates a client whose operations fail after {@code timeout} without progress. */
     public ReplicatedObjectStore(
-            List<InetSocketAddress> nodeAddresses, RpcTransport transport, String group, Duration timeout) {
-        this(new ShardLayout(nodeAddresses.size()), new RpcEnvironment(nodeAddresses, transport), group, timeout);
+            Map<Integer, InetSocketAddress> nodeAddresses, RpcTransport transport, String group, Duration timeout) {
+        this(new RpcEnvironment(nodeAddresses, transport), nodeAddresses.keySet(), group, timeout);
     }
 
-    private ReplicatedObjectStore(ShardLayout layout, RpcEnvironment environment, String group, Duration timeout) {
-        super(environment, layout, group, timeout);
+    private ReplicatedObjectStore(RpcEnvironment environment, Set<Integer> seedNodes, String group, Duration timeout) {
+        this(environment, new ShardRouter(environment, seedNodes, timeout), group);
+    }
+
+    private ReplicatedObjectStore(RpcEnvironment environment, ShardRouter router, String group) {
+        super(router, group);
         this.environment = environment;
-        this.nodeCount = layout.nodeCount();
+        this.router = router;
     }
 
-    public int getNodeCount() {
-        return nodeCount;
+    /** Returns the indexes of the nodes that this client knows to be in use, without waiting for any. */
+    public List<Integer> listNodes() {
+        router.refreshMap();
+        return router.listNodes();
+    }
+
+    public StoreMembership getMembership() {
+        return new StoreMembership(router);
     }
 
     /** Returns the node's status, or empty if it does not answer within {@code timeout}. */
     public Optional<StorageNodeStatus> fetchNodeStatus(int nodeIndex, Duration timeout) {
         try {
-            ByteString reply = environment
-                    .getClient(nodeIndex)
-                    .callMethodAndWait(RpcEnvironment.STATUS_METHOD_ID, ByteString.EMPTY, timeout);
-            return Optional.of(StorageNodeStatus.convertMessage(Messages.parseMessage(NodeStatus.parser(), reply)));
+            return environment
+                    .findClient(nodeIndex)
+                    .map(client -> client.callMethodAndWait(RpcEnvironment.STATUS_METHOD_ID, ByteString.EMPTY, timeout))
+                    .map(reply -> StorageNodeStatus.convertMessage(Messages.parseMessage(NodeStatus.parser(), reply)));
         } catch (RpcException e) {
             return Optional.empty();
         }

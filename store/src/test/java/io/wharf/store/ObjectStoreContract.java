@@ -27,8 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The behaviour that every {@link ObjectStore} must have. Each test uses a key prefix of its own. */
 public abstract class ObjectStoreContract {
-    private final String prefix = UUID.randomUUID() + "/";
-    private final String key = prefix + "key";
+    private String prefix;
+    private String key;
     private ObjectStore store;
 
     protected abstract ObjectStore getStore();
@@ -58,6 +58,8 @@ public abstract class ObjectStoreContract {
     @BeforeEach
     void openStore() {
         store = getStore();
+        prefix = UUID.randomUUID() + "/";
+        key = prefix + "key";
     }
 
     @Test

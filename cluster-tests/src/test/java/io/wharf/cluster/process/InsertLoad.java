@@ -89,6 +89,11 @@ final class InsertLoad implements AutoCloseable {
         }
     }
 
+    /** Returns how many commits were refused or have an unknown outcome. Call it after the clients have stopped. */
+    long countFailedCommits() {
+        return lastId.get() - acknowledgedIds.size();
+    }
+
     @Override
     public void close() {
         stopped = true;

@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.server.config.Configuration;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.local.LocalCluster;
 import io.wharf.server.local.LocalNode;
@@ -86,8 +87,14 @@ final class ClusterCommand {
                 ComputeNode.INITIAL_DATABASE);
     }
 
-    @Command(name = "add-node", description = "Adds a node to a compute group.")
+    @Command(name = "add-node", description = "Adds a node to a compute group, or with GROUP storage to the store.")
     void addNode(@Mixin ClusterOption cluster, @Parameters(paramLabel = "GROUP") String groupName) throws IOException {
+        if (groupName.equals(Configuration.STORAGE_GROUP)) {
+            getOutput()
+                    .println("Node " + cluster.getCluster().addStorageNode().id()
+                            + " is added. Shards move to it in the background; see wharf shards status.");
+            return;
+        }
         printConnectionCommands(
                 getOutput(),
                 cluster.getDirectory(),
@@ -95,7 +102,9 @@ final class ClusterCommand {
                 ComputeNode.INITIAL_DATABASE);
     }
 
-    @Command(name = "remove-node", description = "Removes a compute node after it has handed its databases over.")
+    @Command(
+            name = "remove-node",
+            description = "Removes a node after its databases or shards have moved to the others.")
     void removeNode(@Mixin ClusterOption cluster, @Parameters(paramLabel = "NODE_ID") String nodeId)
             throws IOException {
         cluster.getCluster().removeNode(nodeId);

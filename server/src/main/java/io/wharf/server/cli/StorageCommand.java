@@ -23,7 +23,7 @@ final class StorageCommand implements Callable<Integer> {
     @Option(
             names = "--format",
             description =
-                    "Prepare the directory for a new cluster, and exit. Never use it for a node that replaces a lost one.")
+                    "Prepare the directory for a new cluster, and exit. Never use it for a node that is added or replaces a lost one.")
     private boolean format;
 
     @Option(

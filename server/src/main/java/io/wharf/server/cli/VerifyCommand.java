@@ -3,8 +3,6 @@ package io.wharf.server.cli;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.server.config.Configuration;
-import io.wharf.server.config.ConfigurationFile;
-import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.node.ComputeNode;
 import io.wharf.server.node.Directories;
 import io.wharf.server.node.StoreConnection;
@@ -13,10 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
 /** {@code wharf verify}. */
 @Command(
@@ -25,22 +21,12 @@ import picocli.CommandLine.Option;
 final class VerifyCommand implements Callable<Integer> {
     private static final long CACHE_BYTES = 1L << 30;
 
-    private static final class Target {
-        @Option(names = "--dir", paramLabel = "DIR", description = "The directory of a running local cluster.")
-        private @Nullable Path clusterDirectory;
-
-        @Option(names = "--config", paramLabel = "FILE", description = "The configuration of any cluster.")
-        private @Nullable Path configurationFile;
-    }
-
     @ArgGroup(multiplicity = "1")
-    private Target target = new Target();
+    private ClusterTarget target = new ClusterTarget();
 
     @Override
     public Integer call() throws IOException {
-        Configuration configuration = target.clusterDirectory != null
-                ? new ClusterDirectory(target.clusterDirectory).readConfiguration()
-                : ConfigurationFile.readConfiguration(target.configurationFile);
+        Configuration configuration = target.readConfiguration();
         Path cacheDirectory = Files.createTempDirectory("wharf-verify");
         try (StoreConnection connection = new StoreConnection(configuration);
                 DuckDbInstance duckDb = ComputeNode.openFileCodec(cacheDirectory);

@@ -30,6 +30,7 @@ import picocli.CommandLine.Command;
             LoadCommand.class,
             BenchCommand.class,
             StorageCommand.class,
+            ShardsCommand.class,
             ComputeCommand.class,
             VerifyCommand.class
         },

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The validated content of a configuration file. docs/operations.md describes each key. */
@@ -28,7 +29,7 @@ public record Configuration(
     /** The entry of {@link Local#groups} that describes the storage nodes. */
     public static final String STORAGE_GROUP = "storage";
 
-    /** {@code nodes} holds the {@code host:port} of each storage node, in the same order on all hosts. */
+    /** {@code nodes} holds the {@code host:port} of the storage nodes by index. A removed node's may be empty. */
     public record Storage(
             List<String> nodes, long reservedMb, @Nullable S3 s3) {
         public Storage {
@@ -36,27 +37,42 @@ public record Configuration(
             if (s3 != null && !nodes.isEmpty()) {
                 throw new UsageException("nodes and s3 exclude each other");
             }
+            List<String> addresses =
+                    nodes.stream().filter(node -> !node.isEmpty()).toList();
             if (!nodes.isEmpty()
-                    && (nodes.size() < MIN_STORAGE_NODE_COUNT
-                            || Set.copyOf(nodes).size() != nodes.size())) {
+                    && (addresses.size() < MIN_STORAGE_NODE_COUNT
+                            || Set.copyOf(addresses).size() != addresses.size())) {
                 throw new UsageException("nodes must hold at least " + MIN_STORAGE_NODE_COUNT
                         + " addresses, all different, but was " + nodes);
             }
-            for (String node : nodes) {
+            for (String node : addresses) {
                 if (!HostAndPort.fromString(node).hasPort()) {
                     throw new UsageException("nodes must hold host:port addresses, but has \"" + node + "\"");
                 }
             }
         }
 
-        public List<InetSocketAddress> resolveAddresses() {
+        public Map<Integer, InetSocketAddress> resolveAddresses() {
             if (nodes.isEmpty()) {
                 throw new UsageException("the configuration must set storage.nodes or storage.s3");
             }
-            return nodes.stream()
-                    .map(HostAndPort::fromString)
-                    .map(node -> new InetSocketAddress(node.getHost(), node.getPort()))
-                    .toList();
+            Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
+            for (int index = 0; index < nodes.size(); index++) {
+                if (!nodes.get(index).isEmpty()) {
+                    HostAndPort address = HostAndPort.fromString(nodes.get(index));
+                    addresses.put(index, new InetSocketAddress(address.getHost(), address.getPort()));
+                }
+            }
+            return addresses;
+        }
+
+        /** Returns the {@code host:port} of the node with {@code index}. */
+        public String getAddress(int index) {
+            if (index < 0 || index >= nodes.size() || nodes.get(index).isEmpty()) {
+                throw new UsageException("--index must be the position of an address in storage.nodes, from 0 to "
+                        + (nodes.size() - 1) + ", but was " + index);
+            }
+            return nodes.get(index);
         }
     }
 

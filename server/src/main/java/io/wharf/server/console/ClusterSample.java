@@ -1,5 +1,6 @@
 package io.wharf.server.console;
 
+import com.google.common.collect.Maps;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
@@ -8,14 +9,15 @@ import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
 
 /**
  * The state of the cluster at one time.
@@ -27,7 +29,7 @@ record ClusterSample(
         Instant time,
         Topology topology,
         Map<String, NodeReport> reports,
-        List<Optional<StorageNodeStatus>> storageNodes) {
+        Map<Integer, Optional<StorageNodeStatus>> storageNodes) {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** Asks all nodes at once, so that dead or paused nodes cost one timeout together. */
@@ -42,19 +44,19 @@ record ClusterSample(
                                     payload -> reports.put(node.getNodeId(), NodeReport.parseReport(payload)), threads)
                             .exceptionally(_ -> null))
                     .toList();
-            List<CompletableFuture<Optional<StorageNodeStatus>>> storageCalls =
-                    commits.getEnvironment().store() instanceof ReplicatedObjectStore store
-                            ? IntStream.range(0, store.getNodeCount())
-                                    .mapToObj(index -> CompletableFuture.supplyAsync(
-                                            () -> store.fetchNodeStatus(index, TIMEOUT), threads))
-                                    .toList()
-                            : List.of();
+            Map<Integer, CompletableFuture<Optional<StorageNodeStatus>>> storageCalls = new HashMap<>();
+            if (commits.getEnvironment().store() instanceof ReplicatedObjectStore store) {
+                store.listNodes()
+                        .forEach(index -> storageCalls.put(
+                                index,
+                                CompletableFuture.supplyAsync(() -> store.fetchNodeStatus(index, TIMEOUT), threads)));
+            }
             calls.forEach(CompletableFuture::join);
             return new ClusterSample(
                     Instant.now(),
                     topology,
                     reports,
-                    storageCalls.stream().map(CompletableFuture::join).toList());
+                    new TreeMap<>(Maps.transformValues(storageCalls, CompletableFuture::join)));
         }
     }
 

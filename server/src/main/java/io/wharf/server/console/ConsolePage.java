@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The values of the console's template, which escapes all of them. */
 record ConsolePage(
@@ -63,11 +62,10 @@ record ConsolePage(
                         .map(database -> new DatabaseRow(
                                 database, sample.getNodeState(database.lease().nodeId())))
                         .toList(),
-                IntStream.range(0, sample.storageNodes().size())
-                        .mapToObj(index -> sample.storageNodes()
-                                .get(index)
-                                .map(status -> describeStorageNode(index, status))
-                                .orElseGet(() -> new StorageRow(index, NodeState.UNRESPONSIVE, "", "")))
+                sample.storageNodes().entrySet().stream()
+                        .map(node -> node.getValue()
+                                .map(status -> describeStorageNode(node.getKey(), status))
+                                .orElseGet(() -> new StorageRow(node.getKey(), NodeState.UNRESPONSIVE, "", "")))
                         .toList(),
                 listStatements(sample, viewer));
     }

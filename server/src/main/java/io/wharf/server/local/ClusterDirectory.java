@@ -11,6 +11,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The files of a local cluster. */
@@ -38,10 +40,11 @@ public record ClusterDirectory(Path path) {
     void writeCluster(ClusterLayout layout, Configuration configuration) throws IOException {
         Path secretFile = path.resolve("cluster.secret");
         PrivateFiles.readOrCreateSecret(secretFile);
-        List<String> storageNodes = layout.nodes().stream()
-                .filter(LocalNode::isStorage)
-                .map(node -> node.host() + ":" + node.rpcPort())
-                .toList();
+        List<String> storageNodes = new ArrayList<>();
+        for (LocalNode node : layout.listGroupNodes(Configuration.STORAGE_GROUP)) {
+            storageNodes.addAll(Collections.nCopies(node.parseIndex() - storageNodes.size(), ""));
+            storageNodes.add(node.formatRpcAddress());
+        }
         ConfigurationFile.writeConfiguration(
                 configuration.withStorage(secretFile.getFileName(), storageNodes), getConfigurationFile());
         if (!hasCluster()) {

@@ -49,6 +49,11 @@ public record ClusterLayout(int formatVersion, String user, String password, int
 
     /** Adds nodes until each group has its count. Their ports follow all ports in use, the SQL ports first. */
     ClusterLayout growGroups(Map<String, Integer> nodeCounts) {
+        return growGroups(nodeCounts, 0);
+    }
+
+    /** The ids of the new nodes end with at least {@code minIndex}. */
+    ClusterLayout growGroups(Map<String, Integer> nodeCounts, int minIndex) {
         List<String> newGroupNames = new ArrayList<>();
         nodeCounts.forEach((name, count) -> newGroupNames.addAll(
                 Collections.nCopies(Math.max(0, count - listGroupNodes(name).size()), name)));
@@ -58,10 +63,8 @@ public record ClusterLayout(int formatVersion, String user, String password, int
         ClusterLayout layout = this;
         for (String groupName : newGroupNames) {
             int index = layout.listGroupNodes(groupName).stream()
-                            .mapToInt(LocalNode::parseIndex)
-                            .max()
-                            .orElse(-1)
-                    + 1;
+                    .mapToInt(node -> node.parseIndex() + 1)
+                    .reduce(minIndex, Math::max);
             boolean storage = groupName.equals(Configuration.STORAGE_GROUP);
             lastSqlPort += storage ? 0 : 1;
             lastPort += 2;

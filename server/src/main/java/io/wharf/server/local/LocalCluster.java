@@ -9,6 +9,7 @@ import io.wharf.server.config.PrivateFiles;
 import io.wharf.server.node.Directories;
 import io.wharf.server.node.NodeState;
 import io.wharf.server.node.Polling;
+import io.wharf.server.node.StorageNodes;
 import io.wharf.server.node.StoreConnection;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -92,18 +93,48 @@ public final class LocalCluster {
         }
     }
 
-    /** Stops a compute node, which hands its databases over, and deletes its caches. */
+    /** Starts a storage node and adds it to the store, which then moves shards to it. It completes an interrupted call. */
+    public LocalNode addStorageNode() throws IOException {
+        try (var _ = lockExistingCluster();
+                StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
+            StorageNodes storageNodes = connection.getStorageNodes();
+            int newIndex = storageNodes.readNextIndex();
+            ClusterLayout layout = directory.readLayout();
+            List<LocalNode> existingNodes = layout.listGroupNodes(Configuration.STORAGE_GROUP);
+            if (existingNodes.getLast().parseIndex() < newIndex) {
+                layout = layout.growGroups(Map.of(Configuration.STORAGE_GROUP, existingNodes.size() + 1), newIndex);
+                directory.writeCluster(layout, directory.readConfiguration());
+            }
+            LocalNode node = layout.listGroupNodes(Configuration.STORAGE_GROUP).getLast();
+            new NodeLauncher(directory).startNodes(List.of(node), Set.of(NodeState.UP));
+            storageNodes.addNode(node.parseIndex(), node.formatRpcAddress());
+            return node;
+        }
+    }
+
+    /**
+     * Stops a node and deletes its files. A compute node hands its databases over. A storage node's shards move to
+     * the others first, and are rebuilt there if it is not running.
+     */
     public void removeNode(String nodeId) throws IOException {
+        LocalNode node = directory.readLayout().getNode(nodeId);
+        if (node.isStorage()) {
+            // The move may need a stopped node, so it must not hold the lock that start-node takes.
+            try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
+                connection
+                        .getStorageNodes()
+                        .removeNode(
+                                node.parseIndex(), findProcesses(List.of(node)).isEmpty());
+            }
+        }
         try (var _ = lockExistingCluster()) {
             ClusterLayout layout = directory.readLayout();
-            LocalNode node = layout.getNode(nodeId);
-            if (node.isStorage()
-                    || layout.nodes().stream()
+            if (!node.isStorage()
+                    && layout.nodes().stream()
                                     .filter(other -> !other.isStorage())
                                     .count()
                             == 1) {
-                throw new UsageException(
-                        "node " + nodeId + " cannot be removed: it is a storage node or the last compute node");
+                throw new UsageException("node " + nodeId + " cannot be removed: it is the last compute node");
             }
             stopNodes(List.of(node));
             directory.writeCluster(layout.removeNode(node), directory.readConfiguration());
@@ -158,8 +189,8 @@ public final class LocalCluster {
         int storageNodeCount =
                 layout.listGroupNodes(Configuration.STORAGE_GROUP).size();
         if (exists && nodeCounts.getOrDefault(Configuration.STORAGE_GROUP, 0) > storageNodeCount) {
-            throw new UsageException("local.groups.storage.nodes cannot grow: the cluster was formatted with "
-                    + storageNodeCount + " storage nodes");
+            throw new UsageException("local.groups.storage.nodes exceeds the " + storageNodeCount
+                    + " storage nodes of the cluster; add one with: wharf cluster add-node storage");
         }
         directory.writeCluster(layout.growGroups(nodeCounts), configuration);
     }

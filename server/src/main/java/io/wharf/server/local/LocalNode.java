@@ -27,6 +27,10 @@ public record LocalNode(
         return Integer.parseInt(id.substring(id.lastIndexOf('-') + 1));
     }
 
+    String formatRpcAddress() {
+        return host + ":" + rpcPort;
+    }
+
     List<Integer> listPorts() {
         return sqlPort == null ? List.of(rpcPort, httpPort) : List.of(sqlPort, rpcPort, httpPort);
     }

@@ -10,7 +10,7 @@ import io.wharf.store.node.StorageNodeConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Map;
 
 /** The storage node at {@code index} of the configuration's list. */
 public record StorageProcess(Configuration configuration, int index, Path directory) {
@@ -42,10 +42,8 @@ public record StorageProcess(Configuration configuration, int index, Path direct
     }
 
     private StorageNodeConfig createNodeConfig() {
-        List<InetSocketAddress> addresses = configuration.storage().resolveAddresses();
-        if (index < 0 || index >= addresses.size()) {
-            throw new UsageException("--index must be between 0 and " + (addresses.size() - 1) + ", but was " + index);
-        }
+        Map<Integer, InetSocketAddress> addresses = configuration.storage().resolveAddresses();
+        var _ = configuration.storage().getAddress(index);
         return new StorageNodeConfig(directory.resolve("data"), index, addresses)
                 .withReservedBytes(configuration.storage().reservedMb() << 20);
     }

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,11 +89,18 @@ public final class StoreConnection implements AutoCloseable {
         if (!(store instanceof ReplicatedObjectStore replicatedStore)) {
             return Set.of();
         }
-        return IntStream.range(0, replicatedStore.getNodeCount())
-                .mapToObj(index -> replicatedStore.fetchNodeStatus(index, STATUS_TIMEOUT))
+        return replicatedStore.listNodes().stream()
+                .map(index -> replicatedStore.fetchNodeStatus(index, STATUS_TIMEOUT))
                 .flatMap(Optional::stream)
                 .flatMap(status -> status.excludedNodes().stream())
                 .collect(Collectors.toSet());
+    }
+
+    public StorageNodes getStorageNodes() {
+        if (!(store instanceof ReplicatedObjectStore replicatedStore)) {
+            throw new UsageException("a cluster on S3 has no storage nodes");
+        }
+        return new StorageNodes(replicatedStore.getMembership());
     }
 
     RpcTransport getTransport() {

@@ -11,11 +11,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A storage node's directory: its identity file, its subdirectories and its free space. */
 final class NodeDirectory {
-    private static final int FORMAT_VERSION = 1;
+    private static final String FORMAT_VERSION = "2";
+    private static final Pattern IDENTITY_PATTERN = Pattern.compile(
+            "wharf storage format (?<format>[12]), node (?<index>\\d{1,9})(?<suffix>| of (?<count>\\d{1,9}))");
 
     private final StorageNodeConfig config;
     private final Supplier<Long> usableBytes;
@@ -26,21 +31,50 @@ final class NodeDirectory {
         Files.createDirectories(config.directory());
         FileStore fileStore = Files.getFileStore(config.directory());
         usableBytes = Suppliers.memoizeWithExpiration(() -> readUsableBytes(fileStore), Duration.ofMillis(50));
-        String expected = "wharf storage format " + FORMAT_VERSION + ", node " + config.nodeIndex() + " of "
-                + config.nodeAddresses().size();
-        Path identityFile = config.directory().resolve("IDENTITY");
-        if (!Files.exists(identityFile)) {
-            Path temporaryFile = config.directory().resolve("IDENTITY.tmp");
-            syncPath(Files.writeString(temporaryFile, expected + "\n"));
-            Files.move(temporaryFile, identityFile, StandardCopyOption.ATOMIC_MOVE);
-            syncPath(config.directory());
-            syncPath(config.directory().toAbsolutePath().resolve(".."));
+        if (!Files.exists(getIdentityFile())) {
+            writeIdentity("");
         }
-        String actual = Files.readString(identityFile).strip();
-        if (!actual.equals(expected)) {
-            throw new IllegalStateException(
-                    identityFile + " says \"" + actual + "\", but the configuration requires \"" + expected + "\"");
+        Matcher identity = readIdentity();
+        if (!identity.group("format").equals(FORMAT_VERSION)) {
+            // Format 1 must no longer open the records, which are converted next.
+            writeIdentity(identity.group("suffix"));
         }
+    }
+
+    /** Records that this node is one of those with which a new cluster is formatted. */
+    void markFormatted() throws IOException {
+        writeIdentity(" of " + config.nodeAddresses().size());
+    }
+
+    /** Returns the node count of the new cluster for which the directory was formatted, or empty if it began empty. */
+    Optional<Integer> readFormattedNodeCount() throws IOException {
+        return Optional.ofNullable(readIdentity().group("count")).map(Integer::parseInt);
+    }
+
+    private Matcher readIdentity() throws IOException {
+        String text = Files.readString(getIdentityFile()).strip();
+        Matcher identity = IDENTITY_PATTERN.matcher(text);
+        if (!identity.matches() || Integer.parseInt(identity.group("index")) != config.nodeIndex()) {
+            throw new IllegalStateException(getIdentityFile() + " says \"" + text
+                    + "\", but the configuration requires \"" + formatIdentity("") + "\"");
+        }
+        return identity;
+    }
+
+    private void writeIdentity(String suffix) throws IOException {
+        Path temporaryFile = config.directory().resolve("IDENTITY.tmp");
+        syncPath(Files.writeString(temporaryFile, formatIdentity(suffix) + "\n"));
+        Files.move(temporaryFile, getIdentityFile(), StandardCopyOption.ATOMIC_MOVE);
+        syncPath(config.directory());
+        syncPath(config.directory().toAbsolutePath().resolve(".."));
+    }
+
+    private String formatIdentity(String suffix) {
+        return "wharf storage format " + FORMAT_VERSION + ", node " + config.nodeIndex() + suffix;
+    }
+
+    private Path getIdentityFile() {
+        return config.directory().resolve("IDENTITY");
     }
 
     static void syncPath(Path path) throws IOException {

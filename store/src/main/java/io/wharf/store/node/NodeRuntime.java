@@ -3,13 +3,12 @@ package io.wharf.store.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.NodeStatus;
-import io.wharf.store.proto.Request;
-import io.wharf.store.proto.ResolveBlob;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.replica.NodeReplicas;
-import io.wharf.store.replica.ReplicaTasks;
+import io.wharf.store.replica.NodeRows;
+import io.wharf.store.replica.NodeTasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -25,37 +24,37 @@ final class NodeRuntime implements AutoCloseable {
         void runTask() throws IOException;
     }
 
-    private final StorageNodeConfig config;
     private final NodeDirectory directory;
     private final Environment environment;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final RocksRowStore rows;
     private final NodeReplicas replicas;
     private final RequestRouter router;
-    private final List<ReplicaTasks> replicaTasks = new ArrayList<>();
+    private final NodeTasks tasks;
     private final List<Thread> threads = new ArrayList<>();
 
     NodeRuntime(StorageNodeConfig config, NodeDirectory directory, Environment environment) throws IOException {
-        this.config = config;
+
         this.directory = directory;
         this.environment = environment;
-        ShardLayout layout = config.getLayout();
+
         // The database's lock keeps a second process away from the blob files too.
         rows = new RocksRowStore(directory);
         FileBlobStore blobs;
         try {
             blobs = new FileBlobStore(directory, this::reportSuspectBlob);
-            replicas = new NodeReplicas(layout, config.nodeIndex(), rows, blobs, environment.drawRandomLong());
+            directory
+                    .readFormattedNodeCount()
+                    .ifPresent(nodeCount -> NodeRows.upgradeRows(ShardLayout.createInitial(nodeCount), rows));
+            replicas = new NodeReplicas(config.nodeIndex(), rows, blobs, environment.drawRandomLong());
         } catch (IOException | RuntimeException e) {
             rows.close();
             throw e;
         }
         router = new RequestRouter(replicas, termination::completeExceptionally);
-        for (int shard : layout.getShards(config.nodeIndex())) {
-            replicaTasks.add(
-                    new ReplicaTasks(environment, layout, shard, config.nodeIndex(), replicas, config.taskSettings()));
-            replicaTasks.getLast().getTasks().forEach(this::startThread);
-        }
+        tasks = new NodeTasks(
+                environment, config.nodeAddresses().keySet(), replicas, config.taskSettings(), this::startThread);
+        tasks.startTasks();
         Scrubber scrubber = new Scrubber(config, replicas, blobs, environment, this::reportSuspectBlob);
         startThread("scrub", () -> repeatTask(config.scrubInterval(), scrubber::scrubNode));
         startThread("reclaim", () -> repeatTask(RECLAIM_INTERVAL, blobs::reclaimSpace));
@@ -72,11 +71,10 @@ final class NodeRuntime implements AutoCloseable {
 
     NodeStatus getStatus() {
         NodeStatus.Builder status = NodeStatus.newBuilder()
-                .setUp(!termination.isDone() && replicaTasks.stream().allMatch(ReplicaTasks::isUp))
+                .setUp(!termination.isDone() && tasks.isUp())
                 .setUsableBytes(directory.getUsableBytes())
                 .putAllCounters(router.getCounters());
-        for (int shard : config.getLayout().getShards(config.nodeIndex())) {
-            ShardState state = replicas.getStatus(shard).getState();
+        for (ShardState state : replicas.listStates()) {
             status.setEpoch(Math.max(status.getEpoch(), state.getEpoch()));
             if (state.getComplete() && !status.getExcludedNodesList().contains(state.getExcludedNode())) {
                 status.addExcludedNodes(state.getExcludedNode());
@@ -87,11 +85,7 @@ final class NodeRuntime implements AutoCloseable {
 
     /** Makes the blob pending, unless it is both referenced and intact. */
     private void reportSuspectBlob(BlobBlocks blob) {
-        Request request = Request.newBuilder()
-                .setShard(config.getLayout().getShard(blob.getKey()))
-                .setResolveBlob(ResolveBlob.newBuilder().setKey(blob.getKey()).setBlobId(blob.getBlobId()))
-                .build();
-        var _ = router.routeRequest(request.toByteString());
+        var _ = router.routeRequest(replicas.createBlobCheck(blob).toByteString());
     }
 
     private void repeatTask(Duration interval, DiskTask task) {
@@ -105,7 +99,11 @@ final class NodeRuntime implements AutoCloseable {
         }
     }
 
-    private void startThread(String name, Runnable task) {
+    private synchronized void startThread(String name, Runnable task) {
+        if (termination.isDone()) {
+            return;
+        }
+        threads.removeIf(thread -> !thread.isAlive());
         threads.add(Thread.ofPlatform()
                 .daemon()
                 .name("store-" + name)
@@ -116,8 +114,12 @@ final class NodeRuntime implements AutoCloseable {
     @Override
     public void close() {
         termination.complete(null);
-        threads.forEach(Thread::interrupt);
-        threads.forEach(Uninterruptibles::joinUninterruptibly);
+        List<Thread> startedThreads;
+        synchronized (this) {
+            startedThreads = List.copyOf(threads);
+        }
+        startedThreads.forEach(Thread::interrupt);
+        startedThreads.forEach(Uninterruptibles::joinUninterruptibly);
         router.close();
         rows.close();
     }

@@ -7,6 +7,7 @@ import io.wharf.store.protocol.BlobFormat;
 import io.wharf.store.protocol.Messages;
 import io.wharf.store.replica.CorruptRecordException;
 import io.wharf.store.replica.NodeReplicas;
+import io.wharf.store.replica.RequestRules;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -52,7 +53,7 @@ final class RequestRouter implements AutoCloseable {
         CompletableFuture<ByteString> response = new CompletableFuture<>();
         Consumer<Reply> replyConsumer = reply -> response.complete(reply.toByteString());
         boolean isQueued;
-        if (NodeReplicas.isWrite(request)) {
+        if (RequestRules.isWrite(request)) {
             isQueued = writeLoop.submitRequest(request, payload.size(), replyConsumer);
         } else {
             FairScheduler scheduler =

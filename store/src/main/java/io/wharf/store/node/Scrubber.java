@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.ListKeys;
-import io.wharf.store.proto.RecordList;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.protocol.BlobFormat;
@@ -47,14 +46,15 @@ final class Scrubber {
 
     /** Runs one pass. Throws {@link io.wharf.store.replica.CorruptRecordException} if a record is corrupt. */
     void scrubNode() throws IOException {
-        for (int shard : config.getLayout().getShards(config.nodeIndex())) {
+        if (!replicas.hasMap()) {
+            return;
+        }
+        for (Request request : replicas.createReplicaRequests()) {
             ListKeys.Builder listing = ListKeys.newBuilder().setMaxLiveCount(Integer.MAX_VALUE);
             Reply page;
             do {
-                page = replicas.processQuery(Request.newBuilder()
-                        .setShard(shard)
-                        .setListKeys(listing)
-                        .build());
+                page = replicas.processQuery(
+                        request.toBuilder().setListKeys(listing).build());
                 for (KeyRecord record : page.getRecordsList()) {
                     verifyObject(record.getKey());
                     listing.setStartAfterKey(record.getKey());
@@ -86,12 +86,7 @@ final class Scrubber {
     }
 
     private KeyRecord readRecord(ByteString key) {
-        Request request = Request.newBuilder()
-                .setShard(config.getLayout().getShard(key))
-                .setFetchRecords(RecordList.newBuilder()
-                        .addRecords(KeyRecord.newBuilder().setKey(key)))
-                .build();
-        KeyRecord record = replicas.processQuery(request).getRecords(0);
+        KeyRecord record = replicas.readRecord(key);
         limitRate(Math.max(MIN_RECORD_BYTES, record.getSerializedSize()));
         return record;
     }

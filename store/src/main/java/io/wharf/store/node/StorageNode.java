@@ -4,11 +4,14 @@ import io.wharf.common.rpc.RpcServer;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.store.StorageNodeStatus;
 import io.wharf.store.protocol.RpcEnvironment;
+import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.replica.CorruptRecordException;
-import io.wharf.store.replica.NodeReplicas;
+import io.wharf.store.replica.NodeRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.Collections;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -45,20 +48,28 @@ public final class StorageNode implements AutoCloseable {
     }
 
     /**
-     * Initialises the directory of a node of a new cluster. A node that replaces a lost one must not be formatted: it
+     * Initialises the directory of a node of a new cluster. A node that is added or replaces a lost one must not be formatted: it
      * starts with an empty directory and copies from its peers.
      *
      * @throws IllegalStateException if the directory already holds records
      */
     public static void formatDirectory(StorageNodeConfig config) {
         try {
+            if (Collections.max(config.nodeAddresses().keySet())
+                    >= config.nodeAddresses().size()) {
+                throw new IllegalStateException("cannot format " + config.directory()
+                        + ": a new cluster needs an address for every node index");
+            }
             NodeDirectory directory = new NodeDirectory(config);
             if (Files.exists(directory.getRecordsPath())) {
                 throw new IllegalStateException(
                         "cannot format " + config.directory() + ": it already holds storage records");
             }
+            ShardLayout layout =
+                    ShardLayout.createInitial(config.nodeAddresses().size());
+            directory.markFormatted();
             try (RocksRowStore rows = new RocksRowStore(directory)) {
-                NodeReplicas.formatRows(config.getLayout(), config.nodeIndex(), rows);
+                NodeRows.formatRows(layout, config.nodeIndex(), rows);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -106,7 +117,7 @@ public final class StorageNode implements AutoCloseable {
         server.registerHandler(
                 RpcEnvironment.STATUS_METHOD_ID,
                 (_, _) -> CompletableFuture.completedFuture(runtime.getStatus().toByteString()));
-        server.bindAddress(config.nodeAddresses().get(config.nodeIndex()));
+        server.bindAddress(Objects.requireNonNull(config.nodeAddresses().get(config.nodeIndex())));
     }
 
     private NodeRuntime openRuntime() throws IOException {

@@ -1,17 +1,16 @@
 package io.wharf.store.node;
 
-import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.replica.ReplicaTasks.Settings;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
 
 /**
  * The configuration of one storage node.
  *
- * @param nodeIndex the node's position in {@code nodeAddresses}; it listens on that address
- * @param nodeAddresses all storage nodes, in the same order on every node and client
+ * @param nodeIndex the node's key in {@code nodeAddresses}; it listens on that address
+ * @param nodeAddresses storage nodes by index; formatting needs all nodes of the new cluster
  * @param reservedBytes blobs are refused while less disk space is free, log entries below a quarter of it, and
  *     all writes below a sixteenth
  * @param scrubInterval the pause between passes that verify all data, and the age at which an unused blob is removed
@@ -19,19 +18,19 @@ import java.util.List;
 public record StorageNodeConfig(
         Path directory,
         int nodeIndex,
-        List<InetSocketAddress> nodeAddresses,
+        Map<Integer, InetSocketAddress> nodeAddresses,
         long reservedBytes,
         Duration scrubInterval,
         Settings taskSettings) {
     public StorageNodeConfig {
-        nodeAddresses = List.copyOf(nodeAddresses);
-        if (nodeIndex < 0 || nodeIndex >= nodeAddresses.size()) {
+        nodeAddresses = Map.copyOf(nodeAddresses);
+        if (!nodeAddresses.containsKey(nodeIndex)) {
             throw new IllegalArgumentException(
-                    "nodeIndex " + nodeIndex + " is outside the list of " + nodeAddresses.size() + " storage nodes");
+                    "nodeIndex " + nodeIndex + " is not among the storage nodes " + nodeAddresses.keySet());
         }
     }
 
-    public StorageNodeConfig(Path directory, int nodeIndex, List<InetSocketAddress> nodeAddresses) {
+    public StorageNodeConfig(Path directory, int nodeIndex, Map<Integer, InetSocketAddress> nodeAddresses) {
         this(directory, nodeIndex, nodeAddresses, 1L << 30, Duration.ofMinutes(30), Settings.DEFAULT);
     }
 
@@ -48,9 +47,5 @@ public record StorageNodeConfig(
     public StorageNodeConfig withReservedBytes(long newReservedBytes) {
         return new StorageNodeConfig(
                 directory, nodeIndex, nodeAddresses, newReservedBytes, scrubInterval, taskSettings);
-    }
-
-    ShardLayout getLayout() {
-        return new ShardLayout(nodeAddresses.size());
     }
 }

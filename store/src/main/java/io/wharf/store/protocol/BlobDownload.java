@@ -21,6 +21,7 @@ public final class BlobDownload {
     private final String group;
     private final BlobBlocks blob;
     private final Exchange exchange;
+    private final List<Integer> sourceNodes;
 
     /** The replicas that were asked in vain for each outstanding chunk, by its first block. */
     private final Map<Long, Set<Integer>> failedNodes = new TreeMap<>();
@@ -32,7 +33,8 @@ public final class BlobDownload {
         this.shard = shard;
         this.group = group;
         this.blob = BlobFormat.describeBlob(record.getKey(), record.getValue());
-        this.exchange = shard.getEnvironment().openExchange();
+        this.exchange = shard.openExchange();
+        this.sourceNodes = Shards.listBlobSources(shard.getShard());
         this.sourceNode = preferredNode;
     }
 
@@ -71,7 +73,7 @@ public final class BlobDownload {
                 sink.accept(chunk);
                 timer.recordProgress();
             } else if (chunkFailures.add(response.node())) {
-                if (chunkFailures.size() == ShardLayout.REPLICA_COUNT) {
+                if (chunkFailures.size() == sourceNodes.size()) {
                     return false;
                 }
                 while (chunkFailures.contains(sourceNode)) {
@@ -84,7 +86,7 @@ public final class BlobDownload {
     }
 
     private int getNextNode(int node) {
-        return shard.getNodes().get((shard.getNodes().indexOf(node) + 1) % ShardLayout.REPLICA_COUNT);
+        return sourceNodes.get((sourceNodes.indexOf(node) + 1) % sourceNodes.size());
     }
 
     private void requestChunk(long firstBlock, long endBlock) {

@@ -29,14 +29,15 @@ public final class BlobUpload {
 
     private BlobUpload(ShardClient shard, RetryTimer timer) {
         this.shard = shard;
-        this.exchange = shard.getEnvironment().openExchange();
+        this.exchange = shard.openExchange();
         this.timer = timer;
         shard.getNodes().forEach(node -> pendingChunkCounts.put(node, 0));
     }
 
     /** Returns once two replicas hold the blob durably. Repeating an upload is harmless. */
-    public static void uploadBlob(ShardClient shard, String group, BlobBlocks blob, BlobFormat.Source source) {
-        for (RetryTimer timer = shard.startTimer(blob.getKey()); ; timer.awaitRetry()) {
+    public static void uploadBlob(ShardRouter router, String group, BlobBlocks blob, BlobFormat.Source source) {
+        for (RetryTimer timer = new RetryTimer(router, blob.getKey()); ; timer.awaitRetry()) {
+            ShardClient shard = router.getShard(blob.getKey());
             // Progress extends only the attempt, so that attempts which fail late cannot repeat without end.
             BlobUpload upload = new BlobUpload(shard, shard.startTimer(blob.getKey()));
             if (upload.sendChunks(group, blob, source)) {
@@ -44,6 +45,10 @@ public final class BlobUpload {
             }
             if (upload.fullCount >= 2) {
                 throw new StoreFullException(blob.getKey().toStringUtf8());
+            }
+            if (!router.getShard(blob.getKey()).getNodes().equals(shard.getNodes())) {
+                // The shard moved during the attempt, which may have lasted longer than the timeout.
+                timer.recordProgress();
             }
         }
     }

@@ -33,6 +33,9 @@ public interface Environment {
 
     Exchange openExchange();
 
+    /** Makes {@code node} reachable at {@code address}, a {@code host:port}, unless its address is known already. */
+    default void registerNode(int node, String address) {}
+
     /** Returns monotonic time. Only liveness depends on it. */
     long getTimeNanos();
 

@@ -18,8 +18,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -38,18 +36,17 @@ public class PaxosObjectStore implements ObjectStore {
 
     private static final int MAX_KEY_BYTES = 1024;
 
-    private record Shard(ShardClient client, Proposer proposer, ShardLister lister) {}
-
     /** Reads a live record's content, or returns null if no replica served its blob. */
     private interface ContentReader<T> {
         @Nullable
-        T readContent(Shard shard, Chosen chosen);
+        T readContent(Chosen chosen);
     }
 
     private final Environment environment;
-    private final ShardLayout layout;
+    private final ShardRouter router;
     private final String group;
-    private final List<Shard> shards = new ArrayList<>();
+    private final Proposer proposer;
+    private final ShardLister lister;
 
     // These limits keep the chunks in flight on a connection below its queue limit. Short reads have their own, so
     // that they never wait for a whole file.
@@ -58,15 +55,12 @@ public class PaxosObjectStore implements ObjectStore {
     private final Semaphore shortReadPermits = new Semaphore(16, true);
 
     /** Creates a client whose bulk traffic counts against the share of {@code group}. */
-    public PaxosObjectStore(Environment environment, ShardLayout layout, String group, Duration timeout) {
-        this.environment = environment;
-        this.layout = layout;
+    public PaxosObjectStore(ShardRouter router, String group) {
+        this.environment = router.getEnvironment();
+        this.router = router;
         this.group = group;
-        for (int shard = 0; shard < layout.getShardCount(); shard++) {
-            ShardClient client = new ShardClient(environment, layout, shard, timeout);
-            Proposer proposer = new Proposer(client);
-            shards.add(new Shard(client, proposer, new ShardLister(client, proposer)));
-        }
+        this.proposer = new Proposer(router, router::getShard);
+        this.lister = new ShardLister(router, proposer);
     }
 
     @Override
@@ -110,33 +104,30 @@ public class PaxosObjectStore implements ObjectStore {
 
     @Override
     public Optional<StoredObject> getObject(String key) {
-        return readObject(key, (shard, chosen) -> {
+        return readObject(key, chosen -> {
             ByteString content = readRange(
-                    shard, chosen, 0, Math.toIntExact(chosen.record().getValue().getSizeBytes()));
+                    chosen, 0, Math.toIntExact(chosen.record().getValue().getSizeBytes()));
             return content == null ? null : new StoredObject(content, getEtag(chosen.record()));
         });
     }
 
     @Override
     public Optional<ByteString> getRange(String key, long offset, int length) {
-        return readObject(key, (shard, chosen) -> readRange(shard, chosen, offset, length));
+        return readObject(key, chosen -> readRange(chosen, offset, length));
     }
 
     @Override
     public boolean getFile(String key, Path targetFile) {
-        return readObject(key, (shard, chosen) -> copyToFile(shard, chosen, targetFile) ? targetFile : null)
+        return readObject(key, chosen -> copyToFile(chosen, targetFile) ? targetFile : null)
                 .isPresent();
     }
 
     @Override
     public ObjectPage listObjects(String prefix, String startAfterKey, int maxKeyCount) {
         int pageSize = Math.min(maxKeyCount, Integer.MAX_VALUE - 1);
-        List<KeyRecord> records = new ArrayList<>();
-        for (Shard shard : shards) {
-            records.addAll(shard.lister()
-                    .listRecords(
-                            ByteString.copyFromUtf8(prefix), ByteString.copyFromUtf8(startAfterKey), pageSize + 1));
-        }
+        List<KeyRecord> records = lister.listRecords(
+                ByteString.copyFromUtf8(prefix), ByteString.copyFromUtf8(startAfterKey), pageSize + 1);
+        records.removeIf(record -> record.getKey().equals(MapRegister.KEY));
         return new ObjectPage(
                 records.stream()
                         .sorted(Comparator.comparing(KeyRecord::getKey, Records.KEY_ORDER))
@@ -175,7 +166,7 @@ public class PaxosObjectStore implements ObjectStore {
         Runnable upload = () -> {
             uploadPermits.acquireUninterruptibly();
             try {
-                BlobUpload.uploadBlob(getShard(key).client(), group, BlobFormat.describeBlob(key, value), source);
+                BlobUpload.uploadBlob(router, group, BlobFormat.describeBlob(key, value), source);
             } finally {
                 uploadPermits.release();
             }
@@ -186,37 +177,36 @@ public class PaxosObjectStore implements ObjectStore {
 
     @CanIgnoreReturnValue
     private Optional<String> writeValue(ByteString key, Write write) {
-        return getShard(key).proposer().writeValue(key, write).map(Records::formatEtag);
+        return proposer.writeValue(key, write).map(Records::formatEtag);
     }
 
     private <T> Optional<T> readObject(String key, ContentReader<T> reader) {
         ByteString keyBytes = encodeKey(key);
-        Shard shard = getShard(keyBytes);
-        for (RetryTimer timer = shard.client().startTimer(keyBytes); ; timer.awaitRetry()) {
-            Chosen chosen = shard.proposer().readRecord(keyBytes, true);
+        for (RetryTimer timer = new RetryTimer(router, keyBytes); ; timer.awaitRetry()) {
+            Chosen chosen = proposer.readRecord(keyBytes, true);
             if (!Records.isLive(chosen.record())) {
                 return Optional.empty();
             }
-            T result = reader.readContent(shard, chosen);
+            T result = reader.readContent(chosen);
             if (result != null) {
                 return Optional.of(result);
             }
         }
     }
 
-    private @Nullable ByteString readRange(Shard shard, Chosen chosen, long offset, int length) {
+    private @Nullable ByteString readRange(Chosen chosen, long offset, int length) {
         Value value = chosen.record().getValue();
         int byteCount = ByteRanges.clampLength(value.getSizeBytes(), offset, length);
         if (value.getBlobId().isEmpty() || byteCount == 0) {
             return ByteRanges.sliceContent(chosen.record().getContent(), offset, byteCount);
         }
         ByteBuffer content = ByteBuffer.allocate(byteCount);
-        return downloadBlob(shard, chosen, offset, byteCount, chunk -> BlobFormat.decodeBlocks(chunk, offset, content))
+        return downloadBlob(chosen, offset, byteCount, chunk -> BlobFormat.decodeBlocks(chunk, offset, content))
                 ? UnsafeByteOperations.unsafeWrap(content.array())
                 : null;
     }
 
-    private boolean copyToFile(Shard shard, Chosen chosen, Path targetFile) {
+    private boolean copyToFile(Chosen chosen, Path targetFile) {
         try (FileChannel file = FileChannel.open(
                 targetFile,
                 StandardOpenOption.WRITE,
@@ -228,7 +218,7 @@ public class PaxosObjectStore implements ObjectStore {
                 return true;
             }
             ByteBuffer buffer = ByteBuffer.allocate(BlobFormat.CHUNK_BLOCK_COUNT * BlobFormat.BLOCK_BYTES);
-            return downloadBlob(shard, chosen, 0, value.getSizeBytes(), chunk -> {
+            return downloadBlob(chosen, 0, value.getSizeBytes(), chunk -> {
                 long offset = chunk.getFirstBlock() * BlobFormat.BLOCK_BYTES;
                 BlobFormat.decodeBlocks(chunk, offset, buffer.clear().limit(BlobFormat.getContentLength(chunk)));
                 FileChannels.writeFully(file, offset, buffer);
@@ -238,20 +228,16 @@ public class PaxosObjectStore implements ObjectStore {
         }
     }
 
-    private boolean downloadBlob(Shard shard, Chosen chosen, long offset, long length, Consumer<BlobBlocks> sink) {
+    private boolean downloadBlob(Chosen chosen, long offset, long length, Consumer<BlobBlocks> sink) {
         Semaphore permits =
                 length <= BlobFormat.CHUNK_BLOCK_COUNT * BlobFormat.BLOCK_BYTES ? shortReadPermits : downloadPermits;
         permits.acquireUninterruptibly();
         try {
-            return new BlobDownload(shard.client(), group, chosen.record(), chosen.node())
+            return new BlobDownload(chosen.shard(), group, chosen.record(), chosen.node())
                     .readRange(offset, length, sink);
         } finally {
             permits.release();
         }
-    }
-
-    private Shard getShard(ByteString key) {
-        return shards.get(layout.getShard(key));
     }
 
     private static String getEtag(KeyRecord record) {

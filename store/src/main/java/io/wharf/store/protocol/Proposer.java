@@ -19,11 +19,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Linearizable reads and conditional writes of one shard's keys, each key being a Paxos register. Thread-safe. Every
+ * Linearizable reads and conditional writes of keys, each key being a Paxos register. Thread-safe. Every
  * operation throws {@link StoreUnavailableException} when it cannot determine its outcome.
  */
 public final class Proposer {
@@ -41,18 +42,16 @@ public final class Proposer {
      */
     public record Write(Predicate<KeyRecord> condition, Value value, ByteString content, Runnable blobUpload) {}
 
-    /** A chosen record, and the node that reported it first. */
-    public record Chosen(KeyRecord record, int node) {}
+    /** A chosen record, and the node of {@code shard} that reported it first. */
+    public record Chosen(KeyRecord record, ShardClient shard, int node) {}
 
     /** A quorum's promise. {@code current} is the highest record that it accepted, which {@code node} holds. */
     private record Promise(Ballot ballot, KeyRecord current, int node, boolean isChosen, long purgedEpoch) {}
 
-    private final ShardClient shard;
+    private final ShardRouter router;
+    private final Function<ByteString, ShardClient> shardResolver;
     private final long proposerId;
     private final AtomicLong ballotCounter = new AtomicLong();
-
-    /** The highest epoch known to be stored by a quorum. No ballot may use a higher one. */
-    private final AtomicLong epoch = new AtomicLong();
 
     /** Promises for the next keys of logs, obtained along with the accept of their predecessors. */
     private final Cache<ByteString, Ballot> reservations = Caffeine.newBuilder()
@@ -60,18 +59,21 @@ public final class Proposer {
             .executor(Runnable::run)
             .build();
 
-    public Proposer(ShardClient shard) {
-        this.shard = shard;
-        this.proposerId = shard.getEnvironment().drawRandomLong();
+    /** Each attempt asks {@code shardResolver} again, so that an operation can follow its key to a new shard. */
+    public Proposer(ShardRouter router, Function<ByteString, ShardClient> shardResolver) {
+        this.router = router;
+        this.shardResolver = shardResolver;
+        this.proposerId = router.getEnvironment().drawRandomLong();
     }
 
     /** Returns the write id, or empty if the condition did not hold. */
     public Optional<Ballot> writeValue(ByteString key, Write write) {
         List<Ballot> attempts = new ArrayList<>();
-        for (RetryTimer timer = shard.startTimer(key); ; timer.awaitRetry()) {
-            Promise promise = attempts.isEmpty() ? takeReservation(key, write) : null;
+        for (RetryTimer timer = new RetryTimer(router, key); ; timer.awaitRetry()) {
+            ShardClient shard = shardResolver.apply(key);
+            Promise promise = attempts.isEmpty() ? takeReservation(shard, key, write) : null;
             if (promise == null) {
-                promise = prepareKey(key, write.value().getBlobId(), write.blobUpload(), timer);
+                promise = prepareKey(shard, key, write.value().getBlobId(), write.blobUpload(), timer);
             }
             if (promise == null) {
                 continue;
@@ -90,13 +92,14 @@ public final class Proposer {
                         .setValue(Lineage.createSuccessor(promise.current(), write.value(), promise.ballot()))
                         .setContent(write.content())
                         .build();
-                if (acceptRecord(record, Records.isLive(record) ? LogKeys.getNextKey(key) : ByteString.EMPTY, timer)) {
+                if (acceptRecord(
+                        shard, record, Records.isLive(record) ? LogKeys.getNextKey(key) : ByteString.EMPTY, timer)) {
                     return Optional.of(promise.ballot());
                 }
             } else {
                 // An earlier attempt may survive on the third replica, until a higher ballot is chosen.
                 boolean isFinal = promise.isChosen() && (attempts.isEmpty() || ownWrite.isPresent());
-                if (isFinal || acceptCurrentValue(promise, timer) != null) {
+                if (isFinal || acceptCurrentValue(shard, promise, timer) != null) {
                     return ownWrite;
                 }
             }
@@ -106,16 +109,17 @@ public final class Proposer {
     /** Returns the chosen record. If two replicas agree on it, nothing is written and no writer is disturbed. */
     public Chosen readRecord(ByteString key, boolean needsContent) {
         int disagreementCount = 0;
-        for (RetryTimer timer = shard.startTimer(key); ; timer.awaitRetry()) {
+        for (RetryTimer timer = new RetryTimer(router, key); ; timer.awaitRetry()) {
+            ShardClient shard = shardResolver.apply(key);
             Round round = shard.runRound(shard.createRequest().setReadKey(key), timer, Proposer::haveSameBallot);
             Chosen chosen = null;
             if (round.hasQuorum()) {
                 Response first = round.quorum().getFirst();
                 KeyRecord record = first.reply().getRecords(0);
-                record = needsContent ? fetchContent(record, first.node()) : record;
-                chosen = record == null ? null : new Chosen(record, first.node());
+                record = needsContent ? fetchContent(shard, record, first.node()) : record;
+                chosen = record == null ? null : new Chosen(record, shard, first.node());
             } else if (round.countReplies(Reply.Code.OK) >= 2 && ++disagreementCount >= PASSIVE_READ_COUNT) {
-                chosen = trySettleKey(key, timer);
+                chosen = trySettleKey(shard, key, timer);
             }
             if (chosen != null) {
                 return chosen;
@@ -126,39 +130,41 @@ public final class Proposer {
     /** Chooses the current value again under a new ballot, which supersedes every unfinished write of the key. */
     @CanIgnoreReturnValue
     public KeyRecord settleKey(ByteString key) {
-        for (RetryTimer timer = shard.startTimer(key); ; timer.awaitRetry()) {
-            Chosen chosen = trySettleKey(key, timer);
+        for (RetryTimer timer = new RetryTimer(router, key); ; timer.awaitRetry()) {
+            ShardClient shard = shardResolver.apply(key);
+            Chosen chosen = trySettleKey(shard, key, timer);
             if (chosen != null) {
                 return chosen.record();
             }
         }
     }
 
-    private @Nullable Chosen trySettleKey(ByteString key, RetryTimer timer) {
-        Promise promise = prepareKey(key, ByteString.EMPTY, () -> {}, timer);
-        return promise == null ? null : acceptCurrentValue(promise, timer);
+    private @Nullable Chosen trySettleKey(ShardClient shard, ByteString key, RetryTimer timer) {
+        Promise promise = prepareKey(shard, key, ByteString.EMPTY, () -> {}, timer);
+        return promise == null ? null : acceptCurrentValue(shard, promise, timer);
     }
 
     /** A reservation says that the key was absent in the past, so only a write that proceeds to accept may use it. */
-    private @Nullable Promise takeReservation(ByteString key, Write write) {
+    private @Nullable Promise takeReservation(ShardClient shard, ByteString key, Write write) {
         Ballot ballot = reservations.asMap().remove(key);
         KeyRecord absent = KeyRecord.getDefaultInstance();
         boolean isUsable = ballot != null
-                && ballot.getEpoch() == epoch.get()
+                && ballot.getEpoch() == shard.getEpoch()
                 && write.value().getBlobId().isEmpty()
                 && write.condition().test(absent);
         return ballot != null && isUsable ? new Promise(ballot, absent, 0, false, 0) : null;
     }
 
-    private @Nullable Promise prepareKey(ByteString key, ByteString blobId, Runnable blobUpload, RetryTimer timer) {
+    private @Nullable Promise prepareKey(
+            ShardClient shard, ByteString key, ByteString blobId, Runnable blobUpload, RetryTimer timer) {
         Ballot ballot = Ballot.newBuilder()
-                .setEpoch(epoch.get())
+                .setEpoch(shard.getEpoch())
                 .setCounter(ballotCounter.incrementAndGet())
                 .setProposerId(proposerId)
                 .build();
         Prepare.Builder prepare =
                 Prepare.newBuilder().setKey(key).setBallot(ballot).setBlobId(blobId);
-        Round round = runVote(shard.createRequest().setPrepare(prepare), timer);
+        Round round = runVote(shard, shard.createRequest().setPrepare(prepare), timer);
         if (!round.hasQuorum()) {
             if (round.countReplies(Reply.Code.NO_BLOB) > 0) {
                 blobUpload.run();
@@ -178,8 +184,8 @@ public final class Proposer {
                 ballot, highest.reply().getRecords(0), highest.node(), haveSameBallot(first, second), purgedEpoch);
     }
 
-    private @Nullable Chosen acceptCurrentValue(Promise promise, RetryTimer timer) {
-        KeyRecord current = fetchContent(promise.current(), promise.node());
+    private @Nullable Chosen acceptCurrentValue(ShardClient shard, Promise promise, RetryTimer timer) {
+        KeyRecord current = fetchContent(shard, promise.current(), promise.node());
         if (current == null) {
             return null;
         }
@@ -188,11 +194,12 @@ public final class Proposer {
             builder.setValue(Value.newBuilder().setDeleted(true).setWriteId(promise.ballot()));
         }
         KeyRecord record = builder.build();
-        return acceptRecord(record, ByteString.EMPTY, timer) ? new Chosen(record, promise.node()) : null;
+        return acceptRecord(shard, record, ByteString.EMPTY, timer) ? new Chosen(record, shard, promise.node()) : null;
     }
 
-    private boolean acceptRecord(KeyRecord record, ByteString nextKey, RetryTimer timer) {
+    private boolean acceptRecord(ShardClient shard, KeyRecord record, ByteString nextKey, RetryTimer timer) {
         Round round = runVote(
+                shard,
                 shard.createRequest()
                         .setAccept(Accept.newBuilder().setRecord(record).setNextKey(nextKey)),
                 timer);
@@ -210,7 +217,7 @@ public final class Proposer {
     }
 
     /** Runs a round and, if it fails, learns the ballots and the epoch that the next one must exceed. */
-    private Round runVote(Request.Builder request, RetryTimer timer) {
+    private Round runVote(ShardClient shard, Request.Builder request, RetryTimer timer) {
         Round round = shard.runRound(request, timer);
         long highestEpoch = 0;
         for (Response response : round.responses()) {
@@ -223,16 +230,16 @@ public final class Proposer {
             }
         }
         if (!round.hasQuorum()
-                && highestEpoch > epoch.get()
+                && highestEpoch > shard.getEpoch()
                 && shard.runRound(shard.createRequest().setAdvanceEpoch(highestEpoch), timer)
                         .hasQuorum()) {
-            epoch.accumulateAndGet(highestEpoch, Math::max);
+            shard.raiseEpoch(highestEpoch);
         }
         return round;
     }
 
     /** Adds inline content that was too large for the vote, or returns null if {@code node} no longer has it. */
-    private @Nullable KeyRecord fetchContent(KeyRecord record, int node) {
+    private static @Nullable KeyRecord fetchContent(ShardClient shard, KeyRecord record, int node) {
         if (record.hasContent() || !Records.hasInlineContent(record.getValue())) {
             return record;
         }

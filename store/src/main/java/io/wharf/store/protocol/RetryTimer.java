@@ -11,15 +11,17 @@ final class RetryTimer {
 
     private static final int MAX_BACKOFF_EXPONENT = 6;
 
+    private final ShardRouter router;
     private final Environment environment;
     private final Duration timeout;
     private final ByteString key;
     private long deadlineNanos;
     private int retryCount;
 
-    RetryTimer(Environment environment, Duration timeout, ByteString key) {
-        this.environment = environment;
-        this.timeout = timeout;
+    RetryTimer(ShardRouter router, ByteString key) {
+        this.router = router;
+        this.environment = router.getEnvironment();
+        this.timeout = router.getTimeout();
         this.key = key;
         this.deadlineNanos = environment.getTimeNanos() + timeout.toNanos();
     }
@@ -41,6 +43,8 @@ final class RetryTimer {
             environment.sleepNanos(
                     environment.drawDuration(Duration.ofMillis(1L << exponent)).toNanos());
         }
+        // All replicas that this client knows may have been replaced.
+        router.refreshMap();
         checkDeadline();
     }
 

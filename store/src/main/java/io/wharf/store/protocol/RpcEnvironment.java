@@ -1,5 +1,6 @@
 package io.wharf.store.protocol;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.wharf.common.rpc.RpcClient;
 import io.wharf.common.rpc.RpcException;
@@ -10,48 +11,56 @@ import io.wharf.store.proto.Request;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The real clock and network. Bulk requests have their own connections and threads, on both ends. */
 public final class RpcEnvironment implements Environment, AutoCloseable {
-    public static final int REQUEST_METHOD_ID = 100;
+    /** Storage format 1 used id 100. Its nodes and clients know no shard map, and must not be answered. */
+    public static final int REQUEST_METHOD_ID = 102;
+
     public static final int STATUS_METHOD_ID = 101;
 
     private static final Logger LOG = LoggerFactory.getLogger(RpcEnvironment.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private record Connections(RpcClient votes, RpcClient bulk, AtomicLong reconnectTimeNanos) {}
+
     private final RpcTransport voteTransport;
     private final RpcTransport bulkTransport;
-    private final List<RpcClient> voteClients;
-    private final List<RpcClient> bulkClients;
-    private final AtomicLongArray reconnectTimesNanos;
+    private final Map<Integer, Connections> connectionsByNode = new ConcurrentHashMap<>();
     private final SecureRandom random = new SecureRandom();
     private final AtomicBoolean misconfigurationLogged = new AtomicBoolean();
 
     /** Uses only the credentials of {@code transport}. */
-    public RpcEnvironment(List<InetSocketAddress> nodeAddresses, RpcTransport transport) {
+    public RpcEnvironment(Map<Integer, InetSocketAddress> nodeAddresses, RpcTransport transport) {
         voteTransport = transport.createSibling("store-client", 1);
         bulkTransport = transport.createSibling("store-client-bulk", 2);
-        voteClients = nodeAddresses.stream().map(voteTransport::createClient).toList();
-        bulkClients =
-                nodeAddresses.stream().map(bulkTransport::createBulkClient).toList();
-        long[] times = new long[nodeAddresses.size()];
-        Arrays.fill(times, System.nanoTime());
-        reconnectTimesNanos = new AtomicLongArray(times);
+        nodeAddresses.forEach((node, address) -> connectionsByNode.put(node, createConnections(address)));
     }
 
-    public RpcClient getClient(int node) {
-        return voteClients.get(node);
+    /** Returns the client of {@code node}, or empty if its address is unknown. */
+    public Optional<RpcClient> findClient(int node) {
+        return Optional.ofNullable(connectionsByNode.get(node)).map(Connections::votes);
+    }
+
+    @Override
+    public void registerNode(int node, String address) {
+        // The host is resolved at each connection, and not while the caller holds a lock.
+        HostAndPort parsed = HostAndPort.fromString(address);
+        connectionsByNode.computeIfAbsent(
+                node, _ -> createConnections(InetSocketAddress.createUnresolved(parsed.getHost(), parsed.getPort())));
     }
 
     @Override
@@ -75,32 +84,35 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
         bulkTransport.close();
     }
 
-    private Reply decodeReply(int node, @Nullable ByteString payload, @Nullable Throwable failure) {
+    private Connections createConnections(InetSocketAddress address) {
+        return new Connections(
+                voteTransport.createClient(address),
+                bulkTransport.createBulkClient(address),
+                new AtomicLong(System.nanoTime()));
+    }
+
+    private Reply decodeReply(
+            int node, Connections connections, @Nullable ByteString payload, @Nullable Throwable failure) {
         if (payload == null) {
             if (failure instanceof RpcException e && e.getReason() == RpcException.Reason.CONNECTION_REFUSED) {
-                reconnectTimesNanos.set(node, System.nanoTime() + RECONNECT_DELAY_NANOS);
+                connections.reconnectTimeNanos().set(System.nanoTime() + RECONNECT_DELAY_NANOS);
             } else if (failure instanceof RpcException e
                     && e.getReason() == RpcException.Reason.AUTHENTICATION_FAILED) {
-                logMisconfiguration(node, "has another cluster secret");
+                logMisconfiguration(node, connections, "has another cluster secret");
             }
             return Reply.getDefaultInstance();
         }
         Reply reply = Messages.parseMessage(Reply.parser(), payload);
-        if (reply.getNodeIndex() != node || reply.getNodeCount() != voteClients.size()) {
-            logMisconfiguration(node, "is node " + reply.getNodeIndex() + " of " + reply.getNodeCount());
+        if (reply.getNodeIndex() != node) {
+            logMisconfiguration(node, connections, "is node " + reply.getNodeIndex());
             return Reply.getDefaultInstance();
         }
         return reply;
     }
 
-    private void logMisconfiguration(int node, String problem) {
+    private void logMisconfiguration(int node, Connections connections, String problem) {
         if (!misconfigurationLogged.getAndSet(true)) {
-            LOG.error(
-                    "storage node {} of {} at {} {}",
-                    node,
-                    voteClients.size(),
-                    getClient(node).getAddress(),
-                    problem);
+            LOG.error("storage node {} at {} {}", node, connections.votes().getAddress(), problem);
         }
     }
 
@@ -112,15 +124,16 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
             ByteString payload = request.toByteString();
 
             for (int node : nodes) {
-                if (System.nanoTime() - reconnectTimesNanos.get(node) < 0) {
+                Connections connections = connectionsByNode.get(node);
+                if (connections == null
+                        || System.nanoTime() - connections.reconnectTimeNanos().get() < 0) {
                     responses.add(new Response(node, tag, Reply.getDefaultInstance()));
                     continue;
                 }
-                var _ = (request.hasBulkGroup() ? bulkClients : voteClients)
-                        .get(node)
+                var _ = (request.hasBulkGroup() ? connections.bulk() : connections.votes())
                         .callMethod(REQUEST_METHOD_ID, payload, CALL_TIMEOUT)
                         .whenComplete((reply, failure) ->
-                                responses.add(new Response(node, tag, decodeReply(node, reply, failure))));
+                                responses.add(new Response(node, tag, decodeReply(node, connections, reply, failure))));
             }
         }
 

@@ -3,14 +3,15 @@ package io.wharf.store.protocol;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.protocol.Environment.Exchange;
 import io.wharf.store.protocol.Environment.Response;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 
 /** Sends requests to the three replicas of one shard and forms quorums from their replies. Thread-safe. */
@@ -33,17 +34,19 @@ public final class ShardClient {
         }
     }
 
+    private final ShardRouter router;
     private final Environment environment;
-    private final int shard;
+    private final MapShard shard;
     private final List<Integer> nodes;
-    private final Duration timeout;
+    private final AtomicLong epoch;
 
-    /** Creates a client whose operations give up after {@code timeout}. */
-    public ShardClient(Environment environment, ShardLayout layout, int shard, Duration timeout) {
-        this.environment = environment;
+    /** Creates a client for one version of a shard, of which a quorum has stored {@code epoch}. */
+    public ShardClient(ShardRouter router, MapShard shard, long epoch) {
+        this.router = router;
+        this.environment = router.getEnvironment();
         this.shard = shard;
-        this.nodes = layout.getNodes(shard);
-        this.timeout = timeout;
+        this.nodes = Shards.listMemberNodes(shard);
+        this.epoch = new AtomicLong(epoch);
     }
 
     public Environment getEnvironment() {
@@ -54,26 +57,39 @@ public final class ShardClient {
         return nodes;
     }
 
-    public int getShard() {
+    public MapShard getShard() {
         return shard;
     }
 
+    /** Returns the highest epoch known to be stored by a quorum. No ballot may use a higher one. */
+    long getEpoch() {
+        return epoch.get();
+    }
+
+    void raiseEpoch(long storedEpoch) {
+        epoch.accumulateAndGet(storedEpoch, Math::max);
+    }
+
     public Request.Builder createRequest() {
-        return Request.newBuilder().setShard(shard);
+        return router.createRequest().setShard(shard.getFirstSlot()).setShardVersion(shard.getVersion());
+    }
+
+    public Exchange openExchange() {
+        return router.openExchange();
     }
 
     /** Returns the node's reply, which has the code UNREACHABLE after a timeout. */
     public Reply callNode(int node, Request.Builder request) {
-        return callNode(node, request, timeout.toNanos());
+        return callNode(node, request, router.getTimeout().toNanos());
     }
 
     /** Like {@link #callNode}, but gives up early enough for the operation to try another replica. */
-    Reply callNodeWithinRound(int node, Request.Builder request) {
+    public Reply callNodeWithinRound(int node, Request.Builder request) {
         return callNode(node, request, ROUND_TIMEOUT_NANOS / 2);
     }
 
     private Reply callNode(int node, Request.Builder request, long timeoutNanos) {
-        Exchange exchange = environment.openExchange();
+        Exchange exchange = openExchange();
         exchange.sendRequest(List.of(node), request.build());
         Response response = exchange.takeResponse(environment.getTimeNanos() + timeoutNanos);
         return response == null ? Reply.getDefaultInstance() : response.reply();
@@ -85,14 +101,15 @@ public final class ShardClient {
         Reply reply = callNode(node, request);
         if (reply.getCode() != Reply.Code.OK) {
             throw new StoreUnavailableException(
-                    request.getOperationCase() + " of shard " + shard + " on node " + node + ": " + reply.getCode(),
+                    request.getOperationCase() + " of shard " + shard.getFirstSlot() + " on node " + node + ": "
+                            + reply.getCode(),
                     null);
         }
         return reply;
     }
 
     RetryTimer startTimer(ByteString key) {
-        return new RetryTimer(environment, timeout, key);
+        return new RetryTimer(router, key);
     }
 
     Round runRound(Request.Builder request, RetryTimer timer) {
@@ -101,8 +118,16 @@ public final class ShardClient {
 
     /** Sends the request to all replicas and returns as soon as two OK replies satisfy {@code agreement}. */
     Round runRound(Request.Builder request, RetryTimer timer, BiPredicate<Reply, Reply> agreement) {
-        Exchange exchange = environment.openExchange();
+        return finishRound(startRound(request), timer, agreement);
+    }
+
+    Exchange startRound(Request.Builder request) {
+        Exchange exchange = openExchange();
         exchange.sendRequest(nodes, request.build());
+        return exchange;
+    }
+
+    Round finishRound(Exchange exchange, RetryTimer timer, BiPredicate<Reply, Reply> agreement) {
         long startNanos = environment.getTimeNanos();
         long deadlineNanos = startNanos + Math.min(ROUND_TIMEOUT_NANOS, timer.getDeadlineNanos() - startNanos);
         List<Response> responses = new ArrayList<>(nodes.size());
@@ -140,7 +165,7 @@ public final class ShardClient {
 
     private static boolean isVote(Reply reply) {
         return switch (reply.getCode()) {
-            case OK, OLD_BALLOT, OLD_EPOCH -> true;
+            case OK, OLD_BALLOT, OLD_EPOCH, OTHER_VERSION -> true;
             default -> false;
         };
     }

@@ -1,35 +1,98 @@
 package io.wharf.store.protocol;
 
 import com.google.protobuf.ByteString;
+import io.wharf.store.proto.MapNode;
+import io.wharf.store.proto.MapShard;
+import io.wharf.store.proto.ShardMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
 
-/** Assigns keys to shards, and shards to three of {@code nodeCount} nodes. All keys of one log share a shard. */
-public record ShardLayout(int nodeCount) {
+/**
+ * One version of the shard map. A key hashes to a slot, and all keys of one log to the same. The slots form one partition
+ * for each shard that the cluster was formatted with, and a shard is a range of the slots of one partition.
+ */
+public final class ShardLayout {
     public static final int REPLICA_COUNT = 3;
+    public static final int SLOTS_PER_PARTITION = 64;
+    public static final long INITIAL_VERSION = 1;
 
-    public ShardLayout {
+    private final ShardMap map;
+    private final int partitionCount;
+    private final List<MapShard> shardsBySlot = new ArrayList<>();
+
+    public ShardLayout(ShardMap map) {
+        this.map = map;
+        this.partitionCount = countPartitions(map.getFormattedNodeCount());
+        map.getShardsList().forEach(shard -> shardsBySlot.addAll(Collections.nCopies(shard.getSlotCount(), shard)));
+    }
+
+    /** Returns the layout of a new cluster, in which partition i is a shard on nodes i, i+1 and i+2. */
+    public static ShardLayout createInitial(int nodeCount) {
         if (nodeCount < REPLICA_COUNT) {
             throw new IllegalArgumentException("the store needs at least 3 nodes, but " + nodeCount + " are listed");
         }
+        ShardMap.Builder map = ShardMap.newBuilder().setVersion(INITIAL_VERSION).setFormattedNodeCount(nodeCount);
+        for (int node = 0; node < nodeCount; node++) {
+            map.addNodesBuilder().setIndex(node);
+        }
+        for (int partition = 0; partition < countPartitions(nodeCount); partition++) {
+            MapShard.Builder shard = map.addShardsBuilder()
+                    .setFirstSlot(partition * SLOTS_PER_PARTITION)
+                    .setSlotCount(SLOTS_PER_PARTITION)
+                    .setVersion(INITIAL_VERSION);
+            for (int position = 0; position < REPLICA_COUNT; position++) {
+                shard.addMembersBuilder()
+                        .setNode((partition + position) % nodeCount)
+                        .setJoinedVersion(INITIAL_VERSION);
+            }
+        }
+        return new ShardLayout(map.build());
     }
 
-    public int getShardCount() {
-        return nodeCount == REPLICA_COUNT ? 1 : nodeCount;
+    public ShardMap getMap() {
+        return map;
     }
 
-    public int getShard(ByteString key) {
-        return LogKeys.hashKey(key, LogKeys.DIGIT_COUNT, getShardCount());
+    public long getVersion() {
+        return map.getVersion();
     }
 
-    public List<Integer> getNodes(int shard) {
-        return List.of(shard, (shard + 1) % nodeCount, (shard + 2) % nodeCount);
+    public int getSlotCount() {
+        return shardsBySlot.size();
     }
 
-    public List<Integer> getShards(int node) {
-        return IntStream.range(0, getShardCount())
-                .filter(shard -> getNodes(shard).contains(node))
-                .boxed()
+    /** Stored data depends on this function. */
+    public int getSlot(ByteString key) {
+        int hash = LogKeys.hashKey(key, LogKeys.DIGIT_COUNT, partitionCount * SLOTS_PER_PARTITION);
+        return hash % partitionCount * SLOTS_PER_PARTITION + hash / partitionCount;
+    }
+
+    public MapShard getShard(ByteString key) {
+        return shardsBySlot.get(getSlot(key));
+    }
+
+    /** Returns whether {@code other} is a later version of this cluster's map. */
+    public boolean isSupersededBy(ShardMap other) {
+        return other.getVersion() > map.getVersion() && other.getFormattedNodeCount() == map.getFormattedNodeCount();
+    }
+
+    public Optional<MapNode> findNode(int index) {
+        return map.getNodesList().stream()
+                .filter(node -> node.getIndex() == index)
+                .findFirst();
+    }
+
+    /** Returns the indexes of the nodes that have one of {@code states}. */
+    public List<Integer> listNodes(MapNode.State... states) {
+        return map.getNodesList().stream()
+                .filter(node -> List.of(states).contains(node.getState()))
+                .map(MapNode::getIndex)
                 .toList();
+    }
+
+    private static int countPartitions(int formattedNodeCount) {
+        return formattedNodeCount == REPLICA_COUNT ? 1 : formattedNodeCount;
     }
 }

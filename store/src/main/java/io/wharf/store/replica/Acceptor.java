@@ -48,6 +48,15 @@ final class Acceptor {
                 .build();
     }
 
+    /** Continues {@code predecessor}, the same replica in an earlier version of the shard, with {@code state}. */
+    void inheritVotes(Acceptor predecessor, ShardState.Builder state, boolean mayVote) {
+        promises.putAll(predecessor.promises);
+        status = predecessor.status.toBuilder()
+                .setVoting(predecessor.status.getVoting() && mayVote)
+                .build();
+        setState(state);
+    }
+
     ReplicaStatus getStatus() {
         return status;
     }
@@ -74,6 +83,12 @@ final class Acceptor {
                 setState(mergePurgeEpochs(request.getAdoptPurgedEpoch(), request.getAdoptPurgedEpoch())
                         .setDamaged(true));
             case START_VOTING -> startVoting(request.getStartVoting());
+            case FINISH_HANDOVER -> {
+                setState(request.getFinishHandover().toBuilder().clearAwaitsHandover());
+                status = status.toBuilder()
+                        .setGeneration(status.getGeneration() + 1)
+                        .build();
+            }
             case MARK_COMPLETE -> setState(status.getState().toBuilder().setComplete(true));
             case PURGE -> {
                 removeRecords(request.getPurge().getTombstonesList());
@@ -164,7 +179,7 @@ final class Acceptor {
     }
 
     /** Removes each record that is still at the given ballot. */
-    private void removeRecords(List<KeyRecord> records) {
+    void removeRecords(List<KeyRecord> records) {
         for (KeyRecord record : records) {
             KeyRecord current = table.getRecord(record.getKey());
             if (current.hasBallot() && current.getBallot().equals(record.getBallot())) {
@@ -263,7 +278,7 @@ final class Acceptor {
         }
     }
 
-    private void setState(ShardState.Builder state) {
+    void setState(ShardState.Builder state) {
         status = status.toBuilder().setState(state).build();
         table.putState(status.getState());
     }

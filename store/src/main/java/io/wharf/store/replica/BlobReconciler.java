@@ -11,6 +11,7 @@ import io.wharf.store.proto.ResolveBlob;
 import io.wharf.store.protocol.BlobDownload;
 import io.wharf.store.protocol.Proposer;
 import io.wharf.store.protocol.ShardClient;
+import io.wharf.store.protocol.Shards;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,44 +22,39 @@ final class BlobReconciler {
 
     private final ShardClient shard;
     private final Proposer proposer;
-    private final NodeReplicas replicas;
+    private final Replica replica;
     private final int nodeIndex;
-    private volatile boolean restored;
 
-    BlobReconciler(ShardClient shard, Proposer proposer, NodeReplicas replicas, int nodeIndex) {
+    BlobReconciler(ShardClient shard, Proposer proposer, Replica replica, int nodeIndex) {
         this.shard = shard;
         this.proposer = proposer;
-        this.replicas = replicas;
+        this.replica = replica;
         this.nodeIndex = nodeIndex;
     }
 
-    /** Returns whether the blobs that were missing when the replica began to vote have arrived. */
-    boolean isRestored() {
-        return restored;
-    }
-
     void reconcileBlobs() {
-        if (!replicas.getStatus(shard.getShard()).getVoting()) {
-            restored = false;
+        if (!replica.getStatus().getVoting()) {
+            replica.setRestored(false);
             return;
         }
         boolean holdsAllBlobs = true;
         List<KeyRecord> page = listPendingBlobs(ByteString.EMPTY);
         while (!page.isEmpty()) {
             for (KeyRecord pending : page) {
+                if (replica.isSuperseded()) {
+                    return;
+                }
                 holdsAllBlobs &= reconcileBlob(pending);
             }
             page = listPendingBlobs(page.getLast().getValue().getBlobId());
         }
         if (holdsAllBlobs) {
-            restored = true;
+            replica.setRestored(true);
         }
     }
 
     private List<KeyRecord> listPendingBlobs(ByteString startAfterBlobId) {
-        return replicas.processQuery(shard.createRequest()
-                        .setListPendingBlobsAfter(startAfterBlobId)
-                        .build())
+        return shard.requireReply(nodeIndex, shard.createRequest().setListPendingBlobsAfter(startAfterBlobId))
                 .getRecordsList();
     }
 
@@ -77,19 +73,21 @@ final class BlobReconciler {
     }
 
     private boolean fetchBlob(KeyRecord record) {
-        int source = shard.getNodes().stream()
+        // A departing replica comes first, because it serves no votes.
+        int source = Shards.listBlobSources(shard.getShard()).stream()
                 .filter(node -> node != nodeIndex)
                 .findFirst()
                 .orElseThrow();
+        TransferPacer pacer = new TransferPacer(
+                shard.getEnvironment(),
+                shard.getShard().hasDeparting() && Shards.isMoveTarget(shard.getShard(), nodeIndex));
         boolean isFetched = new BlobDownload(shard, Peer.BULK_GROUP, record, source)
-                .readRange(
-                        0,
-                        record.getValue().getSizeBytes(),
-                        chunk -> shard.requireReply(
-                                nodeIndex,
-                                shard.createRequest()
-                                        .setBulkGroup(Peer.BULK_GROUP)
-                                        .setWriteBlocks(chunk)));
+                .readRange(0, record.getValue().getSizeBytes(), chunk -> {
+                    shard.requireReply(
+                            nodeIndex,
+                            shard.createRequest().setBulkGroup(Peer.BULK_GROUP).setWriteBlocks(chunk));
+                    pacer.pauseAfterStep();
+                });
         if (!isFetched) {
             LOG.debug("no replica served the blob of key {}", record.getKey().toStringUtf8());
         }

@@ -18,7 +18,7 @@ final class MembershipMonitor {
 
     private final ShardClient shard;
     private final Proposer proposer;
-    private final NodeReplicas replicas;
+    private final Replica replica;
     private final int nodeIndex;
     private final Duration exclusionTimeout;
     private final Map<Integer, Long> lastReplyNanos = new HashMap<>();
@@ -27,13 +27,13 @@ final class MembershipMonitor {
     MembershipMonitor(
             ShardClient shard,
             Proposer proposer,
-            NodeReplicas replicas,
+            Replica replica,
             int nodeIndex,
             Duration exclusionTimeout,
             boolean trustDisk) {
         this.shard = shard;
         this.proposer = proposer;
-        this.replicas = replicas;
+        this.replica = replica;
         this.nodeIndex = nodeIndex;
         this.exclusionTimeout = exclusionTimeout;
         this.trustDisk = trustDisk;
@@ -65,7 +65,7 @@ final class MembershipMonitor {
                 .filter(node ->
                         nowNanos - lastReplyNanos.computeIfAbsent(node, _ -> nowNanos) > exclusionTimeout.toNanos())
                 .toList();
-        replicas.setSilentNodes(shard.getShard(), silentNodes);
+        replica.setSilentNodes(silentNodes);
         return silentNodes;
     }
 
@@ -91,6 +91,10 @@ final class MembershipMonitor {
                 differences -> differences.forEach(difference -> proposer.readRecord(difference.key(), false)));
         fencedSelf.callIfUnfenced(shard.createRequest().setMarkComplete(true));
         fencedPartner.callIfUnfenced(shard.createRequest().setMarkComplete(true));
-        LOG.warn("shard {} excluded silent node {} in epoch {}", shard.getShard(), silentNode, fence.getEpoch());
+        LOG.warn(
+                "shard {} excluded silent node {} in epoch {}",
+                shard.getShard().getFirstSlot(),
+                silentNode,
+                fence.getEpoch());
     }
 }

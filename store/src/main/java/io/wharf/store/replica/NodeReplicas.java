@@ -1,17 +1,22 @@
 package io.wharf.store.replica;
 
 import com.google.protobuf.ByteString;
-import io.wharf.store.proto.Guard;
+import io.wharf.store.proto.BlobBlocks;
+import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.ReplicaStatus;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
+import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Messages;
 import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.Shards;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -19,101 +24,60 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas of all shards on one node, without threads or I/O of its own. They start without voting. */
 public final class NodeReplicas {
-    private static final class Replica {
-        final Acceptor acceptor;
-        final ReplicaQueries queries;
-        volatile ReplicaStatus durableStatus;
-        volatile List<Integer> silentNodes = List.of();
+    /** A map, and the replicas that it assigns to the node by their first slots. */
+    record Assignment(@Nullable ShardLayout layout, NavigableMap<Integer, Replica> replicas) {
+        long getMapVersion() {
+            return layout == null ? 0 : layout.getVersion();
+        }
 
-        Replica(Acceptor acceptor, ReplicaQueries queries) {
-            this.acceptor = acceptor;
-            this.queries = queries;
-            this.durableStatus = acceptor.getStatus();
+        @Nullable
+        Replica findReplica(int slot) {
+            Map.Entry<Integer, Replica> entry = replicas.floorEntry(slot);
+            return entry != null && Shards.containsSlot(entry.getValue().getShard(), slot) ? entry.getValue() : null;
         }
     }
 
-    private final ShardLayout layout;
     private final int nodeIndex;
     private final RowStore rows;
+    private final BlobStore blobs;
+    private final long incarnation;
     private final Map<ByteString, Optional<ByteString>> batch = new HashMap<>();
-    private final Map<Integer, Replica> replicas = new TreeMap<>();
+
+    /** Includes the changes of the current batch. */
+    private Assignment writerAssignment = new Assignment(null, new TreeMap<>());
+
+    private volatile Assignment durableAssignment;
 
     /** Opens the replicas. {@code incarnation} must differ from that of every earlier start. */
-    public NodeReplicas(ShardLayout layout, int nodeIndex, RowStore rows, BlobStore blobs, long incarnation) {
-        this.layout = layout;
+    public NodeReplicas(int nodeIndex, RowStore rows, BlobStore blobs, long incarnation) {
         this.nodeIndex = nodeIndex;
         this.rows = rows;
-        for (int shard : layout.getShards(nodeIndex)) {
-            replicas.put(
-                    shard,
-                    new Replica(
-                            new Acceptor(new RecordTable(rows, shard, batch), rows, blobs, incarnation),
-                            new ReplicaQueries(new RecordTable(rows, shard, Map.of()), blobs)));
-        }
-    }
-
-    /** Writes the initial state of a node of a new cluster. */
-    public static void formatRows(ShardLayout layout, int nodeIndex, RowStore rows) {
-        Map<ByteString, Optional<ByteString>> batch = new HashMap<>();
-        for (int shard : layout.getShards(nodeIndex)) {
-            new RecordTable(rows, shard, batch)
-                    .putState(ShardState.newBuilder().setEpoch(1).build());
-        }
-        rows.writeRows(batch);
-    }
-
-    /** Returns whether the request belongs in {@link #processWrites} rather than {@link #processQuery}. */
-    public static boolean isWrite(Request request) {
-        return switch (request.getOperationCase()) {
-            case PREPARE,
-                    ACCEPT,
-                    ADVANCE_EPOCH,
-                    RESOLVE_BLOB,
-                    FENCE,
-                    INSTALL_RECORDS,
-                    DISCARD_RECORDS,
-                    ADOPT_PURGED_EPOCH,
-                    START_VOTING,
-                    MARK_COMPLETE,
-                    PREPARE_PURGE_EPOCH,
-                    PURGE -> true;
-            default -> false;
-        };
+        this.blobs = blobs;
+        this.incarnation = incarnation;
+        NodeRows.readMap(rows).map(ShardLayout::new).ifPresent(layout -> {
+            writerAssignment = new Assignment(layout, new TreeMap<>());
+            listHeldShards(layout)
+                    .forEach(
+                            shard -> writerAssignment.replicas().put(shard.getFirstSlot(), openReplica(layout, shard)));
+        });
+        durableAssignment = writerAssignment;
     }
 
     /** Applies the requests in order with at most one sync. Not thread-safe; after an exception the object is unusable. */
     public List<Reply> processWrites(List<Request> requests) {
         List<Reply> replies = new ArrayList<>(requests.size());
         for (Request request : requests) {
-            Replica replica = replicas.get(request.getShard());
-            if (replica == null) {
-                replies.add(createFailureReply());
-                continue;
-            }
-            Reply.Builder refusal = checkPreconditions(request, replica.acceptor.getStatus());
-            Reply.Builder reply = refusal != null ? refusal : replica.acceptor.applyRequest(request);
-            replies.add(signReply(reply.setStatus(replica.acceptor.getStatus())));
+            replies.add(signReply(applyWrite(request)));
         }
-        if (!batch.isEmpty()) {
-            rows.writeRows(batch);
-            batch.clear();
-        }
-        replicas.values().forEach(replica -> replica.durableStatus = replica.acceptor.getStatus());
+        NodeRows.writeBatch(rows, batch);
+        writerAssignment.replicas().values().forEach(Replica::publishStatus);
+        durableAssignment = writerAssignment;
         return replies;
     }
 
     /** Answers a request that changes no row. Thread-safe. */
     public Reply processQuery(Request request) {
-        Replica replica = replicas.get(request.getShard());
-        if (replica == null) {
-            return createFailureReply();
-        }
-        ReplicaStatus status = replica.durableStatus;
-        if (request.hasGetStatus()) {
-            status = status.toBuilder().addAllSilentNodes(replica.silentNodes).build();
-        }
-        Reply.Builder refusal = checkPreconditions(request, status);
-        return signReply((refusal != null ? refusal : replica.queries.answerRequest(request)).setStatus(status));
+        return signReply(answerQuery(request, durableAssignment));
     }
 
     /** Returns the reply to a request that was not processed. */
@@ -121,39 +85,213 @@ public final class NodeReplicas {
         return signReply(Messages.createReply(Reply.Code.UNREACHABLE));
     }
 
-    public ReplicaStatus getStatus(int shard) {
-        return Objects.requireNonNull(replicas.get(shard)).durableStatus;
+    public boolean hasMap() {
+        return durableAssignment.layout() != null;
     }
 
-    void setSilentNodes(int shard, List<Integer> silentNodes) {
-        Objects.requireNonNull(replicas.get(shard)).silentNodes = silentNodes;
+    public List<ShardState> listStates() {
+        return durableAssignment.replicas().values().stream()
+                .map(replica -> replica.getStatus().getState())
+                .toList();
+    }
+
+    /** Returns a request without an operation for each replica. */
+    public List<Request> createReplicaRequests() {
+        return durableAssignment.replicas().values().stream()
+                .map(replica -> createRequest(replica.getShard()).build())
+                .toList();
+    }
+
+    /** Returns the durable record with its content, even if the node no longer holds the key's shard. Needs a map. */
+    public KeyRecord readRecord(ByteString key) {
+        ShardLayout layout = Objects.requireNonNull(durableAssignment.layout());
+        return openDurableTable(layout, layout.getShard(key)).getRecordWithContent(key, Long.MAX_VALUE);
+    }
+
+    /** Returns the write that has {@code blob} fetched or removed, unless it is both referenced and intact. */
+    public Request createBlobCheck(BlobBlocks blob) {
+        ShardLayout layout = durableAssignment.layout();
+        MapShard shard = layout == null ? MapShard.getDefaultInstance() : layout.getShard(blob.getKey());
+        Request.Builder request = createRequest(shard);
+        if (Shards.findReplica(shard, nodeIndex).isPresent()) {
+            request.getResolveBlobBuilder().setKey(blob.getKey()).setBlobId(blob.getBlobId());
+        } else {
+            request.getDropRecordsBuilder()
+                    .addRecordsBuilder()
+                    .setKey(blob.getKey())
+                    .getValueBuilder()
+                    .setBlobId(blob.getBlobId());
+        }
+        return request.build();
+    }
+
+    int getNodeIndex() {
+        return nodeIndex;
+    }
+
+    Assignment getAssignment() {
+        return durableAssignment;
+    }
+
+    RecordTable openDurableTable(ShardLayout layout, MapShard shard) {
+        return new RecordTable(rows, layout, shard, Map.of());
+    }
+
+    private Reply.Builder applyWrite(Request request) {
+        if (isFromOtherCluster(request, writerAssignment)) {
+            return Messages.createReply(Reply.Code.CONDITION_FAILED);
+        }
+        if (request.hasAdoptMap()) {
+            adoptMap(request.getAdoptMap());
+            return Messages.createReply(Reply.Code.OK);
+        }
+        if (request.hasDropRecords()) {
+            dropRecords(request.getDropRecords().getRecordsList());
+            return Messages.createReply(Reply.Code.OK);
+        }
+        Replica replica = findRequestedReplica(request, writerAssignment);
+        if (replica == null) {
+            return reportMap(Reply.Code.OTHER_VERSION, request, writerAssignment);
+        }
+        Acceptor acceptor = replica.getAcceptor();
+        Reply.Builder refusal = RequestRules.checkPreconditions(request, acceptor.getStatus());
+        return (refusal != null ? refusal : acceptor.applyRequest(request)).setStatus(acceptor.getStatus());
+    }
+
+    private Reply.Builder answerQuery(Request request, Assignment assignment) {
+        if (isFromOtherCluster(request, assignment)) {
+            return Messages.createReply(Reply.Code.CONDITION_FAILED);
+        }
+        if (request.hasGetMap()) {
+            return reportMap(Reply.Code.OK, request, assignment);
+        }
+        if (request.hasReadBlocks()) {
+            // A blob never changes, so any copy will do.
+            ByteString data = blobs.readBlocks(request.getReadBlocks());
+            return data == null
+                    ? Messages.createReply(Reply.Code.NO_BLOB)
+                    : Messages.createReply(Reply.Code.OK).setData(data);
+        }
+        Replica replica = findRequestedReplica(request, assignment);
+        if (replica == null) {
+            return reportMap(Reply.Code.OTHER_VERSION, request, assignment);
+        }
+        ReplicaStatus status = request.hasGetStatus() ? replica.getFullStatus() : replica.getStatus();
+        Reply.Builder refusal = RequestRules.checkPreconditions(request, status);
+        Reply.Builder reply = refusal != null ? refusal : replica.getQueries().answerRequest(request);
+        // The rows may have been dropped during the query.
+        return replica.isSuperseded() && !request.hasWriteBlocks()
+                ? reportMap(Reply.Code.OTHER_VERSION, request, durableAssignment)
+                : reply.setStatus(status);
+    }
+
+    /** An upload may outlast a version of its shard, since only the promise that follows it relies on the copy. */
+    private static @Nullable Replica findRequestedReplica(Request request, Assignment assignment) {
+        ShardLayout layout = assignment.layout();
+        if (request.hasWriteBlocks() && layout != null) {
+            return assignment.findReplica(
+                    layout.getSlot(request.getWriteBlocks().getKey()));
+        }
+        Replica replica = assignment.replicas().get(request.getShard());
+        return replica != null && replica.getShard().getVersion() == request.getShardVersion() ? replica : null;
+    }
+
+    private static boolean isFromOtherCluster(Request request, Assignment assignment) {
+        ShardLayout layout = assignment.layout();
+        return layout != null
+                && request.getFormattedNodeCount() != 0
+                && request.getFormattedNodeCount() != layout.getMap().getFormattedNodeCount();
+    }
+
+    private static Reply.Builder reportMap(Reply.Code code, Request request, Assignment assignment) {
+        Reply.Builder reply = Messages.createReply(code).setMapVersion(assignment.getMapVersion());
+        ShardLayout layout = assignment.layout();
+        return layout != null && layout.getVersion() > request.getMapVersion() ? reply.setMap(layout.getMap()) : reply;
+    }
+
+    /** Changes the map and the states of the replicas in one batch. No record is read or written. */
+    private void adoptMap(ShardMap map) {
+        Assignment previous = writerAssignment;
+        ShardLayout previousLayout = previous.layout();
+        if (previousLayout != null && !previousLayout.isSupersededBy(map)) {
+            return;
+        }
+        ShardLayout layout = new ShardLayout(map);
+        for (Replica replica : previous.replicas().values()) {
+            if (!map.getShardsList().contains(replica.getShard())) {
+                replica.markSuperseded();
+                new RecordTable(rows, layout, replica.getShard(), batch).removeState();
+            }
+        }
+        writerAssignment = new Assignment(layout, new TreeMap<>());
+        for (MapShard shard : listHeldShards(layout)) {
+            Replica predecessor = previous.findReplica(shard.getFirstSlot());
+            writerAssignment.replicas().put(shard.getFirstSlot(), continueReplica(layout, shard, predecessor));
+        }
+        NodeRows.putMap(map, batch);
+    }
+
+    private Replica continueReplica(ShardLayout layout, MapShard shard, @Nullable Replica predecessor) {
+        if (predecessor != null && !predecessor.isSuperseded()) {
+            return predecessor;
+        }
+        Replica replica = openReplica(layout, shard);
+        if (predecessor != null
+                && Shards.findReplica(predecessor.getShard(), nodeIndex).equals(Shards.findReplica(shard, nodeIndex))) {
+            replica.inheritState(predecessor, nodeIndex);
+        } else {
+            // Records that remain from an earlier replica on this node count as those of an old disk.
+            replica.getAcceptor()
+                    .setState(ShardState.newBuilder()
+                            .setDamaged(true)
+                            .setAwaitsHandover(Shards.isMoveTarget(shard, nodeIndex)));
+        }
+        return replica;
+    }
+
+    /** A blob goes only after the removal of its record is durable, so that no record lacks its blob unnoticed. */
+    private void dropRecords(List<KeyRecord> records) {
+        ShardLayout layout = writerAssignment.layout();
+        for (KeyRecord record : records) {
+            ByteString key = record.getKey();
+            if (layout == null
+                    || !writerAssignment.equals(durableAssignment)
+                    || writerAssignment.findReplica(layout.getSlot(key)) != null) {
+                continue;
+            }
+            RecordTable table = new RecordTable(rows, layout, layout.getShard(key), batch);
+            ByteString blobId = record.getValue().getBlobId();
+            if (blobId.isEmpty()) {
+                new Acceptor(table, rows, blobs, incarnation).removeRecords(List.of(record));
+            } else if (!openDurableTable(layout, layout.getShard(key))
+                    .getRecord(key)
+                    .getValue()
+                    .getBlobId()
+                    .equals(blobId)) {
+                blobs.removeBlob(blobId);
+                table.setBlobPending(key, blobId, false);
+            }
+        }
+    }
+
+    private List<MapShard> listHeldShards(ShardLayout layout) {
+        return layout.getMap().getShardsList().stream()
+                .filter(shard -> Shards.findReplica(shard, nodeIndex).isPresent())
+                .toList();
+    }
+
+    private Replica openReplica(ShardLayout layout, MapShard shard) {
+        return new Replica(
+                shard,
+                new Acceptor(new RecordTable(rows, layout, shard, batch), rows, blobs, incarnation),
+                new ReplicaQueries(openDurableTable(layout, shard), blobs));
+    }
+
+    private static Request.Builder createRequest(MapShard shard) {
+        return Request.newBuilder().setShard(shard.getFirstSlot()).setShardVersion(shard.getVersion());
     }
 
     private Reply signReply(Reply.Builder reply) {
-        return reply.setNodeIndex(nodeIndex).setNodeCount(layout.nodeCount()).build();
-    }
-
-    private static Reply.@Nullable Builder checkPreconditions(Request request, ReplicaStatus status) {
-        Guard guard = request.getGuard();
-        if (request.hasGuard()
-                && (guard.getIncarnation() != status.getIncarnation()
-                        || (guard.hasFenceCount() && guard.getFenceCount() != status.getFenceCount())
-                        || (guard.hasGeneration() && guard.getGeneration() != status.getGeneration()))) {
-            return Messages.createReply(Reply.Code.CONDITION_FAILED);
-        }
-        boolean requiresVoting = switch (request.getOperationCase()) {
-            case PREPARE,
-                    ACCEPT,
-                    ADVANCE_EPOCH,
-                    READ_KEY,
-                    LIST_KEYS,
-                    WRITE_BLOCKS,
-                    RESOLVE_BLOB,
-                    MARK_COMPLETE,
-                    PREPARE_PURGE_EPOCH,
-                    PURGE -> true;
-            default -> false;
-        };
-        return requiresVoting && !status.getVoting() ? Messages.createReply(Reply.Code.NOT_VOTING) : null;
+        return reply.setNodeIndex(nodeIndex).build();
     }
 }

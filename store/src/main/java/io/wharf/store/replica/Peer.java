@@ -27,22 +27,33 @@ record Peer(ShardClient shard, int node, ReplicaStatus status) {
 
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
-    /** Returns the replicas that answer promptly, by node index. */
+    /** Returns the members that answer promptly and do not await a handover, by node index. */
     static Map<Integer, Peer> pollReplicas(ShardClient shard) {
-        Exchange exchange = shard.getEnvironment().openExchange();
+        Exchange exchange = shard.openExchange();
         exchange.sendRequest(
                 shard.getNodes(), shard.createRequest().setGetStatus(true).build());
         long deadlineNanos = shard.getEnvironment().getTimeNanos() + STATUS_TIMEOUT.toNanos();
         Map<Integer, Peer> peers = new TreeMap<>();
         for (int i = 0; i < ShardLayout.REPLICA_COUNT; i++) {
             Response response = exchange.takeResponse(deadlineNanos);
-            if (response != null && response.isOk()) {
+            if (response != null
+                    && response.isOk()
+                    && !response.reply().getStatus().getState().getAwaitsHandover()) {
                 peers.put(
                         response.node(),
                         new Peer(shard, response.node(), response.reply().getStatus()));
             }
         }
         return peers;
+    }
+
+    /** Returns the replica of {@code node}, whatever its role in the shard. */
+    static Peer fetchReplica(ShardClient shard, int node) {
+        return new Peer(
+                shard,
+                node,
+                shard.requireReply(node, shard.createRequest().setGetStatus(true))
+                        .getStatus());
     }
 
     /** Returns an epoch above that of every one of {@code peers}. */

@@ -1,31 +1,39 @@
 package io.wharf.store.replica;
 
+import static io.wharf.store.protocol.ShardLayout.SLOTS_PER_PARTITION;
+
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.Ballot;
 import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.proto.Value;
 import io.wharf.store.protocol.LogKeys;
 import io.wharf.store.protocol.Messages;
 import io.wharf.store.protocol.Records;
+import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.Shards;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one shard. A row key is a kind, the shard and a suffix; docs/storage.md lists them. Changes go to the
+ * The rows of one shard. A row key is a kind, the shard's partition and a suffix; docs/storage.md lists them.
+ * The shards of a partition share these prefixes, so a split moves no row. Changes go to the
  * caller's batch, where this table's point reads see them and its scans do not.
  */
 final class RecordTable {
-    private static final int BUCKET_COUNT = 4096;
+    private static final int BUCKETS_PER_SLOT = 64;
+    private static final int HASH_RANGE = 1 << 30;
 
     /** 1,000 consecutive log entries share a bucket, so that a missed stretch of a log touches few buckets. */
     private static final int BUCKET_IGNORED_DIGIT_COUNT = 3;
@@ -34,6 +42,8 @@ final class RecordTable {
     private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
     private final RowStore rows;
+    private final ShardLayout layout;
+    private final MapShard shard;
     private final Map<ByteString, Optional<ByteString>> batch;
     private final ByteString stateKey;
     private final ByteString recordPrefix;
@@ -43,16 +53,20 @@ final class RecordTable {
     private final ByteString tombstonePrefix;
     private final ByteString pendingBlobPrefix;
 
-    RecordTable(RowStore rows, int shard, Map<ByteString, Optional<ByteString>> batch) {
+    RecordTable(RowStore rows, ShardLayout layout, MapShard shard, Map<ByteString, Optional<ByteString>> batch) {
+        this.layout = layout;
+        this.shard = shard;
+        int partition = shard.getFirstSlot() / SLOTS_PER_PARTITION;
+        int slotOffset = shard.getFirstSlot() % SLOTS_PER_PARTITION;
         this.rows = rows;
         this.batch = batch;
-        stateKey = createPrefix('S', shard);
-        recordPrefix = createPrefix('R', shard);
-        contentPrefix = createPrefix(RowStore.CONTENT_ROW_KIND, shard);
-        bucketPrefix = createPrefix('B', shard);
-        digestPrefix = createPrefix('D', shard);
-        tombstonePrefix = createPrefix('T', shard);
-        pendingBlobPrefix = createPrefix('P', shard);
+        stateKey = createPrefix('S', partition).concat(slotOffset == 0 ? ByteString.EMPTY : encodeShort(slotOffset));
+        recordPrefix = createPrefix('R', partition);
+        contentPrefix = createPrefix(RowStore.CONTENT_ROW_KIND, partition);
+        bucketPrefix = createPrefix('B', partition);
+        digestPrefix = createPrefix('D', partition);
+        tombstonePrefix = createPrefix('T', partition);
+        pendingBlobPrefix = createPrefix('P', partition);
     }
 
     /** Returns the stored state. A disk without one is damaged, because only formatting creates it. */
@@ -65,6 +79,10 @@ final class RecordTable {
 
     void putState(ShardState state) {
         batch.put(stateKey, Optional.of(state.toByteString()));
+    }
+
+    void removeState() {
+        batch.put(stateKey, Optional.empty());
     }
 
     /** Returns the record without its content. It has no ballot if nothing is accepted. */
@@ -111,8 +129,15 @@ final class RecordTable {
             batch.put(tombstonePrefix.concat(key), record.getValue().getDeleted() ? ballot : Optional.empty());
         }
 
-        ByteString bucket = encodeShort(LogKeys.hashKey(key, BUCKET_IGNORED_DIGIT_COUNT, BUCKET_COUNT));
-        batch.put(bucketPrefix.concat(bucket).concat(key), ballot);
+        indexRecord(previous, record);
+    }
+
+    /** Updates the bucket and digest rows for the replacement of {@code previous} by {@code record}. */
+    void indexRecord(KeyRecord previous, KeyRecord record) {
+        ByteString bucket = encodeShort(computeBucket(record.getKey()));
+        batch.put(
+                bucketPrefix.concat(bucket).concat(record.getKey()),
+                record.hasBallot() ? Optional.of(record.getBallot().toByteString()) : Optional.empty());
         ByteString digestKey = digestPrefix.concat(bucket);
         ByteString digestRow = getRow(digestKey);
         long digest = (digestRow == null ? 0 : Longs.fromByteArray(digestRow.toByteArray()))
@@ -123,23 +148,36 @@ final class RecordTable {
                 digest == 0 ? Optional.empty() : Optional.of(ByteString.copyFrom(Longs.toByteArray(digest))));
     }
 
+    /** Removes up to {@code maxCount} bucket and digest rows of the whole partition. */
+    void removeIndexRows(int maxCount) {
+        for (ByteString prefix : List.of(bucketPrefix, digestPrefix)) {
+            rows.scanRows(prefix, prefix, (rowKey, _) -> {
+                batch.put(rowKey, Optional.empty());
+                return batch.size() < maxCount;
+            });
+        }
+    }
+
     /** Visits the records with {@code prefix} after {@code startAfterKey} while {@code visitor} returns true. */
     void scanRecords(ByteString prefix, ByteString startAfterKey, Predicate<KeyRecord> visitor) {
         ByteString firstKey =
                 Records.KEY_ORDER.compare(prefix, startAfterKey) > 0 ? prefix : startAfterKey.concat(ZERO_BYTE);
-        rows.scanRows(
-                recordPrefix.concat(prefix),
-                recordPrefix.concat(firstKey),
-                (rowKey, row) -> visitor.test(decodeRecord(rowKey.substring(PREFIX_BYTES), row)));
+        rows.scanRows(recordPrefix.concat(prefix), recordPrefix.concat(firstKey), (rowKey, row) -> {
+            ByteString key = rowKey.substring(PREFIX_BYTES);
+            return !containsKey(key) || visitor.test(decodeRecord(key, row));
+        });
     }
 
     /** Returns, for each bucket that has records, the XOR of the hashes of their keys and ballots. */
     Map<Integer, Long> getDigests() {
         Map<Integer, Long> digests = new TreeMap<>();
-        rows.scanRows(digestPrefix, digestPrefix, (rowKey, row) -> {
-            digests.put(
-                    (int) Shorts.fromByteArray(rowKey.substring(PREFIX_BYTES).toByteArray()),
-                    Longs.fromByteArray(row.toByteArray()));
+        int firstBucket = shard.getFirstSlot() % SLOTS_PER_PARTITION * BUCKETS_PER_SLOT;
+        rows.scanRows(digestPrefix, digestPrefix.concat(encodeShort(firstBucket)), (rowKey, row) -> {
+            int bucket = Shorts.fromByteArray(rowKey.substring(PREFIX_BYTES).toByteArray());
+            if (bucket >= firstBucket + shard.getSlotCount() * BUCKETS_PER_SLOT) {
+                return false;
+            }
+            digests.put(bucket, Longs.fromByteArray(row.toByteArray()));
             return true;
         });
         return digests;
@@ -147,12 +185,13 @@ final class RecordTable {
 
     /** Returns the keys and ballots of a bucket. */
     List<KeyRecord> listBucket(int bucket) {
-        return listBallots(bucketPrefix.concat(encodeShort(bucket)), Integer.MAX_VALUE, _ -> true);
+        return listBallots(bucketPrefix.concat(encodeShort(bucket)), Integer.MAX_VALUE, (_, _) -> true);
     }
 
     /** Returns the keys and ballots of tombstones from epochs before {@code endEpoch}. */
     List<KeyRecord> listTombstones(long endEpoch, int maxCount) {
-        return listBallots(tombstonePrefix, maxCount, ballot -> ballot.getEpoch() < endEpoch);
+        return listBallots(
+                tombstonePrefix, maxCount, (key, ballot) -> ballot.getEpoch() < endEpoch && containsKey(key));
     }
 
     /** Records whether the blob has to be fetched or removed. */
@@ -168,24 +207,34 @@ final class RecordTable {
         List<KeyRecord> records = new ArrayList<>();
         rows.scanRows(
                 pendingBlobPrefix, pendingBlobPrefix.concat(startAfterBlobId).concat(ZERO_BYTE), (rowKey, row) -> {
-                    records.add(KeyRecord.newBuilder()
-                            .setKey(row)
-                            .setValue(Value.newBuilder().setBlobId(rowKey.substring(PREFIX_BYTES)))
-                            .build());
+                    if (containsKey(row)) {
+                        records.add(KeyRecord.newBuilder()
+                                .setKey(row)
+                                .setValue(Value.newBuilder().setBlobId(rowKey.substring(PREFIX_BYTES)))
+                                .build());
+                    }
                     return records.size() < maxCount;
                 });
         return records;
     }
 
-    private List<KeyRecord> listBallots(ByteString prefix, int maxCount, Predicate<Ballot> filter) {
+    private boolean containsKey(ByteString key) {
+        return Shards.containsSlot(shard, layout.getSlot(key));
+    }
+
+    private int computeBucket(ByteString key) {
+        // The slot depends on the low bits of the hash, so the bucket within the slot uses the high ones.
+        return layout.getSlot(key) % SLOTS_PER_PARTITION * BUCKETS_PER_SLOT
+                + LogKeys.hashKey(key, BUCKET_IGNORED_DIGIT_COUNT, HASH_RANGE) / (HASH_RANGE / BUCKETS_PER_SLOT);
+    }
+
+    private List<KeyRecord> listBallots(ByteString prefix, int maxCount, BiPredicate<ByteString, Ballot> filter) {
         List<KeyRecord> records = new ArrayList<>();
         rows.scanRows(prefix, prefix, (rowKey, row) -> {
             Ballot ballot = Messages.parseMessage(Ballot.parser(), row);
-            if (filter.test(ballot)) {
-                records.add(KeyRecord.newBuilder()
-                        .setKey(rowKey.substring(prefix.size()))
-                        .setBallot(ballot)
-                        .build());
+            ByteString key = rowKey.substring(prefix.size());
+            if (filter.test(key, ballot)) {
+                records.add(KeyRecord.newBuilder().setKey(key).setBallot(ballot).build());
             }
             return records.size() < maxCount;
         });
@@ -228,8 +277,8 @@ final class RecordTable {
                 .array());
     }
 
-    private static ByteString createPrefix(int kind, int shard) {
-        return ByteString.copyFrom(new byte[] {(byte) kind}).concat(encodeShort(shard));
+    private static ByteString createPrefix(int kind, int partition) {
+        return ByteString.copyFrom(new byte[] {(byte) kind}).concat(encodeShort(partition));
     }
 
     private static ByteString encodeShort(int value) {

@@ -2,12 +2,9 @@ package io.wharf.store.replica;
 
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Fence;
-import io.wharf.store.proto.KeyRecord;
-import io.wharf.store.proto.RecordList;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
-import io.wharf.store.replica.Differences.Difference;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -20,7 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Rejoin {
     private static final Logger LOG = LoggerFactory.getLogger(Rejoin.class);
-    private static final int KEYS_PER_FETCH = 512;
 
     private final ShardClient shard;
     private Peer self;
@@ -95,17 +91,19 @@ final class Rejoin {
         // The fence replaces the promises, which did not survive the restart.
         fenceReplicas(Fence.newBuilder());
         self.callInGeneration(shard.createRequest().setStartVoting(ShardState.getDefaultInstance()));
-        LOG.warn("shard {} votes on a trusted disk; writes that the disk has lost may be lost", shard.getShard());
+        LOG.warn(
+                "shard {} votes on a trusted disk; writes that the disk has lost may be lost",
+                shard.getShard().getFirstSlot());
     }
 
     private void catchUpAndVote(boolean isComplete) {
         if (isOutdated(self)) {
             // The disk may hold values whose tombstones are purged, so it keeps only what its peers confirm.
-            sources.forEach(source -> Differences.findDifferences(self, source, this::discardRecords));
+            sources.forEach(source -> RecordCopy.discardDifferingRecords(self, source));
             self.callInGeneration(shard.createRequest().setAdoptPurgedEpoch(getPurgedEpoch()));
         }
         for (Peer source : sources) {
-            Differences.findDifferences(self, source, differences -> copyRecords(source, differences));
+            RecordCopy.copyHigherRecords(self, source);
         }
         long preparedEpoch = sources.stream()
                 .mapToLong(source -> source.getState().getPurgePreparedEpoch())
@@ -118,34 +116,9 @@ final class Rejoin {
                         .setPurgedEpoch(getPurgedEpoch())));
         LOG.info(
                 "shard {} caught up from {} peers and votes in epoch {}",
-                shard.getShard(),
+                shard.getShard().getFirstSlot(),
                 sources.size(),
                 self.getState().getEpoch());
-    }
-
-    private void discardRecords(List<Difference> differences) {
-        RecordList.Builder records = RecordList.newBuilder();
-        differences.forEach(difference ->
-                records.addRecordsBuilder().setKey(difference.key()).setBallot(difference.localBallot()));
-        self.callInGeneration(shard.createRequest().setDiscardRecords(records));
-    }
-
-    private void copyRecords(Peer source, List<Difference> differences) {
-        List<KeyRecord> keys = differences.stream()
-                .filter(Difference::isRemoteHigher)
-                .map(difference ->
-                        KeyRecord.newBuilder().setKey(difference.key()).build())
-                .toList();
-        int copiedCount = 0;
-        while (copiedCount < keys.size()) {
-            RecordList.Builder request = RecordList.newBuilder()
-                    .addAllRecords(keys.subList(copiedCount, Math.min(keys.size(), copiedCount + KEYS_PER_FETCH)));
-            List<KeyRecord> records = source.queryReplica(shard.createRequest().setFetchRecords(request))
-                    .getRecordsList();
-            self.callInGeneration(shard.createRequest()
-                    .setInstallRecords(RecordList.newBuilder().addAllRecords(records)));
-            copiedCount += records.size();
-        }
     }
 
     /** Returns whether the replica's disk predates a purge for which all three replicas were prepared. */

@@ -10,7 +10,6 @@ import io.wharf.store.proto.Request;
 import io.wharf.store.proto.Value;
 import io.wharf.store.protocol.BlobFormat;
 import java.util.List;
-import java.util.Optional;
 
 /** Answers the requests that change no row, from durable state and on any thread. */
 final class ReplicaQueries {
@@ -48,10 +47,6 @@ final class ReplicaQueries {
                 reply.addAllRecords(table.listTombstones(request.getListTombstonesBeforeEpoch(), MAX_TOMBSTONE_COUNT));
             case LIST_PENDING_BLOBS_AFTER ->
                 reply.addAllRecords(table.listPendingBlobs(request.getListPendingBlobsAfter(), MAX_PAGE_RECORD_COUNT));
-            case READ_BLOCKS ->
-                Optional.ofNullable(blobs.readBlocks(request.getReadBlocks()))
-                        .map(reply::setData)
-                        .orElseGet(() -> createReply(Code.NO_BLOB));
             case WRITE_BLOCKS -> {
                 if (!BlobFormat.verifyBlocks(request.getWriteBlocks())) {
                     yield createReply(Code.CONDITION_FAILED);

@@ -1,24 +1,15 @@
 package io.wharf.store.replica;
 
-import io.wharf.store.StoreUnavailableException;
-import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.Proposer;
 import io.wharf.store.protocol.ShardClient;
-import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.ShardRouter;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The background tasks of one replica. The host runs each on a thread of its own. */
+/** The background tasks of one replica, which end when its version of the shard is superseded. */
 public final class ReplicaTasks {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaTasks.class);
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
-    private static final Duration RECOVERY_INTERVAL = Duration.ofMillis(100);
+    static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
+    static final Duration RECOVERY_INTERVAL = Duration.ofMillis(100);
 
     /**
      * The timing of the tasks.
@@ -34,69 +25,52 @@ public final class ReplicaTasks {
                 new Settings(Duration.ofSeconds(3), Duration.ofSeconds(5), Duration.ofSeconds(30), false);
     }
 
-    private final ShardClient shard;
-    private final NodeReplicas replicas;
-    private final BlobReconciler blobReconciler;
-    private final Map<String, Runnable> tasks = new LinkedHashMap<>();
+    private final TaskRunner runner;
+    private final ShardRouter router;
+    private final Replica replica;
+    private final int nodeIndex;
 
-    public ReplicaTasks(
-            Environment environment,
-            ShardLayout layout,
-            int shardIndex,
-            int nodeIndex,
-            NodeReplicas replicas,
-            Settings settings) {
-        this.shard = new ShardClient(environment, layout, shardIndex, REQUEST_TIMEOUT);
-        this.replicas = replicas;
-        Proposer proposer = new Proposer(shard);
-        this.blobReconciler = new BlobReconciler(shard, proposer, replicas, nodeIndex);
-        MembershipMonitor monitor = new MembershipMonitor(
-                shard, proposer, replicas, nodeIndex, settings.exclusionTimeout(), settings.trustDisk());
-        addTask("membership", monitor::checkMembership, this::getMonitorInterval);
-        addTask("blobs", blobReconciler::reconcileBlobs, this::getMonitorInterval);
-        addTask("repair", new RecordRepair(shard, proposer, nodeIndex)::repairRecords, settings::repairInterval);
-        if (shard.getNodes().getFirst() == nodeIndex) {
-            addTask("purge", () -> TombstonePurge.purgeTombstones(shard, nodeIndex), settings::purgeInterval);
+    ReplicaTasks(TaskRunner runner, ShardRouter router, Replica replica, int nodeIndex) {
+        this.runner = runner;
+        this.router = router;
+        this.replica = replica;
+        this.nodeIndex = nodeIndex;
+    }
+
+    /** Starts the tasks of the replica's role. A departing replica has none. */
+    void startTasks(Settings settings, boolean trustDisk) {
+        ShardClient shard = new ShardClient(router, replica.getShard(), 0);
+        Handover handover = new Handover(shard, replica, nodeIndex);
+        if (replica.isIncoming(nodeIndex)) {
+            startTask("copy", handover::copyInAdvance, () -> RECOVERY_INTERVAL);
+        } else if (!replica.isDeparting(nodeIndex)) {
+            // The tasks stay with this version: a quorum of another would prove nothing about this replica.
+            Proposer proposer = new Proposer(router, _ -> shard);
+            MembershipMonitor monitor =
+                    new MembershipMonitor(shard, proposer, replica, nodeIndex, settings.exclusionTimeout(), trustDisk);
+            startTask(
+                    "membership",
+                    () -> {
+                        handover.takeOverReplica();
+                        monitor.checkMembership();
+                    },
+                    this::getMonitorInterval);
+            startTask(
+                    "blobs",
+                    new BlobReconciler(shard, proposer, replica, nodeIndex)::reconcileBlobs,
+                    this::getMonitorInterval);
+            startTask("repair", new RecordRepair(shard, proposer, nodeIndex)::repairRecords, settings::repairInterval);
+            if (shard.getNodes().getFirst() == nodeIndex) {
+                startTask("purge", () -> TombstonePurge.purgeTombstones(shard, nodeIndex), settings::purgeInterval);
+            }
         }
-    }
-
-    /** Returns the tasks by name. Each runs until its thread is interrupted. */
-    public Map<String, Runnable> getTasks() {
-        return tasks;
-    }
-
-    /** Returns whether the replica votes and has fetched the blobs that it lacked. */
-    public boolean isUp() {
-        return replicas.getStatus(shard.getShard()).getVoting() && blobReconciler.isRestored();
     }
 
     private Duration getMonitorInterval() {
-        return isUp() ? MONITOR_INTERVAL : RECOVERY_INTERVAL;
+        return replica.getStatus().getVoting() && replica.isRestored() ? MONITOR_INTERVAL : RECOVERY_INTERVAL;
     }
 
-    private void addTask(String name, Runnable step, Supplier<Duration> interval) {
-        tasks.put(name + "-" + shard.getShard(), () -> repeatStep(name, step, interval));
-    }
-
-    private void repeatStep(String name, Runnable step, Supplier<Duration> interval) {
-        Environment environment = shard.getEnvironment();
-        String lastFailure = null;
-        while (!Thread.currentThread().isInterrupted()) {
-            try {
-                // The jitter ends conflicts between replicas that fence each other.
-                environment.sleepNanos(interval.get()
-                        .dividedBy(2)
-                        .plus(environment.drawDuration(interval.get()))
-                        .toNanos());
-                step.run();
-                lastFailure = null;
-            } catch (StoreUnavailableException e) {
-                if (!Objects.equals(e.getMessage(), lastFailure)
-                        && !Thread.currentThread().isInterrupted()) {
-                    LOG.info("{} task of shard {} will retry: {}", name, shard.getShard(), e.getMessage());
-                }
-                lastFailure = e.getMessage();
-            }
-        }
+    private void startTask(String name, Runnable step, Supplier<Duration> interval) {
+        runner.startTask(name + "-" + replica.getShard().getFirstSlot(), step, interval, replica::isSuperseded);
     }
 }

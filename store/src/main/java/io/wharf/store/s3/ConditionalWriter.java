@@ -22,15 +22,17 @@ final class ConditionalWriter {
     private static final String WRITE_ID_FIELD = "wharf-write-id";
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_CONFLICT_COUNT = 8;
-    private static final int CONFLICT = 409;
-    private static final int PRECONDITION_FAILED = 412;
+    static final int CONFLICT = 409;
+    static final int PRECONDITION_FAILED = 412;
 
     private final S3Client client;
     private final String bucket;
-    private final boolean isCompatibleServer;
+
+    /** MinIO does before September 2025. */
+    private final boolean ignoresIfMatchOnMissingKey;
 
     ConditionalWriter(S3Client client, S3Config config) {
-        this.isCompatibleServer = config.endpoint() != null;
+        this.ignoresIfMatchOnMissingKey = config.endpoint() != null;
         this.client = client;
         this.bucket = config.bucket();
     }
@@ -45,9 +47,10 @@ final class ConditionalWriter {
     }
 
     Optional<String> putIfMatch(String key, String expectedEtag, ByteString content) {
-        // MinIO before September 2025 ignores If-Match on a missing key.
-        return fetchMetadata(key)
-                .flatMap(_ -> putConditionally(key, PutObjectRequest.builder().ifMatch(expectedEtag), content));
+        if (ignoresIfMatchOnMissingKey && fetchMetadata(key).isEmpty()) {
+            return Optional.empty();
+        }
+        return putConditionally(key, PutObjectRequest.builder().ifMatch(expectedEtag), content);
     }
 
     private Optional<String> putConditionally(String key, PutObjectRequest.Builder request, ByteString content) {
@@ -56,10 +59,6 @@ final class ConditionalWriter {
         request.overrideConfiguration(configuration -> {
             if (content.size() <= FileUploader.MIN_PART_BYTES) {
                 configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT);
-            }
-            if (isCompatibleServer) {
-                // MinIO closes the connection after a 412 without saying so, which would fail the next request on it.
-                configuration.putHeader("Connection", "close");
             }
         });
         boolean wasRepeated = false;

@@ -71,6 +71,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             // Compatible servers differ in their support of virtual hosts and of trailing checksums.
             builder.endpointOverride(config.endpoint())
                     .forcePathStyle(true)
+                    .overrideConfiguration(
+                            configuration -> configuration.addExecutionInterceptor(new RefusalInterceptor()))
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED);
         }
         if (config.accessKeyId() != null) {

@@ -6,6 +6,8 @@ import io.wharf.common.rpc.RpcTransport;
 import io.wharf.store.PortRange;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;
+import io.wharf.store.protocol.StoreMembership;
+import io.wharf.store.replica.RebalancePlanner;
 import io.wharf.store.replica.ReplicaTasks.Settings;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -26,14 +28,14 @@ public final class LocalStorageCluster implements AutoCloseable {
     private final Path directory;
     private final PortRange ports = PortRange.reservePorts();
     private final RpcTransport transport = new RpcTransport("storage-test", 1, "secret");
-    private final List<InetSocketAddress> addresses = new ArrayList<>();
+    private final Map<Integer, InetSocketAddress> initialAddresses = new HashMap<>();
     private final Map<Integer, StorageNode> nodes = new HashMap<>();
     private final List<ReplicatedObjectStore> clients = new ArrayList<>();
 
     public LocalStorageCluster(Path directory, int nodeCount) throws IOException {
         this.directory = directory;
         for (int node = 0; node < nodeCount; node++) {
-            addresses.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort() + 1 + node));
+            initialAddresses.put(node, getAddress(node));
         }
         IntStream.range(0, nodeCount).forEach(node -> StorageNode.formatDirectory(getConfig(node)));
         for (int node = 0; node < nodeCount; node++) {
@@ -42,14 +44,27 @@ public final class LocalStorageCluster implements AutoCloseable {
         IntStream.range(0, nodeCount).forEach(this::awaitUp);
     }
 
+    /** Like every client, the node knows only the initial nodes and itself. */
     public StorageNodeConfig getConfig(int node) {
+        Map<Integer, InetSocketAddress> knownAddresses = new HashMap<>(initialAddresses);
+        knownAddresses.put(node, getAddress(node));
         return new StorageNodeConfig(
-                directory.resolve("node-" + node), node, addresses, 1 << 20, Duration.ofSeconds(2), SETTINGS);
+                directory.resolve("node-" + node), node, knownAddresses, 1 << 20, Duration.ofSeconds(2), SETTINGS);
     }
 
     public ReplicatedObjectStore createClient(Duration timeout) {
-        clients.add(new ReplicatedObjectStore(addresses, transport, "test", timeout));
+        clients.add(new ReplicatedObjectStore(initialAddresses, transport, "test", timeout));
         return clients.getLast();
+    }
+
+    private InetSocketAddress getAddress(int node) {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort() + 1 + node);
+    }
+
+    /** Returns the {@code host:port} of {@code node}, which need not be part of the cluster. */
+    String formatAddress(int node) {
+        return getAddress(node).getAddress().getHostAddress() + ":"
+                + getAddress(node).getPort();
     }
 
     void startNode(StorageNodeConfig config) {
@@ -59,6 +74,21 @@ public final class LocalStorageCluster implements AutoCloseable {
     public void startNodeAndAwaitUp(int node) {
         startNode(getConfig(node));
         awaitUp(node);
+    }
+
+    /** Starts a node with an empty directory, and adds it to the shard map. */
+    public void addNode(int node) {
+        startNodeAndAwaitUp(node);
+        getMembership().addNode(node, formatAddress(node));
+    }
+
+    public StoreMembership getMembership() {
+        return createClient(Duration.ofSeconds(30)).getMembership();
+    }
+
+    public void awaitBalance() {
+        StoreMembership membership = getMembership();
+        await().atMost(Duration.ofMinutes(2)).until(() -> RebalancePlanner.isBalanced(membership.readLayout()));
     }
 
     public void stopNode(int node) {

@@ -3,11 +3,8 @@ package io.wharf.store.node;
 import static io.wharf.store.ObjectStoreContract.createRandomContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
-import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
-import io.wharf.store.ObjectStore.ObjectSummary;
 import io.wharf.store.StorageNodeStatus.State;
 import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
@@ -17,69 +14,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.awaitility.core.ConditionFactory;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Faults of real nodes and disks. The simulation covers the interleavings. */
-class StorageFaultTest {
-    private static final int BLOB_BYTES = 2_500_000;
-    private static final ConditionFactory AWAIT = await().atMost(Duration.ofMinutes(1));
-
-    @TempDir
-    private Path directory;
-
-    private final Map<String, ByteString> expectedObjects = new TreeMap<>();
-    private LocalStorageCluster cluster;
-    private ObjectStore store;
-
-    @BeforeEach
-    void startCluster() throws IOException {
-        cluster = new LocalStorageCluster(directory, 3);
-        store = cluster.createClient(Duration.ofSeconds(30));
-    }
-
-    @AfterEach
-    void stopCluster() {
-        cluster.close();
-    }
-
-    private void putObject(String key, int sizeBytes) {
-        expectedObjects.put(key, createRandomContent(sizeBytes));
-        assertThat(store.putObjectIfAbsent(key, expectedObjects.get(key))).isPresent();
-    }
-
-    private void putLogAndBlob(String prefix) {
-        IntStream.range(0, 20).forEach(slot -> putObject(prefix + "/log/%020d".formatted(slot), 30_000 + slot));
-        putObject(prefix + "/blob", BLOB_BYTES);
-    }
-
-    private void verifyObjects() {
-        assertThat(store.listAllObjects(""))
-                .extracting(ObjectSummary::key)
-                .containsExactlyElementsOf(expectedObjects.keySet());
-        expectedObjects.forEach((key, content) -> assertThat(
-                        content.equals(store.getObject(key).orElseThrow().content()))
-                .as(key)
-                .isTrue());
-    }
-
-    private Path getNodePath(int node) {
-        return cluster.getConfig(node).directory();
-    }
-
-    private List<Path> listFiles(int node, String subdirectory) throws IOException {
-        try (Stream<Path> files = Files.list(getNodePath(node).resolve(subdirectory))) {
-            return files.toList();
-        }
-    }
-
+class StorageFaultTest extends StorageClusterFixture {
     private void awaitBlobCount(int expectedCount) {
         for (int node : List.of(0, 1, 2)) {
             AWAIT.untilAsserted(() -> assertThat(listFiles(node, "blobs")).hasSize(expectedCount));

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -48,15 +49,17 @@ class StoreBenchmark {
     @TempDir
     private Path directory;
 
-    private final List<InetSocketAddress> addresses = new ArrayList<>();
+    private final Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
     private final Map<Integer, Process> processes = new HashMap<>();
     private long nextSlot;
 
     /** Runs one storage node. The arguments are its directory, its index and the ports of all nodes. */
     public static void main(String[] arguments) {
-        List<InetSocketAddress> addresses = Arrays.stream(arguments, 2, arguments.length)
-                .map(port -> new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(port)))
-                .toList();
+        Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
+        Arrays.stream(arguments, 2, arguments.length)
+                .forEach(port -> addresses.put(
+                        addresses.size(),
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(port))));
         StorageNodeConfig config =
                 new StorageNodeConfig(Path.of(arguments[0]), Integer.parseInt(arguments[1]), addresses);
         StorageNode.startNode(config, new RpcTransport("benchmark", 1, SECRET)).awaitTermination();
@@ -71,7 +74,7 @@ class StoreBenchmark {
     void measureStore() throws IOException {
         for (int node = 0; node < 3; node++) {
             try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                addresses.add((InetSocketAddress) socket.getLocalSocketAddress());
+                addresses.put(node, (InetSocketAddress) socket.getLocalSocketAddress());
             }
         }
         for (int node = 0; node < 3; node++) {
@@ -166,7 +169,7 @@ class StoreBenchmark {
                 StoreBenchmark.class.getName(),
                 directory.resolve("node-" + node).toString(),
                 Integer.toString(node)));
-        addresses.forEach(address -> command.add(Integer.toString(address.getPort())));
+        addresses.values().forEach(address -> command.add(Integer.toString(address.getPort())));
         processes.put(
                 node,
                 new ProcessBuilder(command)

@@ -10,6 +10,7 @@ import io.wharf.store.StoreUnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** Runs against a real MinIO on loopback. WHARF_MINIO_BIN names the directory that holds the program. */
 @EnabledIfEnvironmentVariable(named = "WHARF_MINIO_BIN", matches = ".+")
@@ -49,11 +51,11 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
 
     private static S3ObjectStore createInterceptedStore(ExecutionInterceptor interceptor) {
-        return new S3ObjectStore(
-                config,
-                S3ObjectStore.createClientBuilder(config)
-                        .overrideConfiguration(configuration -> configuration.addExecutionInterceptor(interceptor))
-                        .build());
+        S3ClientBuilder builder = S3ObjectStore.createClientBuilder(config);
+        builder.overrideConfiguration(builder.overrideConfiguration().toBuilder()
+                .addExecutionInterceptor(interceptor)
+                .build());
+        return new S3ObjectStore(config, builder.build());
     }
 
     /** Returns a store that sees {@code statusCode} as the status of its first PUT. */
@@ -93,6 +95,25 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             assertThatThrownBy(() -> failingStore.putObjectIfAbsent("other-writer", CONTENT))
                     .isInstanceOf(StoreUnavailableException.class);
         }
+    }
+
+    @Test
+    void sendsEachRequestOnceAfterRefusals() {
+        AtomicInteger transmissionCount = new AtomicInteger();
+        try (S3ObjectStore countingStore = createInterceptedStore(new ExecutionInterceptor() {
+            @Override
+            public void beforeTransmission(Context.BeforeTransmission context, ExecutionAttributes attributes) {
+                transmissionCount.incrementAndGet();
+            }
+        })) {
+            for (int index = 0; index < 10; index++) {
+                assertThat(countingStore.putObjectIfAbsent("refused-" + index, CONTENT))
+                        .isPresent();
+                assertThat(countingStore.putObjectIfAbsent("refused-" + index, CONTENT))
+                        .isEmpty();
+            }
+        }
+        assertThat(transmissionCount).hasValue(20);
     }
 
     @Test

@@ -98,6 +98,10 @@ final class EventLoop {
             awaitTurn();
         }
 
+        boolean isFinished() {
+            return finished;
+        }
+
         void killExecution() {
             killed = true;
             resumeExecution();

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 
 /** A node's durable state in memory. Every blob of the simulation is a single chunk that is read whole. */
 final class SimulatedDisk implements RowStore, BlobStore {
@@ -29,8 +30,11 @@ final class SimulatedDisk implements RowStore, BlobStore {
         this.full = full;
     }
 
-    int getRowCount() {
-        return rows.size();
+    /** Returns the letter of each row, in order. */
+    String listRowKinds() {
+        return rows.keySet().stream()
+                .map(key -> key.substring(0, 1).toStringUtf8())
+                .collect(Collectors.joining());
     }
 
     @Override

@@ -42,10 +42,11 @@ final class SimulatedNetwork {
         AtomicBoolean replied = new AtomicBoolean();
         Runnable delivery = () -> nodes.get(node)
                 .receiveRequest(
-                        bug.alterRequest(request),
+                        bug.alterRequest(request, nodes.get(node).getMap()),
                         reply -> sendMessage(node, host, () -> {
                             if (!replied.getAndSet(true)) {
-                                replyConsumer.accept(bug.alterReply(request, reply));
+                                replyConsumer.accept(bug.alterReply(
+                                        request, reply, nodes.get(node).getMap()));
                             }
                         }));
         sendMessage(host, node, delivery);

@@ -1,11 +1,16 @@
 package io.wharf.store.simulation;
 
+import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
+import io.wharf.store.proto.ShardMap;
+import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.replica.NodeReplicas;
-import io.wharf.store.replica.ReplicaTasks;
+import io.wharf.store.replica.NodeRows;
+import io.wharf.store.replica.NodeTasks;
 import io.wharf.store.replica.ReplicaTasks.Settings;
+import io.wharf.store.replica.RequestRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,33 +25,37 @@ final class SimulatedNode {
 
     private record QueuedWrite(Request request, Consumer<Reply> replyConsumer) {}
 
-    private final ShardLayout layout;
+    private final List<Integer> seedNodes;
     private final int nodeIndex;
     private final Random random;
     private final PlantedBug bug;
     private final List<SimulatedDisk> snapshots = new ArrayList<>();
     private final List<QueuedWrite> queuedWrites = new ArrayList<>();
     private SimulatedDisk disk = new SimulatedDisk();
+
     private SimulatedProcess process;
     private NodeReplicas replicas;
-    private List<ReplicaTasks> tasks = List.of();
+    private NodeTasks tasks;
+    private ShardMap map = ShardMap.getDefaultInstance();
 
-    SimulatedNode(ShardLayout layout, int nodeIndex, Random random, PlantedBug bug) {
-        this.layout = layout;
+    /** A node that is not in {@code initialLayout} begins with an empty disk. */
+    SimulatedNode(ShardLayout initialLayout, int nodeIndex, Random random, PlantedBug bug) {
+        this.seedNodes = initialLayout.listNodes(MapNode.State.ACTIVE);
         this.nodeIndex = nodeIndex;
         this.random = random;
         this.bug = bug;
-        NodeReplicas.formatRows(layout, nodeIndex, disk);
+        if (seedNodes.contains(nodeIndex)) {
+            NodeRows.formatRows(initialLayout, nodeIndex, disk);
+        }
         takeSnapshot();
     }
 
     void startNode(SimulatedProcess newProcess) {
         process = newProcess;
-        replicas = new NodeReplicas(layout, nodeIndex, disk, disk, random.nextLong());
-        tasks = layout.getShards(nodeIndex).stream()
-                .map(shard -> new ReplicaTasks(process, layout, shard, nodeIndex, replicas, SETTINGS))
-                .toList();
-        tasks.forEach(replica -> replica.getTasks().values().forEach(process::startThread));
+        replicas = new NodeReplicas(nodeIndex, disk, disk, random.nextLong());
+        tasks = new NodeTasks(process, seedNodes, replicas, SETTINGS, (_, task) -> newProcess.startThread(task));
+        tasks.startTasks();
+        readMap();
     }
 
     /** Loses the memory and the writes whose sync had not finished. */
@@ -90,19 +99,27 @@ final class SimulatedNode {
     }
 
     boolean isUp() {
-        return isRunning() && tasks.stream().allMatch(ReplicaTasks::isUp);
+        return isRunning() && tasks.isUp();
     }
 
     boolean isComplete() {
-        return isRunning()
-                && layout.getShards(nodeIndex).stream()
-                        .anyMatch(shard -> replicas.getStatus(shard).getState().getComplete());
+        return isRunning() && replicas.listStates().stream().anyMatch(ShardState::getComplete);
+    }
+
+    /** Returns the map that the node had when it last ran, which has version 0 if it had none. */
+    ShardMap getMap() {
+        return map;
+    }
+
+    private void readMap() {
+        map = replicas.processQuery(Request.newBuilder().setGetMap(true).build())
+                .getMap();
     }
 
     void receiveRequest(Request request, Consumer<Reply> replyConsumer) {
         if (!isRunning()) {
             replyConsumer.accept(Reply.getDefaultInstance());
-        } else if (NodeReplicas.isWrite(request)) {
+        } else if (RequestRules.isWrite(request)) {
             if (queuedWrites.isEmpty()) {
                 process.scheduleAction(random.nextLong(MAX_SYNC_NANOS), this::syncWrites);
             }
@@ -115,6 +132,7 @@ final class SimulatedNode {
     private void syncWrites() {
         List<Reply> replies = replicas.processWrites(
                 queuedWrites.stream().map(QueuedWrite::request).toList());
+        readMap();
         for (int i = 0; i < replies.size(); i++) {
             queuedWrites.get(i).replyConsumer().accept(replies.get(i));
         }

@@ -26,6 +26,7 @@ final class SimulatedProcess implements Environment {
     }
 
     void startThread(Runnable body) {
+        coroutines.removeIf(EventLoop.Coroutine::isFinished);
         coroutines.add(loop.new Coroutine(body));
         scheduleAction(0, coroutines.getLast()::resumeExecution);
     }

@@ -3,30 +3,36 @@ package io.wharf.store.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.history.RecordingClient;
 import io.wharf.store.history.RegisterHistory;
+import io.wharf.store.proto.MapNode;
+import io.wharf.store.proto.MapShard;
 import io.wharf.store.protocol.Environment;
+import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.PaxosObjectStore;
 import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.ShardRouter;
+import io.wharf.store.protocol.Shards;
+import io.wharf.store.protocol.StoreMembership;
+import io.wharf.store.replica.RebalancePlanner;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * One seeded run: clients work while faults strike, with at most one bad disk at a time. Then the faults end, and the
+ * One seeded run: clients work while faults strike, with at most one bad disk at a time. In half of the
+ * runs an operator adds and removes nodes meanwhile. Then the faults end, and the
  * cluster must recover, have a linearizable history for every key, and reclaim every deleted record.
  */
 final class StoreSimulation {
@@ -35,7 +41,13 @@ final class StoreSimulation {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
     /** What a run covered. Equal seeds give equal summaries. */
-    record Summary(long operationCount, int diskFaultCount, int restartsUnderExclusion, long endTimeNanos) {}
+    record Summary(
+            long operationCount,
+            int diskFaultCount,
+            int restartsUnderExclusion,
+            long mapChangeCount,
+            int faultsDuringMoves,
+            long endTimeNanos) {}
 
     /** A history that no correct store can produce. */
     static final class LinearizabilityError extends AssertionError {
@@ -48,24 +60,29 @@ final class StoreSimulation {
 
     private final EventLoop loop = new EventLoop();
     private final Random random;
-    private final ShardLayout layout;
+    private final ShardLayout initialLayout;
+    private final int spareNodeCount;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
     private final SimulatedNetwork network;
     private final Map<String, RegisterHistory> histories = new TreeMap<>();
     private final AtomicInteger logicalClock = new AtomicInteger();
-    private final Set<Integer> scheduledStarts = new HashSet<>();
-    private SimulatedNode damagedNode;
+    private final FaultInjector faults;
+    private ShardLayout latestLayout;
     private boolean faultsEnabled = true;
     private int runningClientCount;
-    private int diskFaultCount;
-    private int restartsUnderExclusion;
+    private int faultsDuringMoves;
 
     StoreSimulation(long seed, PlantedBug bug) {
         random = new Random(new SplittableRandom(seed).nextLong());
-        layout = new ShardLayout(random.nextInt(10) == 0 ? 4 : 3);
+        initialLayout = ShardLayout.createInitial(random.nextInt(10) == 0 ? 4 : 3);
+        latestLayout = initialLayout;
+        boolean changesNodes = bug == PlantedBug.NONE ? random.nextBoolean() : bug.needsMoves();
+        spareNodeCount = changesNodes ? 1 + random.nextInt(3) : 0;
         network = new SimulatedNetwork(loop, random, nodes, bug);
-        IntStream.range(0, layout.nodeCount()).forEach(node -> nodes.add(new SimulatedNode(layout, node, random, bug)));
+        faults = new FaultInjector(loop, random, network, nodes, clientProcesses);
+        IntStream.range(0, initialLayout.getMap().getNodesCount() + spareNodeCount)
+                .forEach(node -> nodes.add(new SimulatedNode(initialLayout, node, random, bug)));
     }
 
     Summary runSimulation() {
@@ -75,7 +92,13 @@ final class StoreSimulation {
             long operationCount = histories.values().stream()
                     .mapToLong(history -> history.getOperations().size())
                     .sum();
-            return new Summary(operationCount, diskFaultCount, restartsUnderExclusion, loop.getTimeNanos());
+            return new Summary(
+                    operationCount,
+                    faults.getDiskFaultCount(),
+                    faults.getRestartsUnderExclusion(),
+                    getLatestLayout().getVersion() - ShardLayout.INITIAL_VERSION,
+                    faultsDuringMoves,
+                    loop.getTimeNanos());
         } finally {
             nodes.forEach(SimulatedNode::crashNode);
             clientProcesses.forEach(SimulatedProcess::killProcess);
@@ -83,25 +106,50 @@ final class StoreSimulation {
     }
 
     private void runFaultPhase() {
-        IntStream.range(0, nodes.size()).forEach(this::startNode);
+        IntStream.range(0, nodes.size()).forEach(faults::startNode);
         for (int i = 0; i < CLIENT_COUNT; i++) {
             startClient(this::runWorkload);
         }
-        long meanGapMillis = 200L << random.nextInt(4);
+        if (spareNodeCount > 0) {
+            startProcess(this::runOperator);
+        }
+        // Moves advance only while the three replicas of a shard are up.
+        long meanGapMillis = (spareNodeCount > 0 ? 500L : 200L) << random.nextInt(4);
         while (loop.getTimeNanos() < FAULT_PHASE.toNanos()) {
-            loop.runUntil(() -> false, Duration.ofMillis(random.nextLong(2 * meanGapMillis)));
-            injectFault();
+            awaitNextFault(loop.getTimeNanos() + random.nextLong(2 * meanGapMillis) * 1_000_000);
+            faultsDuringMoves +=
+                    getLatestLayout().getMap().getShardsList().stream().anyMatch(Shards::isMoving) ? 1 : 0;
+            faults.injectFault();
             nodes.get(random.nextInt(nodes.size())).takeSnapshot();
         }
         faultsEnabled = false;
-        network.healNetwork();
-        nodes.forEach(node -> node.getDisk().setFull(false));
+        faults.stopFaults();
+    }
+
+    /** Meanwhile, it aims a fault at half of the steps of moves. */
+    private void awaitNextFault(long faultTimeNanos) {
+        while (true) {
+            long mapVersion = getLatestLayout().getVersion();
+            if (!loop.runUntil(
+                    () -> getLatestLayout().getVersion() > mapVersion,
+                    Duration.ofNanos(faultTimeNanos - loop.getTimeNanos()))) {
+                return;
+            }
+            for (MapShard shard : getLatestLayout().getMap().getShardsList()) {
+                if (Shards.isMoving(shard) && shard.getVersion() > mapVersion && random.nextBoolean()) {
+                    faults.injectMoveFault(shard);
+                    faultsDuringMoves++;
+                }
+            }
+        }
     }
 
     private void verifyRecovery() {
         awaitCondition(
-                "the clients finish and all nodes are up",
-                () -> runningClientCount == 0 && nodes.stream().allMatch(SimulatedNode::isUp));
+                "the clients finish, all nodes are up and the shards are balanced",
+                () -> runningClientCount == 0
+                        && nodes.stream().allMatch(SimulatedNode::isUp)
+                        && RebalancePlanner.isBalanced(getLatestLayout()));
         runOnEveryKey(RecordingClient::readKey);
         histories.forEach((key, history) -> {
             if (!history.isLinearizable()) {
@@ -113,10 +161,32 @@ final class StoreSimulation {
             runOnEveryKey(RecordingClient::deleteKey);
             loop.runUntil(() -> false, Duration.ofSeconds(4));
         }
-        int stateRowCount = layout.getShards(0).size();
         awaitCondition(
-                "only the state rows remain",
-                () -> nodes.stream().allMatch(node -> node.getDisk().getRowCount() == stateRowCount));
+                "only the map and the states remain",
+                () -> IntStream.range(0, nodes.size()).allMatch(this::holdsOnlyMetadata));
+    }
+
+    private boolean holdsOnlyMetadata(int index) {
+        ShardLayout layout = new ShardLayout(nodes.get(index).getMap());
+        long replicaCount = layout.getMap().getShardsList().stream()
+                .filter(shard -> Shards.findReplica(shard, index).isPresent())
+                .count();
+        boolean holdsMapRecord = layout.getVersion() > ShardLayout.INITIAL_VERSION
+                && Shards.findReplica(layout.getShard(MapRegister.KEY), index).isPresent();
+        return nodes.get(index)
+                .getDisk()
+                .listRowKinds()
+                .equals((holdsMapRecord ? "BCDMR" : "M") + "S".repeat((int) replicaCount));
+    }
+
+    /** Returns the newest map that a node has had. */
+    private ShardLayout getLatestLayout() {
+        for (SimulatedNode node : nodes) {
+            if (latestLayout.isSupersededBy(node.getMap())) {
+                latestLayout = new ShardLayout(node.getMap());
+            }
+        }
+        return latestLayout;
     }
 
     private void runOnEveryKey(BiConsumer<RecordingClient, String> operation) {
@@ -133,14 +203,50 @@ final class StoreSimulation {
     }
 
     private void startClient(BiConsumer<RecordingClient, Environment> body) {
+        startProcess(router -> body.accept(
+                new RecordingClient(new PaxosObjectStore(router, "group"), histories, logicalClock),
+                router.getEnvironment()));
+    }
+
+    private void startProcess(Consumer<ShardRouter> body) {
         SimulatedProcess process = new SimulatedProcess(loop, network, random, nodes.size() + clientProcesses.size());
         clientProcesses.add(process);
-        ObjectStore store = new PaxosObjectStore(process, layout, "group", Duration.ofSeconds(3));
         runningClientCount++;
         process.startThread(() -> {
-            body.accept(new RecordingClient(store, histories, logicalClock), process);
+            body.accept(new ShardRouter(process, initialLayout.listNodes(MapNode.State.ACTIVE), Duration.ofSeconds(3)));
             runningClientCount--;
         });
+    }
+
+    /** Adds and removes random nodes, without waiting for the moves of earlier changes. */
+    private void runOperator(ShardRouter router) {
+        StoreMembership membership = new StoreMembership(router);
+        while (faultsEnabled) {
+            int index = random.nextInt(nodes.size());
+            try {
+                if (membership.readLayout().findNode(index).isEmpty()) {
+                    membership.addNode(index, "spare:" + index);
+                } else if (random.nextBoolean()) {
+                    membership.removeNode(index, false);
+                } else {
+                    declareLost(membership, index);
+                }
+                router.getEnvironment().sleepNanos(random.nextLong(6_000_000_000L));
+            } catch (IllegalArgumentException | StoreUnavailableException e) {
+                router.getEnvironment().sleepNanos(random.nextLong(300_000_000));
+            }
+        }
+    }
+
+    private void declareLost(StoreMembership membership, int index) {
+        ShardLayout layout = membership.readLayout();
+        List<Integer> activeNodes = layout.listNodes(MapNode.State.ACTIVE);
+        boolean isRemovable = layout.listNodes(MapNode.State.DRAINING).contains(index)
+                || (activeNodes.contains(index) && activeNodes.size() > ShardLayout.REPLICA_COUNT);
+        if (!isRemovable || !faults.tryLoseNode(index)) {
+            throw new IllegalArgumentException("node " + index + " may not be lost now");
+        }
+        membership.removeNode(index, true);
     }
 
     /** The keys in use advance with time, which keeps each history short and leaves old keys to be purged. */
@@ -178,59 +284,5 @@ final class StoreSimulation {
         } catch (StoreUnavailableException e) {
             return false;
         }
-    }
-
-    private void injectFault() {
-        // An exclusion is a rare state, so the nodes that have made one are hit more often.
-        int firstChoice = random.nextInt(nodes.size());
-        int index = nodes.get(firstChoice).isComplete() ? firstChoice : random.nextInt(nodes.size());
-        SimulatedNode node = nodes.get(index);
-        long durationNanos = random.nextLong(random.nextInt(3) == 0 ? 6_000_000_000L : 200_000_000L);
-        if (damagedNode != null && damagedNode.isUp()) {
-            damagedNode = null;
-        }
-        switch (random.nextInt(12)) {
-            case 0, 1, 2 -> restartNode(index, durationNanos);
-            case 3, 4, 5 -> {
-                if (damagedNode == null || damagedNode.equals(node)) {
-                    restartNode(index, durationNanos);
-                    node.damageDisk();
-                    damagedNode = node;
-                    diskFaultCount++;
-                }
-            }
-            case 6 ->
-                IntStream.range(0, nodes.size()).forEach(other -> restartNode(other, random.nextLong(100_000_000)));
-            case 7 -> node.pauseNode(durationNanos);
-            case 8 -> clientProcesses.get(random.nextInt(CLIENT_COUNT)).pauseProcess(durationNanos);
-            case 9 -> network.cutLink(random.nextInt(nodes.size() + CLIENT_COUNT), index, durationNanos);
-            case 10 -> provokeExclusion(index, 3 * durationNanos);
-            default -> {
-                node.getDisk().setFull(true);
-                loop.scheduleAction(durationNanos, () -> node.getDisk().setFull(false));
-            }
-        }
-    }
-
-    /** Cuts a node off from its peers but not from the clients, some of which need it for a quorum. */
-    private void provokeExclusion(int index, long durationNanos) {
-        IntStream.range(0, nodes.size()).forEach(peer -> network.cutLink(peer, index, durationNanos));
-        int unreachablePeer = (index + 1 + random.nextInt(2)) % nodes.size();
-        for (int client = 0; client < CLIENT_COUNT / 2; client++) {
-            network.cutLink(nodes.size() + client, unreachablePeer, durationNanos);
-        }
-    }
-
-    private void restartNode(int index, long delayNanos) {
-        restartsUnderExclusion += nodes.get(index).isComplete() ? 1 : 0;
-        nodes.get(index).crashNode();
-        if (scheduledStarts.add(index)) {
-            loop.scheduleAction(delayNanos, () -> startNode(index));
-        }
-    }
-
-    private void startNode(int index) {
-        scheduledStarts.remove(index);
-        nodes.get(index).startNode(new SimulatedProcess(loop, network, random, index));
     }
 }

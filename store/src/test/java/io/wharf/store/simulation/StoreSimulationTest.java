@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.store.simulation.StoreSimulation.Summary;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,6 +18,10 @@ class StoreSimulationTest {
     private static final long FIRST_SEED = Long.getLong("wharf.simulation.firstSeed", 0);
     private static final long SEED_COUNT = Long.getLong("wharf.simulation.seeds", 100);
     private static final int MAX_PLANTED_BUG_SEED_COUNT = 3000;
+
+    /** The search for a bug that few seeds find starts here. Update a seed when a change of the protocol moves it. */
+    private static final Map<PlantedBug, Long> KNOWN_FAILING_SEEDS =
+            Map.of(PlantedBug.NO_FENCE, 1131L, PlantedBug.NO_EXCLUSION_CHECK, 56L);
 
     /** Runs the loop on a virtual thread too, which makes switching to its coroutines cheap. */
     private static Summary runSeed(long seed, PlantedBug bug) {
@@ -39,11 +44,13 @@ class StoreSimulationTest {
                 .mapToObj(seed -> runSeed(seed, PlantedBug.NONE))
                 .toList();
         System.out.printf(
-                "%d seeds: %d operations, %d disk faults, %d restarts under exclusion%n",
+                "%d seeds: %d operations, %d disk faults, %d restarts under exclusion, %d map changes, %d faults during moves%n",
                 SEED_COUNT,
                 summaries.stream().mapToLong(Summary::operationCount).sum(),
                 summaries.stream().mapToLong(Summary::diskFaultCount).sum(),
-                summaries.stream().mapToLong(Summary::restartsUnderExclusion).sum());
+                summaries.stream().mapToLong(Summary::restartsUnderExclusion).sum(),
+                summaries.stream().mapToLong(Summary::mapChangeCount).sum(),
+                summaries.stream().mapToLong(Summary::faultsDuringMoves).sum());
         assertThat(summaries.stream()
                         .mapToLong(Summary::operationCount)
                         .average()
@@ -59,7 +66,8 @@ class StoreSimulationTest {
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void findsPlantedBug(PlantedBug bug) {
-        OptionalLong failingSeed = LongStream.range(0, MAX_PLANTED_BUG_SEED_COUNT)
+        long firstSeed = KNOWN_FAILING_SEEDS.getOrDefault(bug, 0L);
+        OptionalLong failingSeed = LongStream.range(firstSeed, firstSeed + MAX_PLANTED_BUG_SEED_COUNT)
                 .filter(seed -> violatesLinearizability(seed, bug))
                 .findFirst();
         System.out.println(bug + " is found by seed " + failingSeed);

@@ -1,0 +1,181 @@
+package io.wharf.store.protocol;
+
+import com.google.protobuf.ByteString;
+import io.wharf.store.proto.MapNode;
+import io.wharf.store.proto.MapShard;
+import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.Request;
+import io.wharf.store.proto.ShardMap;
+import io.wharf.store.protocol.Environment.Exchange;
+import io.wharf.store.protocol.Environment.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process's copy of the shard map. When a node refuses a request because their maps differ, the one with the older map
+ * receives the newer. A stale map costs only retries, since replicas check the version of every request. Thread-safe.
+ */
+public final class ShardRouter {
+    private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long FIRST_MAP_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private record Routes(ShardLayout layout, List<ShardClient> shardsBySlot) {}
+
+    private final Environment environment;
+    private final List<Integer> seedNodes;
+    private final Duration timeout;
+    private volatile @Nullable Routes routes;
+    private @Nullable Exchange refreshExchange;
+    private long refreshTimeNanos;
+
+    /** Creates a router that gets its first map from {@code seedNodes}. Operations give up after {@code timeout}. */
+    public ShardRouter(Environment environment, Collection<Integer> seedNodes, Duration timeout) {
+        this.environment = environment;
+        this.seedNodes = seedNodes.stream().sorted().toList();
+        this.timeout = timeout;
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    Duration getTimeout() {
+        return timeout;
+    }
+
+    /** Returns the latest known map, and waits for the first one if necessary. */
+    public ShardLayout getLayout() {
+        return awaitRoutes().layout();
+    }
+
+    public ShardClient getShard(ByteString key) {
+        Routes current = awaitRoutes();
+        return current.shardsBySlot().get(current.layout().getSlot(key));
+    }
+
+    ShardClient getShardOfSlot(int slot) {
+        return awaitRoutes().shardsBySlot().get(slot);
+    }
+
+    List<ShardClient> listShards() {
+        return awaitRoutes().shardsBySlot().stream().distinct().toList();
+    }
+
+    /** Returns the nodes of the map that are not removed, or the seed nodes while there is no map. */
+    public List<Integer> listNodes() {
+        Routes current = routes;
+        return current == null
+                ? seedNodes
+                : current.layout().listNodes(MapNode.State.ACTIVE, MapNode.State.DRAINING, MapNode.State.LOST);
+    }
+
+    public Request.Builder createRequest() {
+        Routes current = routes;
+        return current == null
+                ? Request.newBuilder()
+                : Request.newBuilder()
+                        .setMapVersion(current.layout().getVersion())
+                        .setFormattedNodeCount(current.layout().getMap().getFormattedNodeCount());
+    }
+
+    /** Uses {@code map}, which must be a chosen one, if it is newer than the current one. */
+    public synchronized void adoptMap(ShardMap map) {
+        Routes previous = routes;
+        if (previous != null && !previous.layout().isSupersededBy(map)) {
+            return;
+        }
+        map.getNodesList().stream()
+                .filter(node -> !node.getAddress().isEmpty())
+                .forEach(node -> environment.registerNode(node.getIndex(), node.getAddress()));
+        List<ShardClient> shardsBySlot = new ArrayList<>();
+        for (MapShard shard : map.getShardsList()) {
+            long epoch = previous == null
+                    ? 0
+                    : previous.shardsBySlot().get(shard.getFirstSlot()).getEpoch();
+            shardsBySlot.addAll(Collections.nCopies(shard.getSlotCount(), new ShardClient(this, shard, epoch)));
+        }
+        routes = new Routes(new ShardLayout(map), shardsBySlot);
+    }
+
+    /** Sends the current map to {@code nodes}, without waiting. */
+    public void sendMap(List<Integer> nodes) {
+        environment
+                .openExchange()
+                .sendRequest(
+                        nodes, createRequest().setAdoptMap(getLayout().getMap()).build());
+    }
+
+    /** Processes the replies to the previous call, and compares maps with all nodes at most once a second. Never waits. */
+    public synchronized void refreshMap() {
+        long nowNanos = environment.getTimeNanos();
+        if (refreshExchange != null) {
+            while (refreshExchange.takeResponse(nowNanos) != null) {
+                // Taking a response reconciles the maps.
+            }
+        }
+        if (refreshExchange == null || nowNanos - refreshTimeNanos >= REFRESH_INTERVAL_NANOS) {
+            refreshTimeNanos = nowNanos;
+            refreshExchange = requestMaps(listNodes());
+        }
+    }
+
+    /** Returns an exchange that reconciles the maps when a response reports another version. */
+    Exchange openExchange() {
+        Exchange exchange = environment.openExchange();
+        return new Exchange() {
+            @Override
+            public void sendRequest(List<Integer> nodes, Request request, long tag) {
+                exchange.sendRequest(nodes, request, tag);
+            }
+
+            @Override
+            public @Nullable Response takeResponse(long deadlineNanos) {
+                Response response = exchange.takeResponse(deadlineNanos);
+                if (response != null && response.reply().hasMapVersion()) {
+                    reconcileMaps(response.node(), response.reply());
+                }
+                return response;
+            }
+        };
+    }
+
+    private Exchange requestMaps(List<Integer> nodes) {
+        Exchange exchange = openExchange();
+        exchange.sendRequest(nodes, createRequest().setGetMap(true).build());
+        return exchange;
+    }
+
+    private void reconcileMaps(int node, Reply reply) {
+        Routes current = routes;
+        // A node that was formatted by mistake before being added has the initial map of another cluster.
+        boolean isTrusted = reply.getMapVersion() > ShardLayout.INITIAL_VERSION || node < ShardLayout.REPLICA_COUNT;
+        if (reply.hasMap() && isTrusted) {
+            adoptMap(reply.getMap());
+        } else if (current != null && reply.getMapVersion() < current.layout().getVersion()) {
+            sendMap(List.of(node));
+        }
+    }
+
+    private Routes awaitRoutes() {
+        Routes current = routes;
+        if (current != null) {
+            return current;
+        }
+        for (RetryTimer timer = new RetryTimer(this, MapRegister.KEY); ; timer.awaitRetry()) {
+            Exchange exchange = requestMaps(seedNodes);
+            long deadlineNanos = environment.getTimeNanos() + FIRST_MAP_ROUND_NANOS;
+            for (int i = 0; i < seedNodes.size(); i++) {
+                exchange.takeResponse(deadlineNanos);
+                current = routes;
+                if (current != null) {
+                    return current;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.wharf.store.protocol;
+
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.proto.MapNode;
+import io.wharf.store.proto.MapNode.State;
+import io.wharf.store.proto.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Adds and removes storage nodes. It only records the change in the shard map; the nodes then move the shards. Each
+ * method may be repeated, and throws {@link IllegalArgumentException} with the reason if the change is not allowed.
+ */
+public final class StoreMembership {
+    private final ShardRouter router;
+    private final MapRegister register;
+
+    public StoreMembership(ShardRouter router) {
+        this.router = router;
+        this.register = new MapRegister(router);
+    }
+
+    public ShardLayout readLayout() {
+        return register.readLayout();
+    }
+
+    /** Adds the node that runs with {@code index} at {@code address}, a {@code host:port}. */
+    public void addNode(int index, String address) {
+        changeNode(index, layout -> {
+            Optional<MapNode> existing = layout.findNode(index);
+            if (existing.isPresent()) {
+                if (existing.get().getState() != State.ACTIVE
+                        || !existing.get().getAddress().equals(address)) {
+                    throw new IllegalArgumentException(
+                            "index " + index + " belongs to a current or removed storage node; use a new index");
+                }
+                return existing.get();
+            }
+            checkNewNode(index, address);
+            return MapNode.newBuilder().setIndex(index).setAddress(address).build();
+        });
+    }
+
+    /** Begins to move the shards off the node. If it is lost, they are rebuilt from the other replicas. */
+    public void removeNode(int index, boolean isLost) {
+        changeNode(index, layout -> {
+            MapNode node = layout.findNode(index)
+                    .orElseThrow(() -> new IllegalArgumentException("no storage node has index " + index));
+            if (node.getState() == State.REMOVED || node.getState() == State.LOST) {
+                return node;
+            }
+            if (node.getState() == State.ACTIVE
+                    && layout.listNodes(State.ACTIVE).size() <= ShardLayout.REPLICA_COUNT) {
+                throw new IllegalArgumentException("removing storage node " + index + " would leave fewer than "
+                        + ShardLayout.REPLICA_COUNT + " nodes; add its replacement first");
+            }
+            if (isLost && !layout.listNodes(State.LOST).isEmpty()) {
+                throw new IllegalArgumentException("the shards of lost storage node "
+                        + layout.listNodes(State.LOST).getFirst() + " are still being rebuilt");
+            }
+            return node.toBuilder()
+                    .setState(isLost ? State.LOST : State.DRAINING)
+                    .build();
+        });
+    }
+
+    private void checkNewNode(int index, String address) {
+        Environment environment = router.getEnvironment();
+        environment.registerNode(index, address);
+        Environment.Exchange exchange = environment.openExchange();
+        exchange.sendRequest(
+                List.of(index), router.createRequest().setGetMap(true).build());
+        Environment.Response response = exchange.takeResponse(
+                environment.getTimeNanos() + router.getTimeout().toNanos());
+        if (response != null && response.reply().getCode() == Reply.Code.CONDITION_FAILED) {
+            throw new IllegalArgumentException("storage node " + index + " at " + address
+                    + " was formatted for another cluster; start it with an empty directory");
+        }
+        if (response == null || !response.isOk()) {
+            throw new StoreUnavailableException(
+                    "storage node " + index + " does not answer at " + address + "; start it first", null);
+        }
+    }
+
+    private void changeNode(int index, Function<ShardLayout, MapNode> change) {
+        for (RetryTimer timer = new RetryTimer(router, MapRegister.KEY); ; timer.awaitRetry()) {
+            ShardLayout layout = register.readLayout();
+            MapNode node = change.apply(layout);
+            if (layout.findNode(index).equals(Optional.of(node))) {
+                return;
+            }
+            Map<Integer, MapNode> nodes = new TreeMap<>();
+            layout.getMap().getNodesList().forEach(other -> nodes.put(other.getIndex(), other));
+            nodes.put(index, node);
+            if (register.tryWriteMap(layout.getMap().toBuilder()
+                    .setVersion(layout.getVersion() + 1)
+                    .clearNodes()
+                    .addAllNodes(nodes.values())
+                    .build())) {
+                return;
+            }
+        }
+    }
+}

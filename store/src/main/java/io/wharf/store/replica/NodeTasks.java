@@ -1,0 +1,121 @@
+package io.wharf.store.replica;
+
+import io.wharf.store.protocol.Environment;
+import io.wharf.store.protocol.MapRegister;
+import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.ShardRouter;
+import io.wharf.store.protocol.Shards;
+import io.wharf.store.replica.NodeReplicas.Assignment;
+import io.wharf.store.replica.ReplicaTasks.Settings;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The background tasks of a node: it follows the shard map, takes part in changing it, and runs its replicas' tasks. */
+public final class NodeTasks {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeTasks.class);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration IDLE_PLAN_INTERVAL = Duration.ofSeconds(2);
+
+    private final ShardRouter router;
+    private final MapRegister register;
+    private final NodeReplicas replicas;
+    private final int nodeIndex;
+    private final Settings settings;
+    private final TaskRunner runner;
+    private Set<Replica> startedReplicas = Set.of();
+
+    /** The version that the first read of the map register returned, or 0. An old disk may have an older one. */
+    private volatile long confirmedMapVersion;
+
+    /** {@code threadStarter} runs a named task on a thread of its own. Interrupting the thread ends the task. */
+    public NodeTasks(
+            Environment environment,
+            Collection<Integer> seedNodes,
+            NodeReplicas replicas,
+            Settings settings,
+            BiConsumer<String, Runnable> threadStarter) {
+        this.router = new ShardRouter(environment, seedNodes, REQUEST_TIMEOUT);
+        this.register = new MapRegister(router);
+        this.replicas = replicas;
+        this.nodeIndex = replicas.getNodeIndex();
+        this.settings = settings;
+        this.runner = new TaskRunner(environment, threadStarter);
+    }
+
+    public void startTasks() {
+        startReplicaTasks(settings.trustDisk());
+        runner.startTask("map", this::followMap, () -> ReplicaTasks.RECOVERY_INTERVAL, () -> false);
+        runner.startTask("gossip", router::refreshMap, settings::repairInterval, () -> false);
+        runner.startTask("rebalance", this::advanceMap, this::getPlanInterval, () -> false);
+        runner.startTask(
+                "drop", new ShardDrop(router, replicas)::dropUnassignedShards, settings::repairInterval, () -> false);
+    }
+
+    /** Returns whether the node is known to have a current map, and none of its replicas lacks data. */
+    public boolean isUp() {
+        long confirmedVersion = confirmedMapVersion;
+        Assignment assignment = replicas.getAssignment();
+        return confirmedVersion > 0
+                && assignment.getMapVersion() >= confirmedVersion
+                && assignment.replicas().values().stream().allMatch(replica -> isReplicaUp(replica, confirmedVersion));
+    }
+
+    private boolean isReplicaUp(Replica replica, long confirmedVersion) {
+        if (replica.isDeparting(nodeIndex)) {
+            // After a restart during the handover, the successor may have copied an old disk.
+            return replica.isRestored() && replica.getShard().getVersion() > confirmedVersion;
+        }
+        return replica.isIncoming(nodeIndex) || (replica.getStatus().getVoting() && replica.isRestored());
+    }
+
+    private void followMap() {
+        startReplicaTasks(false);
+        if (router.getLayout().getVersion() > replicas.getAssignment().getMapVersion()) {
+            router.sendMap(List.of(nodeIndex));
+        }
+    }
+
+    private void startReplicaTasks(boolean trustDisk) {
+        Assignment assignment = replicas.getAssignment();
+        ShardLayout layout = assignment.layout();
+        if (layout != null) {
+            router.adoptMap(layout.getMap());
+        }
+        for (Replica replica : assignment.replicas().values()) {
+            if (!startedReplicas.contains(replica)) {
+                new ReplicaTasks(runner, router, replica, nodeIndex).startTasks(settings, trustDisk);
+            }
+        }
+        startedReplicas = Set.copyOf(assignment.replicas().values());
+    }
+
+    /** All three members of the map's shard plan. They need no leader, since each write of the map is conditional. */
+    private void advanceMap() {
+        if (confirmedMapVersion == 0) {
+            confirmedMapVersion = register.readLayout().getVersion();
+        }
+        if (router.getShard(MapRegister.KEY).getNodes().contains(nodeIndex)) {
+            RebalancePlanner.planNextMap(register.readLayout(), router)
+                    .filter(register::tryWriteMap)
+                    .ifPresent(map -> LOG.info(
+                            "version {} of the shard map has {} shards, of which {} are moving",
+                            map.getVersion(),
+                            map.getShardsCount(),
+                            map.getShardsList().stream()
+                                    .filter(Shards::isMoving)
+                                    .count()));
+        }
+    }
+
+    private Duration getPlanInterval() {
+        if (confirmedMapVersion == 0) {
+            return ReplicaTasks.RECOVERY_INTERVAL;
+        }
+        return RebalancePlanner.isBalanced(router.getLayout()) ? IDLE_PLAN_INTERVAL : ReplicaTasks.MONITOR_INTERVAL;
+    }
+}

@@ -1,0 +1,100 @@
+package io.wharf.store.replica;
+
+import io.wharf.store.proto.MapShard;
+import io.wharf.store.proto.ReplicaStatus;
+import io.wharf.store.proto.ShardState;
+import io.wharf.store.protocol.Shards;
+import java.util.List;
+
+/** A node's replica of one version of a shard. Only the acceptor is confined to the writing thread. */
+final class Replica {
+    private final MapShard shard;
+    private final Acceptor acceptor;
+    private final ReplicaQueries queries;
+    private volatile ReplicaStatus durableStatus;
+    private volatile List<Integer> silentNodes = List.of();
+    private volatile boolean restored;
+    private volatile boolean superseded;
+
+    Replica(MapShard shard, Acceptor acceptor, ReplicaQueries queries) {
+        this.shard = shard;
+        this.acceptor = acceptor;
+        this.queries = queries;
+        this.durableStatus = acceptor.getStatus();
+    }
+
+    /** Continues {@code predecessor}, the same replica of {@code nodeIndex} in an earlier version of the shard. */
+    void inheritState(Replica predecessor, int nodeIndex) {
+        ReplicaStatus status = predecessor.acceptor.getStatus();
+        ShardState.Builder state = status.getState().toBuilder();
+        state.setAwaitsHandover(state.getAwaitsHandover() && Shards.isMoveTarget(shard, nodeIndex));
+        if (state.hasExcludedNode()) {
+            // An exclusion concerns a position, and passes to the successor of the excluded node.
+            int position = Shards.listMemberNodes(predecessor.shard).indexOf(state.getExcludedNode());
+            state.setExcludedNode(shard.getMembers(position).getNode());
+        }
+        acceptor.inheritVotes(
+                predecessor.acceptor, state, Shards.listMemberNodes(shard).contains(nodeIndex));
+        restored = predecessor.restored && status.getVoting();
+    }
+
+    MapShard getShard() {
+        return shard;
+    }
+
+    boolean isDeparting(int nodeIndex) {
+        return shard.hasDeparting() && shard.getDeparting().getNode() == nodeIndex;
+    }
+
+    boolean isIncoming(int nodeIndex) {
+        return shard.hasIncoming() && shard.getIncoming().getNode() == nodeIndex;
+    }
+
+    Acceptor getAcceptor() {
+        return acceptor;
+    }
+
+    ReplicaQueries getQueries() {
+        return queries;
+    }
+
+    /** Returns the durable status. */
+    ReplicaStatus getStatus() {
+        return durableStatus;
+    }
+
+    /** Returns the durable status with the observations of the replica's tasks. */
+    ReplicaStatus getFullStatus() {
+        return durableStatus.toBuilder()
+                .addAllSilentNodes(silentNodes)
+                .setRestored(restored)
+                .build();
+    }
+
+    /** Call it when the acceptor's changes are durable. */
+    void publishStatus() {
+        durableStatus = acceptor.getStatus();
+    }
+
+    void setSilentNodes(List<Integer> silentNodes) {
+        this.silentNodes = silentNodes;
+    }
+
+    /** See {@code ReplicaStatus.restored}. */
+    boolean isRestored() {
+        return restored;
+    }
+
+    void setRestored(boolean restored) {
+        this.restored = restored;
+    }
+
+    /** Returns whether the node has adopted a later version of the shard. */
+    boolean isSuperseded() {
+        return superseded;
+    }
+
+    void markSuperseded() {
+        superseded = true;
+    }
+}

@@ -1,0 +1,165 @@
+package io.wharf.store.simulation;
+
+import io.wharf.store.proto.MapNode.State;
+import io.wharf.store.proto.MapShard;
+import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.Shards;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Starts the nodes and strikes them with random faults, with at most one bad disk at a time. */
+final class FaultInjector {
+    private final EventLoop loop;
+    private final Random random;
+    private final SimulatedNetwork network;
+    private final List<SimulatedNode> nodes;
+    private final List<SimulatedProcess> clients;
+    private final Set<Integer> scheduledStarts = new HashSet<>();
+    private SimulatedNode damagedNode;
+    private boolean isLossPending;
+    private boolean isStopped;
+    private int diskFaultCount;
+    private int restartsUnderExclusion;
+
+    FaultInjector(
+            EventLoop loop,
+            Random random,
+            SimulatedNetwork network,
+            List<SimulatedNode> nodes,
+            List<SimulatedProcess> clients) {
+        this.loop = loop;
+        this.random = random;
+        this.network = network;
+        this.nodes = nodes;
+        this.clients = clients;
+    }
+
+    int getDiskFaultCount() {
+        return diskFaultCount;
+    }
+
+    int getRestartsUnderExclusion() {
+        return restartsUnderExclusion;
+    }
+
+    void startNode(int index) {
+        scheduledStarts.remove(index);
+        nodes.get(index).startNode(new SimulatedProcess(loop, network, random, index));
+    }
+
+    /** Cancels the scheduled faults, and ends those of the network and the full disks. */
+    void stopFaults() {
+        isStopped = true;
+        network.healNetwork();
+        nodes.forEach(node -> node.getDisk().setFull(false));
+    }
+
+    void injectFault() {
+        // An exclusion is a rare state, so the nodes that have made one are hit more often.
+        int firstChoice = random.nextInt(nodes.size());
+        int index = nodes.get(firstChoice).isComplete() ? firstChoice : random.nextInt(nodes.size());
+        SimulatedNode node = nodes.get(index);
+        long durationNanos = random.nextLong(random.nextInt(3) == 0 ? 6_000_000_000L : 200_000_000L);
+        switch (random.nextInt(12)) {
+            case 0, 1, 2 -> restartNode(index, durationNanos);
+            case 3, 4, 5 -> damageDisk(index, durationNanos);
+            case 6 ->
+                IntStream.range(0, nodes.size()).forEach(other -> restartNode(other, random.nextLong(100_000_000)));
+            case 7 -> node.pauseNode(durationNanos);
+            case 8 -> clients.get(random.nextInt(clients.size())).pauseProcess(durationNanos);
+            case 9 -> network.cutLink(random.nextInt(nodes.size() + clients.size()), index, durationNanos);
+            case 10 -> provokeExclusion(index, 3 * durationNanos);
+            default -> {
+                node.getDisk().setFull(true);
+                loop.scheduleAction(durationNanos, () -> node.getDisk().setFull(false));
+            }
+        }
+    }
+
+    /** Aims a fault at the current step of a move, which is too short for the random faults to hit often. */
+    void injectMoveFault(MapShard shard) {
+        int position = shard.getMovingPosition();
+        int secondNode =
+                shard.getMembers((position + 1) % ShardLayout.REPLICA_COUNT).getNode();
+        int thirdNode =
+                shard.getMembers((position + 2) % ShardLayout.REPLICA_COUNT).getNode();
+        if (shard.hasIncoming()) {
+            // The next writes reach only the source of the move and the third node.
+            IntStream.range(0, clients.size())
+                    .forEach(client -> network.cutLink(nodes.size() + client, secondNode, 1_500_000_000L));
+            return;
+        }
+        int index = switch (random.nextInt(4)) {
+            case 0 -> Shards.findMoveSource(shard).orElse(secondNode);
+            case 1 -> Shards.getMoveTarget(shard);
+            default -> thirdNode;
+        };
+        loop.scheduleAction(
+                random.nextLong(random.nextBoolean() ? 50_000_000 : 500_000_000),
+                () -> damageDisk(index, random.nextLong(100_000_000)));
+    }
+
+    /**
+     * Returns whether the node may be declared lost now. It keeps running, often unaware of its removal, and its disk
+     * counts as the bad one until it has learned of it.
+     */
+    boolean tryLoseNode(int index) {
+        if (!mayDamage(index) || isLossPending) {
+            return false;
+        }
+        damagedNode = nodes.get(index);
+        isLossPending = true;
+        if (random.nextBoolean()) {
+            provokeExclusion(index, random.nextLong(10_000_000_000L));
+        }
+        return true;
+    }
+
+    private void damageDisk(int index, long restartDelayNanos) {
+        if (!isStopped && mayDamage(index)) {
+            restartNode(index, restartDelayNanos);
+            nodes.get(index).damageDisk();
+            damagedNode = nodes.get(index);
+            diskFaultCount++;
+        }
+    }
+
+    private boolean mayDamage(int index) {
+        if (damagedNode != null
+                && damagedNode.isUp()
+                && (!isLossPending
+                        || new ShardLayout(damagedNode.getMap())
+                                .listNodes(State.REMOVED)
+                                .contains(nodes.indexOf(damagedNode)))) {
+            damagedNode = null;
+            isLossPending = false;
+        }
+        return damagedNode == null || damagedNode.equals(nodes.get(index));
+    }
+
+    /** Cuts a node off from its peers but not from the clients, some of which need it for a quorum. */
+    private void provokeExclusion(int index, long durationNanos) {
+        IntStream.range(0, nodes.size()).forEach(peer -> network.cutLink(peer, index, durationNanos));
+        int offset = 1 + random.nextInt(2);
+        int unreachablePeer = (index + offset) % nodes.size();
+        if (durationNanos > 3_000_000_000L && random.nextBoolean()) {
+            // The peer that those clients reach then catches up from the other one alone.
+            int reachablePeer = (index + ShardLayout.REPLICA_COUNT - offset) % nodes.size();
+            loop.scheduleAction(random.nextLong(2_000_000_000L, durationNanos), () -> damageDisk(reachablePeer, 0));
+        }
+        for (int client = 0; client < clients.size() / 2; client++) {
+            network.cutLink(nodes.size() + client, unreachablePeer, durationNanos);
+        }
+    }
+
+    private void restartNode(int index, long delayNanos) {
+        restartsUnderExclusion += nodes.get(index).isComplete() ? 1 : 0;
+        nodes.get(index).crashNode();
+        if (scheduledStarts.add(index)) {
+            loop.scheduleAction(delayNanos, () -> startNode(index));
+        }
+    }
+}
