@@ -23,7 +23,9 @@ public final class Numerics {
         if (divisor.signum() == 0) {
             throw new WharfException(SqlState.DIVISION_BY_ZERO, "division by zero");
         }
-        return dividend.divide(divisor, computeQuotientScale(dividend, divisor), RoundingMode.HALF_UP);
+        int scale = computeQuotientScale(dividend, divisor);
+        BigDecimal quotient = ShortDivision.divideDecimals(dividend, divisor, scale);
+        return quotient != null ? quotient : dividend.divide(divisor, scale, RoundingMode.HALF_UP);
     }
 
     /** Returns the scale that PostgreSQL gives to {@code dividend / divisor}. */
@@ -124,8 +126,7 @@ public final class Numerics {
     }
 
     private static int computeFirstWord(BigDecimal value) {
-        return value.abs()
-                .scaleByPowerOfTen(-computeWeight(value) * DIGITS_PER_WORD)
-                .intValue();
+        return ShortDivision.getLeadingDigits(
+                value, Math.floorMod(value.precision() - value.scale() - 1, DIGITS_PER_WORD) + 1);
     }
 }

@@ -22,6 +22,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
+import com.google.common.math.LongMath;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
@@ -53,6 +54,9 @@ final class VectorWriter {
             "duckdb_unsafe_vector_assign_string_element_len",
             FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
             Linker.Option.critical(true));
+
+    /** Slightly less than the binary logarithm of 10. */
+    private static final double BITS_PER_DIGIT = 3.32;
 
     private VectorWriter() {}
 
@@ -218,24 +222,30 @@ final class VectorWriter {
     }
 
     private static void writeUnconstrainedNumerics(long vector, ObjectVector source, int start, int count) {
-        List<VectorBuilder> builders = NumericFields.TYPES.stream()
-                .map(type -> new VectorBuilder(type, count))
-                .toList();
+        long valueVector = STRUCT_VECTOR_GET_CHILD.call(vector, 0);
+        long valueData = VECTOR_GET_DATA.call(valueVector);
+        VectorBuilder excesses = new VectorBuilder(NumericFields.TYPES.get(1), count);
+        long[] scales = new long[count];
         for (int index = 0; index < count; index++) {
-            NumericFields fields = source.getValue(start + index) instanceof BigDecimal numeric
-                    ? NumericFields.splitNumeric(numeric)
-                    : null;
-            builders.get(0).appendValue(fields == null ? null : fields.value());
-            builders.get(1).appendValue(fields == null ? null : fields.excess());
-            builders.get(2).appendValue(fields == null ? null : Long.valueOf(fields.scale()));
+            String excess = "";
+            if (source.getValue(start + index) instanceof BigDecimal numeric) {
+                scales[index] = Math.max(0, numeric.scale());
+                if (!tryWriteDecimal(valueData, index, numeric, DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE)) {
+                    NumericFields fields = NumericFields.splitNumeric(numeric);
+                    writeDecimal(valueData, index, fields.value(), DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE);
+                    excess = fields.excess();
+                }
+            }
+            excesses.appendValue(excess);
         }
-        for (int fieldIndex = 0; fieldIndex < builders.size(); fieldIndex++) {
-            writeVector(
-                    STRUCT_VECTOR_GET_CHILD.call(vector, fieldIndex),
-                    NumericFields.TYPES.get(fieldIndex),
-                    builders.get(fieldIndex).build(),
-                    0,
-                    count);
+        writeStrings(STRUCT_VECTOR_GET_CHILD.call(vector, 1), (BytesVector) excesses.build(), 0, count);
+        writeLongs(
+                VECTOR_GET_DATA.call(STRUCT_VECTOR_GET_CHILD.call(vector, 2)),
+                new LongVector(NumericFields.TYPES.get(2), count, null, scales),
+                0,
+                count);
+        for (int fieldIndex = 0; fieldIndex < NumericFields.TYPES.size(); fieldIndex++) {
+            writeNulls(STRUCT_VECTOR_GET_CHILD.call(vector, fieldIndex), source.getNulls(), start, count);
         }
     }
 
@@ -249,15 +259,38 @@ final class VectorWriter {
 
     private static void writeDecimals(long data, SqlType decimalType, ObjectVector source, int start, int count) {
         for (int index = 0; index < count; index++) {
-            if (source.getValue(start + index) instanceof BigDecimal value) {
-                BigInteger unscaled = rescaleExactly(value, decimalType).unscaledValue();
-                writeWideValue(
-                        data,
-                        index,
-                        unscaled.longValue(),
-                        unscaled.shiftRight(Long.SIZE).longValue());
+            if (source.getValue(start + index) instanceof BigDecimal value
+                    && !tryWriteDecimal(data, index, value, decimalType)) {
+                writeDecimal(data, index, value, decimalType);
             }
         }
+    }
+
+    private static void writeDecimal(long data, int index, BigDecimal value, SqlType decimalType) {
+        BigInteger unscaled = rescaleExactly(value, decimalType).unscaledValue();
+        writeWideValue(
+                data,
+                index,
+                unscaled.longValue(),
+                unscaled.shiftRight(Long.SIZE).longValue());
+    }
+
+    /** Rescales in 128-bit arithmetic. Returns false unless the bit lengths prove that {@code value} fits the type. */
+    private static boolean tryWriteDecimal(long data, int index, BigDecimal value, SqlType decimalType) {
+        long addedDigitCount = (long) decimalType.scale() - value.scale();
+        BigInteger unscaled = value.unscaledValue();
+        if (addedDigitCount < 0
+                || addedDigitCount > SqlType.MAX_SHORT_NUMERIC_PRECISION
+                || unscaled.bitLength() >= BITS_PER_DIGIT * (double) (decimalType.precision() - addedDigitCount)) {
+            return false;
+        }
+        long factor = LongMath.pow(10, (int) addedDigitCount);
+        long low = unscaled.longValue();
+        long high = unscaled.bitLength() < Long.SIZE
+                ? low >> (Long.SIZE - 1)
+                : unscaled.shiftRight(Long.SIZE).longValue();
+        writeWideValue(data, index, low * factor, high * factor + Math.unsignedMultiplyHigh(low, factor));
+        return true;
     }
 
     private static BigDecimal rescaleExactly(BigDecimal value, SqlType decimalType) {
