@@ -12,6 +12,8 @@ import io.wharf.executor.printer.PrintTarget;
 import io.wharf.executor.pruning.ConstantFolder;
 import io.wharf.executor.pruning.FilePruner;
 import io.wharf.executor.pruning.ScanConditions;
+import io.wharf.executor.rewrite.DecimalNarrowing;
+import io.wharf.executor.rewrite.SumRewriter;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -35,6 +37,8 @@ import java.util.Set;
 /** A plan with its parameters substituted, its input relations read and the segments of its scans selected. */
 final class BoundQuery {
     private static final int LARGE_JOIN_ROW_COUNT = 200_000;
+    /** On fewer rows, the rewritten query would take longer to plan than it saves. */
+    private static final int MIN_REWRITTEN_ROW_COUNT = 20_000;
 
     private final Plan plan;
     private final SessionContext session;
@@ -157,7 +161,22 @@ final class BoundQuery {
                         rows -> call.evaluateBatch(rows, QueryResources.FIRST_ARGUMENT_INDEX, session));
             }
         };
-        return PlanPrinter.printPlan(plan, target, session.getTimeZone());
+        return PlanPrinter.printPlan(
+                rowCount < MIN_REWRITTEN_ROW_COUNT ? plan : rewriteNumerics(), target, session.getTimeZone());
+    }
+
+    private Plan rewriteNumerics() {
+        SumRewriter sums = new SumRewriter();
+        return sums.removeWidening(DecimalNarrowing.narrowPlan(sums.splitScales(plan), this::computeScanBound));
+    }
+
+    private double computeScanBound(Symbol symbol) {
+        return scans.stream()
+                .filter(scan -> scan.columns().contains(symbol))
+                .mapToDouble(scan -> ScanBounds.computeBound(
+                        scan.table().columns().get(scan.columns().indexOf(symbol)), getSegments(scan)))
+                .max()
+                .orElse(Double.POSITIVE_INFINITY);
     }
 
     private void selectSegments(Plan.TableScan scan, Expression condition) {

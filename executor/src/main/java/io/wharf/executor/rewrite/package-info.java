@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.rewrite;
+
+import org.jspecify.annotations.NullMarked;
