@@ -186,14 +186,13 @@ public final class CommitService implements AutoCloseable {
     }
 
     /**
-     * Returns each database's version as of its owner's last heartbeat, by name. It reads one object for each owning
+     * Returns the version of each of {@code records} as of its owner's last heartbeat, by name. It reads one object for each owning
      * node, and follows no database. A database without an owner is missing.
      */
-    public Map<String, Long> readLatestVersions() {
-        Topology topology = getTopology();
+    public Map<String, Long> readLatestVersions(List<DatabaseRecord> records) {
         Map<String, Map<String, Long>> versionsByNode = new HashMap<>();
         Map<String, Long> versions = new TreeMap<>();
-        for (DatabaseRecord database : topology.getLiveDatabases()) {
+        for (DatabaseRecord database : records) {
             Long version = versionsByNode
                     .computeIfAbsent(
                             database.lease().nodeId(),
@@ -269,6 +268,7 @@ public final class CommitService implements AutoCloseable {
     /** Finishes the commits in flight, hands this node's leases to another node, and leaves the cluster. */
     @Override
     public void close() {
+        leaseTransfers.handOverLeases();
         tasks.close();
         NodeRecord self = getNode();
         try {

@@ -10,10 +10,12 @@ import io.wharf.commit.proto.Announcement;
 import io.wharf.commit.proto.OwnerRequest;
 import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.SubscriptionRequest;
+import io.wharf.common.rpc.RpcHandler;
 import io.wharf.common.rpc.RpcServer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Connects each {@link PeerMethod} to the part of the node that serves it. */
 final class PeerHandlers {
@@ -38,10 +40,9 @@ final class PeerHandlers {
             return EMPTY_RESPONSE;
         });
         server.registerHandler(
-                PeerMethod.ADOPT_DATABASE.getId(),
-                (connection, request) -> CompletableFuture.runAsync(
-                                () -> leaseTransfers.adoptDatabase(request.toStringUtf8()), executor)
-                        .thenApply(_ -> ByteString.EMPTY));
+                PeerMethod.ADOPT_DATABASE.getId(), createBlockingHandler(leaseTransfers::adoptDatabase, executor));
+        server.registerHandler(
+                PeerMethod.ADOPT_LEASES.getId(), createBlockingHandler(leaseTransfers::adoptLeasesOf, executor));
         server.registerHandler(
                 PeerMethod.OWNER_REQUEST.getId(),
                 (connection, request) -> owners.handleRequest(Messages.parseMessage(OwnerRequest.parser(), request))
@@ -66,5 +67,12 @@ final class PeerHandlers {
                 PeerMethod.CONFIRM_HEAD.getId(),
                 (connection, request) ->
                         node.relay().confirmHead(request.toStringUtf8()).thenApply(OwnerResponse::toByteString));
+    }
+
+    /** Runs {@code action} on the request's text, and answers when it has returned. */
+    private static RpcHandler createBlockingHandler(Consumer<String> action, Executor executor) {
+        return (connection, request) -> CompletableFuture.runAsync(
+                        () -> action.accept(request.toStringUtf8()), executor)
+                .thenApply(_ -> ByteString.EMPTY);
     }
 }

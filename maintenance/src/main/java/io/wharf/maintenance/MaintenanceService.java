@@ -50,7 +50,8 @@ public final class MaintenanceService implements AutoCloseable {
         this.commitService = commitService;
         this.compactor = new Compactor(commitService);
         this.garbageCollector = new GarbageCollector(commitService, retention);
-        this.latestVersions = Suppliers.memoizeWithExpiration(commitService::readLatestVersions, VERSION_READ_INTERVAL);
+        this.latestVersions = Suppliers.memoizeWithExpiration(
+                () -> commitService.readLatestVersions(assignedDatabases), VERSION_READ_INTERVAL);
     }
 
     public static MaintenanceService start(CommitService commitService) {
@@ -94,7 +95,7 @@ public final class MaintenanceService implements AutoCloseable {
                     .filter(database -> isResponsible(database.id()))
                     .toList();
         }
-        compactor.scheduleWork(assignedDatabases, assignedDatabases.isEmpty() ? Map.of() : latestVersions.get());
+        compactor.scheduleWork(assignedDatabases, latestVersions.get());
     }
 
     private void collectGarbage() {

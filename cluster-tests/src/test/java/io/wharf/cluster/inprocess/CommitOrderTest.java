@@ -190,7 +190,9 @@ class CommitOrderTest extends InProcessCluster {
     @Test
     void reportsVersionsAndOwnersThroughTheCatalog() {
         long version = atEtl.putCounter(1, 1);
-        waitUntilAsserted(() -> assertThat(etl.service.readLatestVersions()).isEqualTo(Map.of(DATABASE, version)));
+        waitUntilAsserted(() -> assertThat(
+                        etl.service.readLatestVersions(etl.service.getTopology().getLiveDatabases()))
+                .isEqualTo(Map.of(DATABASE, version)));
         assertThat(ClusterStatus.readStatus(catalog).databases())
                 .singleElement()
                 .satisfies(status -> {

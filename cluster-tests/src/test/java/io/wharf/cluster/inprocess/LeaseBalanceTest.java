@@ -2,8 +2,12 @@ package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Databases spread over the nodes of their group. */
@@ -34,5 +38,28 @@ class LeaseBalanceTest extends InProcessCluster {
                     .as("the database moves at most once")
                     .isBetween(1L, 2L);
         }
+    }
+
+    @Test
+    void stoppingNodeServesWritesWhileItsSuccessorLoads() {
+        InProcessNode first = startNode("ingest-0");
+        List<CounterTable> tables = IntStream.range(0, DATABASE_COUNT)
+                .mapToObj(index -> first.createCounters("database" + index))
+                .toList();
+        InProcessNode second = startNode("ingest-1");
+        waitUntil(() -> first.service.getTopology().isUp(second.service.getNode()));
+        Gate replay = second.store.pauseAfter(Operation.READ, "/manifests/");
+
+        CompletableFuture<InProcessNode> stopped = runInBackground(() -> {
+            first.stopNode();
+            return first;
+        });
+        replay.awaitArrival();
+        tables.forEach(counters -> counters.putCounter(1, 1));
+        replay.openGate();
+        getResult(stopped);
+
+        waitUntil(() -> second.service.getOwnedVersions().size() == DATABASE_COUNT);
+        assertThat(second.openCounters("database0").readCounters()).isEqualTo(Map.of(1L, 1L));
     }
 }

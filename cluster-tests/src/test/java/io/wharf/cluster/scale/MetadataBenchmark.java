@@ -3,6 +3,7 @@ package io.wharf.cluster.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.cluster.harness.TestCluster;
+import io.wharf.maintenance.collection.GarbageCollector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,7 +128,10 @@ class MetadataBenchmark {
             return null;
         });
         measureCommits("databases");
-        measureIdleLoad("databases");
+        measureIdleLoad("databases, just written");
+        LockSupport.parkNanos(
+                GarbageCollector.DEFAULT_RETENTION.multipliedBy(3).dividedBy(2).toNanos());
+        measureIdleLoad("databases, 3 minutes later");
         measureTakeover(Stream.concat(Stream.of("wharf"), names.stream()).toList());
         measureCommits("successor");
     }
@@ -224,6 +228,8 @@ class MetadataBenchmark {
             connections.add(cluster.openConnection(READER, name));
         }
         cluster.runWharf("cluster", "add-node", "ingest");
+        // Long enough for all nodes to see the new one, and too short for it to take any database.
+        LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
         long startNanos = System.nanoTime();
         cluster.killNode(OWNER);
         runConcurrently(connections.size(), index -> () -> {

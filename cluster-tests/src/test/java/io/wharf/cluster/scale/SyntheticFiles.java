@@ -34,7 +34,7 @@ import java.util.UUID;
 import java.util.stream.LongStream;
 
 /**
- * Joins a local cluster as a node, and commits the descriptors of 200 MB files that do not exist. A statement that reads
+ * Joins a local cluster as a node, and commits the descriptors of full files that do not exist. A statement that reads
  * one fails, so a right answer also proves that pruning excluded them all.
  */
 final class SyntheticFiles {
@@ -98,21 +98,21 @@ final class SyntheticFiles {
     private static DataFileDescriptor describeFile(TableDefinition table, String keyPrefix, long firstId) {
         long lastId = firstId + ROWS_PER_FILE - 1;
         DataFileDescriptor.Builder file = DataFileDescriptor.newBuilder()
-                .setObject(describeObject(keyPrefix + UUID.randomUUID() + ".parquet", 200_000_000))
+                .setObject(describeObject(keyPrefix + UUID.randomUUID() + ".parquet"))
                 .setRowCount((int) ROWS_PER_FILE)
                 .setStatistics(encodeStatistics(table, firstId, lastId));
         file.getKeyIndexBuilder()
-                .setObject(describeObject(keyPrefix + UUID.randomUUID() + ".keys", 6_000_000))
+                .setObject(describeObject(keyPrefix + UUID.randomUUID() + ".keys"))
                 .addColumnIds(table.columns().getFirst().id())
                 .setLowerHigh(firstId)
                 .setUpperHigh(lastId);
         return file.build();
     }
 
-    private static ObjectReference describeObject(String key, long sizeBytes) {
+    /** An object of size 0 is not announced, so no node tries to prefetch it. */
+    private static ObjectReference describeObject(String key) {
         return ObjectReference.newBuilder()
                 .setKey(key)
-                .setSizeBytes(sizeBytes)
                 .setCrc32C(key.hashCode())
                 .build();
     }

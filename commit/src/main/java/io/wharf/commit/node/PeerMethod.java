@@ -16,6 +16,8 @@ public enum PeerMethod {
     SUBSCRIBE_AT_RELAY(20),
     /** Asks a relay for a recently confirmed version of the database whose id is the payload. */
     CONFIRM_HEAD(21),
+    /** Asks a node to take the leases of the node whose id is the payload. */
+    ADOPT_LEASES(22),
     /** Asks a node for its recent statement latency and its running statements. */
     REPORT_ACTIVITY(30);
 

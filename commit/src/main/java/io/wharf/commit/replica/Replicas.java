@@ -1,5 +1,6 @@
 package io.wharf.commit.replica;
 
+import com.google.common.collect.Comparators;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodePins;
@@ -23,6 +24,9 @@ public final class Replicas {
     private static final Duration USE_RECORDING_INTERVAL = Duration.ofSeconds(1);
 
     private static final Duration PIN_RENEWAL_INTERVAL = Duration.ofSeconds(30);
+    /** Published pins that are out of date only delay collection, so a node with many databases writes them less often. */
+    private static final Duration PIN_AGE_PER_DATABASE = Duration.ofMillis(50);
+
     private static final Duration PIN_TIMEOUT = Duration.ofSeconds(5);
 
     private final Catalog catalog;
@@ -68,7 +72,8 @@ public final class Replicas {
         for (String databaseId : replicas.keySet()) {
             replicas.computeIfPresent(databaseId, (_, replica) -> isUnused(replica) ? null : replica);
         }
-        pinPublication.requestRefresh(Duration.ZERO);
+        pinPublication.requestRefresh(
+                Comparators.min(PIN_AGE_PER_DATABASE.multipliedBy(replicas.size()), PIN_RENEWAL_INTERVAL));
     }
 
     Map<String, Replica> getReplicas() {

@@ -51,7 +51,8 @@ public final class GarbageCollector {
      * @throws StoreUnavailableException if the heartbeats or pins cannot be read
      */
     public synchronized void collectGarbage() {
-        Map<String, Long> latestVersions = commitService.readLatestVersions();
+        Map<String, Long> latestVersions =
+                commitService.readLatestVersions(commitService.getTopology().getLiveDatabases());
         Map<CollectorKey, Collector> currentCollectors = new HashMap<>();
         Map<DatabaseRecord, Collector> startedRounds = new LinkedHashMap<>();
         for (DatabaseRecord database : commitService.getTopology().databases().values()) {
