@@ -7,17 +7,15 @@ import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.replica.Replica;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.table.ChangeCheck;
 import io.wharf.table.Changes;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
-import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 
 /** The writer's side of one commit: announce the files, submit, and rebase until the owner accepts or a conflict remains. */
 final class Committer {
@@ -30,8 +28,7 @@ final class Committer {
     private static final int MAX_UNRESERVED_ROUND_COUNT = 10;
     private static final int MAX_ROUND_COUNT = 30;
     private static final int MAX_SEND_COUNT = 3;
-    private static final long ANNOUNCED_BYTES_PER_TIMEOUT = 128 << 20;
-    private static final int MAX_ANNOUNCEMENT_TIMEOUT_FACTOR = 10;
+    private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(20);
     private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(100);
 
     private final Replica replica;
@@ -39,13 +36,16 @@ final class Committer {
     private final OutcomeResolver resolver;
     private final OutcomeArchive archive;
     private final NodeServices node;
-    private final Set<String> announcedKeys = new HashSet<>();
+    private final FileAnnouncer announcer;
 
     /** The states passed to the rebaser, which may read their files and upload under their leases. */
     private final List<PinnedSnapshot> rebaseSnapshots = new ArrayList<>();
 
     /** The token of the reservation that this writer holds, or 0. */
     private long reservationToken;
+
+    /** Whether the last rebase was short enough to fit a reservation. */
+    private boolean caughtUp;
 
     Committer(
             Replica replica,
@@ -58,6 +58,7 @@ final class Committer {
         this.ownerClient = ownerClient;
         this.resolver = resolver;
         this.node = node;
+        this.announcer = new FileAnnouncer(ownerClient, node);
     }
 
     long commitWorkspace(Workspace initialWorkspace, Rebaser rebaser) {
@@ -66,8 +67,15 @@ final class Committer {
             for (int round = 1; workspace.hasChanges(); round++) {
                 TransactionChanges changes = workspace.toChanges();
                 Changes.listWrittenTableIds(changes).forEach(replica::recordWrite);
-                if (reservationToken == 0) {
-                    announceFiles(changes);
+                if (reservationToken == 0 && round == 1 && announcer.startAnnouncement(changes)) {
+                    Workspace current = catchUpDuringAnnouncement(workspace, rebaser);
+                    if (current.getBase().getVersion() > workspace.getBase().getVersion()) {
+                        workspace =
+                                caughtUp && current.hasChanges() ? rebaseUnderReservation(current, rebaser) : current;
+                        continue;
+                    }
+                } else if (reservationToken == 0) {
+                    announcer.announceFiles(changes);
                 }
                 OwnerResponse response = submitChanges(changes);
                 if (response.getStatus() == Status.OK) {
@@ -76,9 +84,7 @@ final class Committer {
                 if (round == MAX_ROUND_COUNT) {
                     throw createConflict(response);
                 }
-                long startNanos = System.nanoTime();
-                workspace = rebaser.rebase(workspace, awaitState(response.getVersion()));
-                boolean caughtUp = System.nanoTime() - startNanos < MAX_CATCH_UP_DURATION.toNanos();
+                workspace = rebaseWorkspace(workspace, rebaser, response.getVersion());
                 if (round >= (caughtUp ? UNRESERVED_ROUND_COUNT : MAX_UNRESERVED_ROUND_COUNT)
                         && workspace.hasChanges()) {
                     workspace = rebaseUnderReservation(workspace, rebaser);
@@ -94,7 +100,7 @@ final class Committer {
     }
 
     long commitMaintenance(TransactionChanges changes) {
-        announceFiles(changes);
+        announcer.announceFiles(changes);
         OwnerResponse response = submitChanges(changes);
         if (response.getStatus() != Status.OK) {
             throw createConflict(response);
@@ -102,10 +108,31 @@ final class Committer {
         return response.getVersion();
     }
 
+    /** Rebases, as often as the owner would ask for it, for as long as other nodes prefetch the announced files. */
+    private Workspace catchUpDuringAnnouncement(Workspace announced, Rebaser rebaser) {
+        Workspace workspace = announced;
+        while (!announcer.awaitAnnouncement(CATCH_UP_INTERVAL)) {
+            DatabaseState head = replica.getHead().state();
+            if (workspace.hasChanges()
+                    && head.getVersion() > workspace.getBase().getVersion()
+                    && !(head.checkChanges(workspace.toChanges()) instanceof ChangeCheck.Valid)) {
+                workspace = rebaseWorkspace(workspace, rebaser, head.getVersion());
+            }
+        }
+        return workspace;
+    }
+
+    private Workspace rebaseWorkspace(Workspace workspace, Rebaser rebaser, long minVersion) {
+        long startNanos = System.nanoTime();
+        Workspace rebased = rebaser.rebase(workspace, awaitState(minVersion));
+        caughtUp = System.nanoTime() - startNanos < MAX_CATCH_UP_DURATION.toNanos();
+        return rebased;
+    }
+
     /** The workspace has just caught up, so other writers are held only for the commits of the last moments. */
     private Workspace rebaseUnderReservation(Workspace workspace, Rebaser rebaser) {
         TransactionChanges changes = workspace.toChanges();
-        announceFiles(changes);
+        announcer.announceFiles(changes);
         reservationToken = createNonce();
         OwnerRequest.Builder request = OwnerRequest.newBuilder()
                 .setReserve(OwnerRequest.Reserve.newBuilder()
@@ -122,27 +149,6 @@ final class Committer {
         replica.awaitVersion(version);
         rebaseSnapshots.add(new PinnedSnapshot(replica));
         return rebaseSnapshots.getLast().getState();
-    }
-
-    /** Waits, for a bounded time, until the nodes that follow the database have prefetched files that are new to them. */
-    private void announceFiles(TransactionChanges changes) {
-        long newBytes = 0;
-        for (ObjectReference upload : Changes.listObjects(changes)) {
-            newBytes += announcedKeys.add(upload.getKey()) ? upload.getSizeBytes() : 0;
-        }
-        if (newBytes > 0) {
-            Duration timeout = node.getOptions()
-                    .announcementTimeout()
-                    .multipliedBy(Math.min(
-                            Math.ceilDiv(newBytes, ANNOUNCED_BYTES_PER_TIMEOUT), MAX_ANNOUNCEMENT_TIMEOUT_FACTOR));
-            ownerClient.sendRequest(
-                    OwnerRequest.newBuilder()
-                            .setAnnounce(OwnerRequest.Announce.newBuilder()
-                                    .setChanges(
-                                            Changes.createAnnouncement(changes).toByteString())
-                                    .setTimeoutMillis(timeout.toMillis())),
-                    timeout.plus(node.getOptions().responseTimeout()));
-        }
     }
 
     /** Returns a response with status OK or STALE. A transaction is sent again only once it is known not to commit. */
