@@ -67,6 +67,12 @@ class KeyJoinTest extends EngineTestBase {
                     "23505");
             local.expectError(
                     "MERGE INTO t USING s ON t.k = s.k WHEN NOT MATCHED THEN INSERT (k, n) VALUES (s.k, 1)", "23502");
+            local.expectError(
+                    "MERGE INTO t USING (SELECT * FROM s UNION ALL SELECT * FROM s WHERE n = 33001) s ON t.k = s.k WHEN MATCHED THEN UPDATE SET n = 1 WHEN NOT MATCHED AND s.k > 0 THEN INSERT (k, n) VALUES (s.k, 1)",
+                    "23505");
+            local.expectError(
+                    "MERGE INTO t USING s ON t.k = s.k AND t.k <> 3001 WHEN MATCHED THEN UPDATE SET n = 1 WHEN NOT MATCHED AND s.k > 0 THEN INSERT (k, n) VALUES (s.k, 1)",
+                    "23505");
             local.expectError("UPDATE t SET n = 1 / (s.n - 3001) FROM s WHERE t.k = s.k", "22012");
             local.expectError("UPDATE t SET n = -1 FROM s WHERE t.k = s.k", "23514");
         }

@@ -8,6 +8,7 @@ import io.wharf.table.key.KeyBatch;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.WrittenPart;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The changes of one statement to one table. One thread uses it. Keys are checked at the end of the statement, after all
@@ -104,6 +105,7 @@ public final class TableWriter implements AutoCloseable {
         if (fitsInline(0, 0)) {
             table = fileWriter.hasRows() ? table.appendRows(RowIdSpace.STAGED, concatenateBufferedRows()) : table;
         } else {
+
             fileWriter.splitBufferedRows();
             table = stageFiles(table);
             if (!keysAreChecked) {
@@ -191,11 +193,13 @@ public final class TableWriter implements AutoCloseable {
     }
 
     private void checkFileKeys(TableState table) {
-        ConstraintChecks.checkNewKeys(
-                storage,
-                table,
-                table.getTree().listSegments(original.getCounters().nextStagedId(), RowIdSpace.STAGED.endId),
-                policy);
+        List<TableSegment> newFiles =
+                table.getTree().listSegments(original.getCounters().nextStagedId(), RowIdSpace.STAGED.endId);
+        SegmentTree newTree = SegmentTree.EMPTY;
+        for (TableSegment file : newFiles) {
+            newTree = newTree.putSegment(file);
+        }
+        ConstraintChecks.checkNewKeys(storage, keysAreVacant ? table.withTree(newTree) : table, newFiles, policy);
     }
 
     private TableState stageFiles(TableState table) {

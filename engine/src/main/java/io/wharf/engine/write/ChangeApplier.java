@@ -21,9 +21,7 @@ final class ChangeApplier implements AutoCloseable {
         this.reservation = reservation;
         this.scope = scope;
         this.writer = new ChangeWriter(write.kind(), write.repeatPolicy(), write.table(), workspace);
-        // An update or upsert that keeps its keys has looked them up. A MERGE may insert a key that its condition
-        // missed.
-        if (write.keyRestricted() != null && write.kind() != Write.Kind.MERGE) {
+        if (write.replacesKeys()) {
             writer.getTableWriter().assumeVacantKeys();
         }
     }

@@ -170,7 +170,7 @@ final class InsertBinder {
                         table.checks().isEmpty() ? Stream.of(isNew) : Stream.of(isNew, failsCheck),
                         violations.values().stream())
                 .toList();
-        KeyRestriction restriction = new KeyRestriction(source, KeyRestriction.selectKey(table, proposedRow));
+        KeyRestriction restriction = new KeyRestriction(source, KeyRestriction.selectKey(table, proposedRow), true);
         if (onConflict.assignments().isEmpty()) {
             RowChange change = new RowChange(
                     new Plan.Filter(join, Comparisons.combineAlternatives(mustInsert)),

@@ -10,8 +10,12 @@ import io.wharf.sql.plan.Plans;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Where a write can be restricted to some primary keys: the rows of {@code source}, which have the key {@code keys}. */
-record KeyRestriction(Plan source, List<Expression> keys) {
+/**
+ * Where a write can be restricted to some primary keys: the rows of {@code source}, which have the key {@code keys}.
+ *
+ * @param matchesEveryRow false if a source row may fail to match the target row that has its key
+ */
+record KeyRestriction(Plan source, List<Expression> keys, boolean matchesEveryRow) {
     /** Returns whether {@code newRow} has, in each key column, one of the two given expressions for that key. */
     static boolean keepsKey(
             TableDefinition table, List<Expression> newRow, List<Expression> oldRow, List<Expression> sourceKeys) {

@@ -97,7 +97,12 @@ final class MergeBinder {
                 Write.Kind.MERGE,
                 Write.RepeatPolicy.FAIL,
                 query,
-                keepsKey && sourceKey != null ? new KeyRestriction(source.plan(), sourceKey) : null);
+                keepsKey && sourceKey != null
+                        ? new KeyRestriction(
+                                source.plan(),
+                                sourceKey,
+                                Expressions.splitConjuncts(condition).size() == sourceKey.size())
+                        : null);
     }
 
     private boolean hasClause(MatchKind matchKind) {

@@ -76,7 +76,14 @@ final class WriteBinder {
                         && Recomputability.isRecomputable(table, statement, changes, restriction.keys())
                 ? addCommonTables.apply(restriction.restrictPlan(context, table, changes))
                 : null;
-        return new Write(operation.kind(), table, statement, operation.repeatPolicy(), returning, keyRestricted);
+        return new Write(
+                operation.kind(),
+                table,
+                statement,
+                operation.repeatPolicy(),
+                returning,
+                keyRestricted,
+                restriction != null && restriction.matchesEveryRow());
     }
 
     /** Binds {@code update}, which stands for a DELETE if it has no assignments. */
@@ -117,6 +124,6 @@ final class WriteBinder {
                 update.from().isEmpty() ? Write.RepeatPolicy.FAIL : Write.RepeatPolicy.SKIP_REPEATED_ADDRESS,
                 target.projectChange(
                         change, returning, outer, namespace -> namespace.concatenate(others.namespace()), null),
-                KeyRestriction.keepsKey(table, newRow, oldRow, key) ? new KeyRestriction(scan, key) : null);
+                KeyRestriction.keepsKey(table, newRow, oldRow, key) ? new KeyRestriction(scan, key, true) : null);
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyRestricted if present, the same query over only those source rows whose primary key in the target is in
  *     the input relation {@link #RESTRICTED_KEYS_NAME}, which has the key columns. The binder provides it only if the
  *     changes for each key depend on no target row but the one with that key, keep that key, and share no random or arbitrary choice with another key
+ * @param replacesKeys whether a change that inserts a key which the table has also deletes the row with that key
  */
 public record Write(
         Kind kind,
@@ -22,7 +23,8 @@ public record Write(
         Plan changes,
         RepeatPolicy repeatPolicy,
         List<ResultColumn> returning,
-        @Nullable Plan keyRestricted)
+        @Nullable Plan keyRestricted,
+        boolean replacesKeys)
         implements Command {
     public static final int DELETED_ADDRESS_INDEX = 0;
     public static final int INSERTS_ROW_INDEX = 1;

@@ -169,15 +169,17 @@ public final class DuplicateKeySearch {
             return true;
         }
 
+        /** Ascending probes of narrow codes stay in adjacent cache lines, whereas each test of the filter is a cache miss. */
         boolean probeSource(Source source) {
             KeyIndex index = source.index;
             long firstCode = index.getCode(0);
             long lastCode = index.getCode(index.size() - 1);
             for (int row = 0; row < rowCount; row++) {
                 long code = codes[row];
-                int entry = code >= firstCode && code <= lastCode && index.mightContain(code)
-                        ? index.findFirstEntry(code)
-                        : index.size();
+                int entry =
+                        code >= firstCode && code <= lastCode && (index.hasNarrowCodes() || index.mightContain(code))
+                                ? index.findFirstEntry(code)
+                                : index.size();
                 for (; entry < index.size() && index.getCode(entry) == code; entry++) {
                     int position = index.getPosition(entry);
                     if (!source.isDeleted.test(position)

@@ -53,6 +53,10 @@ public final class KeyIndex {
         return layout.keyCount();
     }
 
+    boolean hasNarrowCodes() {
+        return layout.narrowCodes();
+    }
+
     int getFenceCount() {
         return layout.getFenceCount();
     }
