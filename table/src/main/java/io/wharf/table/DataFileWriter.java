@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -12,24 +11,22 @@ import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyRange;
+import io.wharf.table.parquet.EncodedRowGroup;
 import io.wharf.table.parquet.ParquetWriter;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
-import io.wharf.table.proto.ObjectReference;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Cuts a sequence of rows into data files, which workers encode, index and upload while more rows arrive. */
 final class DataFileWriter implements AutoCloseable {
     private static final long MIN_FILE_MEMORY_BYTES = 8L << 20;
     private static final long MAX_FILE_MEMORY_BYTES = 192L << 20;
-
-    /** The most files into which the last rows are split. None is smaller than this fraction of a full file. */
-    private static final int MAX_SPLIT_COUNT = 8;
 
     private final UploadScope scope;
     private final TableStorage storage;
@@ -81,22 +78,6 @@ final class DataFileWriter implements AutoCloseable {
         return bufferedBytes;
     }
 
-    /** Ends several smaller files from the buffered rows, so that a statement does not wait for one worker to encode all. */
-    void splitBufferedRows() {
-        TableStorage.Options options = storage.getOptions();
-        int splitCount =
-                Math.min(options.workerThreadCount(), MAX_SPLIT_COUNT * bufferedRowCount / options.fileRowCount());
-        if (splitCount > 1) {
-            int splitRowCount = Math.ceilDiv(bufferedRowCount, splitCount);
-            for (RowBatch batch : takeBufferedBatches()) {
-                appendRows(batch);
-                if (bufferedRowCount >= splitRowCount) {
-                    endFile();
-                }
-            }
-        }
-    }
-
     /** Writes the buffered rows too, and returns all files in order once they are uploaded. */
     List<DataFileDescriptor> finishFiles() {
         endFile();
@@ -118,9 +99,13 @@ final class DataFileWriter implements AutoCloseable {
         files.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(WorkerPool::awaitResult);
         Runnable releaseBuffer = storage.reserveWriteBuffer(bufferedBytes);
         List<RowBatch> batches = takeBufferedBatches();
-        files.add(submitStep(() -> writeParquetFile(batches))
-                .thenCombine(
-                        submitStep(() -> writeKeyIndex(batches)),
+        // The key index is the longest single step, so it starts first.
+        CompletableFuture<Optional<KeyIndexDescriptor>> indexing = submitStep(() -> writeKeyIndex(batches));
+        CompletableFuture<DataFileDescriptor.Builder> encoding = ParquetWriter.supportsTypes(table.getColumnTypes())
+                ? writePagedFile(batches)
+                : submitStep(() -> writeUnpagedFile(batches));
+        files.add(encoding.thenCombine(
+                        indexing,
                         (descriptor, keyIndex) ->
                                 (keyIndex.isEmpty() ? descriptor : descriptor.setKeyIndex(keyIndex.get())).build())
                 .whenComplete((_, _) -> releaseBuffer.run()));
@@ -146,27 +131,42 @@ final class DataFileWriter implements AutoCloseable {
         });
     }
 
-    private DataFileDescriptor.Builder writeParquetFile(List<RowBatch> batches) {
+    /** Row groups are encoded in parallel, so that a statement does not wait for one worker to encode its last file. */
+    private CompletableFuture<DataFileDescriptor.Builder> writePagedFile(List<RowBatch> batches) {
+        ParquetWriter writer =
+                new ParquetWriter(ParquetFileCache.listColumnNames(table.columns()), table.getColumnTypes(), batches);
+        List<CompletableFuture<EncodedRowGroup>> encodings = IntStream.range(0, writer.getRowGroupCount())
+                .mapToObj(index -> submitStep(() -> writer.encodeRowGroup(index)))
+                .toList();
+        return CompletableFuture.allOf(encodings.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> storage.getTransferWorkers().submitTask(() -> {
+                    List<EncodedRowGroup> rowGroups =
+                            encodings.stream().map(CompletableFuture::join).toList();
+                    return uploadFile(batches, path -> writer.writeFile(path, rowGroups))
+                            .setPaged(true)
+                            .setStatistics(FileStatisticsEncoding.computeStatistics(
+                                    table.columns(),
+                                    batches,
+                                    rowGroups.stream()
+                                            .map(EncodedRowGroup::getBounds)
+                                            .toList()));
+                }));
+    }
+
+    private DataFileDescriptor.Builder writeUnpagedFile(List<RowBatch> batches) {
         List<String> names = ParquetFileCache.listColumnNames(table.columns());
-        List<SqlType> types = table.getColumnTypes();
-        boolean paged = ParquetWriter.supportsTypes(types);
-        List<RowBatch> rowGroupBounds = new ArrayList<>();
-        ObjectReference object = storage.createObject(scope.createDataKey("parquet"), path -> {
-            if (paged) {
-                rowGroupBounds.addAll(ParquetWriter.writeFile(path, names, types, batches));
-            } else {
-                storage.getParquetFiles().writeFile(path, names, types, RowStream.of(batches));
-            }
-        });
+        return uploadFile(
+                        batches,
+                        path -> storage.getParquetFiles()
+                                .writeFile(path, names, table.getColumnTypes(), RowStream.of(batches)))
+                .setStatistics(FileStatisticsEncoding.computeStatistics(table.columns(), batches));
+    }
+
+    private DataFileDescriptor.Builder uploadFile(List<RowBatch> batches, LocalObjectCache.Loader loader) {
         return DataFileDescriptor.newBuilder()
-                .setObject(object)
-                .setPaged(paged)
+                .setObject(storage.createObject(scope.createDataKey("parquet"), loader))
                 .setLayoutVersion(ParquetFiles.LAYOUT_VERSION)
-                .setRowCount(batches.stream().mapToInt(RowBatch::rowCount).sum())
-                .setStatistics(
-                        paged
-                                ? FileStatisticsEncoding.computeStatistics(table.columns(), batches, rowGroupBounds)
-                                : FileStatisticsEncoding.computeStatistics(table.columns(), batches));
+                .setRowCount(batches.stream().mapToInt(RowBatch::rowCount).sum());
     }
 
     private Optional<KeyIndexDescriptor> writeKeyIndex(List<RowBatch> batches) {

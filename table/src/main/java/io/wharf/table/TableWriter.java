@@ -106,7 +106,6 @@ public final class TableWriter implements AutoCloseable {
             table = fileWriter.hasRows() ? table.appendRows(RowIdSpace.STAGED, concatenateBufferedRows()) : table;
         } else {
 
-            fileWriter.splitBufferedRows();
             table = stageFiles(table);
             if (!keysAreChecked) {
                 checkFileKeys(table);

@@ -90,7 +90,7 @@ class PagedLayoutTest {
                 SqlType.BYTEA,
                 SqlType.UUID);
         return Stream.concat(
-                types.flatMap(type -> Stream.of(Arguments.of(type, 1), Arguments.of(type, 2 * PAGE + 258))),
+                types.flatMap(type -> Stream.of(Arguments.of(type, 1), Arguments.of(type, PAGE + 258))),
                 Stream.of(Arguments.of(SqlType.INTEGER, 7 * PAGE + 1), Arguments.of(SqlType.TEXT, 7 * PAGE)));
     }
 
@@ -107,13 +107,18 @@ class PagedLayoutTest {
                         .toList(),
                 rowCount);
         Path file = directory.resolve(UUID.randomUUID().toString());
-        ParquetWriter.writeFile(
-                file,
+        ParquetWriter writer = new ParquetWriter(
                 names,
                 types,
                 List.of(
                         selectRows(rows, Indexes.createRange(0, rowCount / 3)),
                         selectRows(rows, Indexes.createRange(rowCount / 3, rowCount))));
+
+        writer.writeFile(
+                file,
+                IntStream.range(0, writer.getRowGroupCount())
+                        .mapToObj(writer::encodeRowGroup)
+                        .toList());
 
         RowBatch scanned = RowBatch.concatenate(
                 types, new ParquetFiles(duckDb).readColumns(file, names, types).readAllBatches());

@@ -1,0 +1,154 @@
+package io.wharf.table.parquet;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.google.common.io.CountingOutputStream;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.parquet.ChunkEncoder.Page;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.OffsetIndex;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageLocation;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
+
+/** The encoded and compressed pages of a row group, which do not depend on its offset in the file. */
+public final class EncodedRowGroup {
+    /** A compressed page must be decompressed whole to read one row, so compression must reach this ratio. */
+    private static final double MIN_COMPRESSION_RATIO = 1.5;
+
+    private record StoredPage(PageHeader header, ByteBuffer content) {}
+
+    private record Chunk(
+            SchemaElement element,
+            Encoding encoding,
+            boolean compressed,
+            Statistics statistics,
+            ColumnVector bounds,
+            List<StoredPage> pages) {}
+
+    private final List<Chunk> chunks = new ArrayList<>();
+    private final int rowCount;
+
+    /** {@code columns} returns the encoder for an index in {@code elements}. */
+    EncodedRowGroup(List<SchemaElement> elements, int rowCount, IntFunction<ChunkEncoder> columns) {
+        this.rowCount = rowCount;
+        try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
+            compressor.setLevel(1);
+            for (int index = 0; index < elements.size(); index++) {
+                chunks.add(encodeChunk(elements.get(index), columns.apply(index), compressor));
+            }
+        }
+    }
+
+    /** Returns two rows with the least and the greatest value of each column. */
+    public RowBatch getBounds() {
+        return new RowBatch(chunks.stream().map(Chunk::bounds).toList(), 2);
+    }
+
+    /** Writes the column chunks, and returns their part of the footer. */
+    RowGroup writeChunks(CountingOutputStream output) throws IOException {
+        List<ColumnChunk> columns = new ArrayList<>();
+        for (Chunk chunk : chunks) {
+            columns.add(writeChunk(chunk, output));
+        }
+        return new RowGroup(
+                columns,
+                columns.stream()
+                        .mapToLong(column -> column.getMeta_data().getTotal_uncompressed_size())
+                        .sum(),
+                rowCount);
+    }
+
+    /** The dictionary and the first data page decide on compression. */
+    private static Chunk encodeChunk(SchemaElement element, ChunkEncoder encoder, ZstdCompressCtx compressor) {
+        List<Page> pages = encoder.encodePages();
+        List<Page> samples = pages.subList(0, encoder.getEncoding() == Encoding.RLE_DICTIONARY ? 2 : 1);
+        List<ByteBuffer> compressedSamples =
+                samples.stream().map(page -> compressPage(page, compressor)).toList();
+        boolean compresses = (double) samples.stream()
+                        .mapToLong(page -> page.content().getSize())
+                        .sum()
+                >= MIN_COMPRESSION_RATIO
+                        * (double) compressedSamples.stream()
+                                .mapToLong(ByteBuffer::remaining)
+                                .sum();
+        List<StoredPage> storedPages = new ArrayList<>();
+        for (int index = 0; index < pages.size(); index++) {
+            Page page = pages.get(index);
+            ByteBuffer content = !compresses
+                    ? page.content().getContent()
+                    : index < samples.size() ? compressedSamples.get(index) : compressPage(page, compressor);
+            storedPages.add(new StoredPage(
+                    page.header()
+                            .setUncompressed_page_size(page.content().getSize())
+                            .setCompressed_page_size(content.remaining()),
+                    content));
+        }
+        return new Chunk(
+                element, encoder.getEncoding(), compresses, encoder.describeValues(), encoder.getBounds(), storedPages);
+    }
+
+    private static ByteBuffer compressPage(Page page, ZstdCompressCtx compressor) {
+        ByteBuffer content = page.content().getContent();
+        byte[] compressed = new byte[(int) Zstd.compressBound(content.remaining())];
+        return ByteBuffer.wrap(
+                compressed,
+                0,
+                compressor.compressByteArray(
+                        compressed, 0, compressed.length, content.array(), content.arrayOffset(), content.remaining()));
+    }
+
+    /** Writes the pages, and then their offset index. */
+    private ColumnChunk writeChunk(Chunk chunk, CountingOutputStream output) throws IOException {
+        long startOffset = output.getCount();
+        long savedBytes = 0;
+        List<PageLocation> locations = new ArrayList<>();
+        for (StoredPage page : chunk.pages) {
+            long offset = output.getCount();
+            Util.writePageHeader(page.header, output);
+            ByteBuffer content = page.content;
+            output.write(content.array(), content.arrayOffset(), content.remaining());
+            savedBytes += page.header.getUncompressed_page_size() - page.content.remaining();
+            if (page.header.isSetData_page_header()) {
+                locations.add(new PageLocation(
+                        offset,
+                        (int) (output.getCount() - offset),
+                        (long) locations.size() * ParquetWriter.PAGE_ROW_COUNT));
+            }
+        }
+        long endOffset = output.getCount();
+        boolean hasDictionary = chunk.encoding == Encoding.RLE_DICTIONARY;
+        ColumnMetaData metadata = new ColumnMetaData(
+                        chunk.element.getType(),
+                        hasDictionary
+                                ? List.of(chunk.encoding, Encoding.PLAIN, Encoding.RLE)
+                                : List.of(chunk.encoding, Encoding.RLE),
+                        List.of(chunk.element.getName()),
+                        chunk.compressed ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED,
+                        rowCount,
+                        endOffset - startOffset + savedBytes,
+                        endOffset - startOffset,
+                        locations.getFirst().getOffset())
+                .setStatistics(chunk.statistics);
+        if (hasDictionary) {
+            metadata.setDictionary_page_offset(startOffset);
+        }
+        Util.writeOffsetIndex(new OffsetIndex(locations), output);
+        return new ColumnChunk(0)
+                .setMeta_data(metadata)
+                .setOffset_index_offset(endOffset)
+                .setOffset_index_length((int) (output.getCount() - endOffset));
+    }
+}
