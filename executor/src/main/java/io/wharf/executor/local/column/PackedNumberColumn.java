@@ -51,4 +51,15 @@ final class PackedNumberColumn extends PackedColumn {
     public void gatherSlots(int[] positions, int start, int end, long[] target) {
         slots.gatherLongs(positions, start, end, target);
     }
+
+    @Override
+    int retainSlots(int[] positions, int count, long offset, long limit) {
+        int matchCount = 0;
+        for (int index = 0; index < count; index++) {
+            int position = positions[index];
+            positions[matchCount] = position;
+            matchCount += slots.getLong(position) + offset <= limit ? 1 : 0;
+        }
+        return matchCount;
+    }
 }

@@ -3,9 +3,9 @@ package io.wharf.executor.local.column;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -40,26 +40,29 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
 
     /** Moves those of the first {@code count} positions whose LONG value is in the range to the front, and returns their number. */
     public final int retainInRange(int[] positions, int count, long minimum, long maximum) {
-        long[] slots = new long[count];
-        gatherSlots(positions, 0, count, slots);
         // Shifted like this, one signed comparison tests both bounds.
         long offset = Long.MIN_VALUE - minimum;
-        long limit = maximum + offset;
-        boolean hasNulls = hasNulls();
-        int matchCount = 0;
-        for (int index = 0; index < count; index++) {
-            if (slots[index] + offset <= limit && !(hasNulls && isNull(positions[index]))) {
-                positions[matchCount++] = positions[index];
+        int matchCount = retainSlots(positions, count, offset, maximum + offset);
+        if (!hasNulls()) {
+            return matchCount;
+        }
+        int nonNullCount = 0;
+        for (int index = 0; index < matchCount; index++) {
+            if (!isNull(positions[index])) {
+                positions[nonNullCount++] = positions[index];
             }
         }
-        return matchCount;
+        return nonNullCount;
+    }
+
+    /** Like {@link #retainInRange}, for the slots that are at most {@code limit} after adding {@code offset}. Each subclass has its own loop, free of virtual calls. */
+    int retainSlots(int[] positions, int count, long offset, long limit) {
+        throw createNoSlotsError();
     }
 
     /** Returns the values from position {@code start} up to {@code end}. */
     final ColumnVector readRange(int start, int end) {
-        int[] positions = new int[end - start];
-        Arrays.setAll(positions, index -> start + index);
-        return readValues(positions, positions.length);
+        return readValues(Indexes.createRange(start, end), end - start);
     }
 
     /** Returns the values at the first {@code count} of {@code positions}. */
@@ -77,7 +80,7 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
 
     /** Stores in {@code slots[i]} the slot value of a LONG column at {@code positions[i]}, for {@code i} from {@code start} up to {@code end}. It is arbitrary for a NULL. */
     public void gatherSlots(int[] positions, int start, int end, long[] slots) {
-        throw new IllegalStateException("column of type " + type + " has no long slots");
+        throw createNoSlotsError();
     }
 
     /** Returns false only if no value is NULL. */
@@ -88,5 +91,9 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
     /** Returns an upper bound on the number of distinct values. */
     int getMaxDistinctCount() {
         return size;
+    }
+
+    private IllegalStateException createNoSlotsError() {
+        return new IllegalStateException("column of type " + type + " has no long slots");
     }
 }

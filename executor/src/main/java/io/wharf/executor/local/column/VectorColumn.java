@@ -35,4 +35,16 @@ final class VectorColumn extends StoredColumn {
             slots[index] = values[positions[index]];
         }
     }
+
+    @Override
+    int retainSlots(int[] positions, int count, long offset, long limit) {
+        long[] values = ((LongVector) vector).getValues();
+        int matchCount = 0;
+        for (int index = 0; index < count; index++) {
+            int position = positions[index];
+            positions[matchCount] = position;
+            matchCount += values[position] + offset <= limit ? 1 : 0;
+        }
+        return matchCount;
+    }
 }

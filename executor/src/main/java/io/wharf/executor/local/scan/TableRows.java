@@ -12,8 +12,9 @@ import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of a table, held as positions in segments until a column is read. */
@@ -21,7 +22,8 @@ public final class TableRows extends Rows {
     /** Collects rows. It is not used after {@link #build}. */
     public static final class Builder {
         private final TableAccess access;
-        private SegmentReader[] readers = new SegmentReader[0];
+        private final List<SegmentReader> readers = new ArrayList<>();
+        private final IntArrayList runEnds = new IntArrayList();
         private final IntArrayList positions = new IntArrayList();
 
         Builder(TableAccess access) {
@@ -34,35 +36,50 @@ public final class TableRows extends Rows {
 
         @CanIgnoreReturnValue
         public Builder addRows(SegmentReader reader, IntArrayList segmentPositions) {
-            int start = positions.size();
-            positions.addAll(segmentPositions);
-            readers = ObjectArrays.grow(readers, positions.size(), start);
-            Arrays.fill(readers, start, positions.size(), reader);
+            addRun(reader, segmentPositions.elements(), 0, segmentPositions.size());
             return this;
         }
 
         @CanIgnoreReturnValue
         public Builder addRows(TableRows rows) {
-            int start = positions.size();
-            positions.addElements(start, rows.positions, 0, rows.getRowCount());
-            readers = ObjectArrays.grow(readers, positions.size(), start);
-            System.arraycopy(rows.readers, 0, readers, start, rows.getRowCount());
+            for (int run = 0; run < rows.readers.size(); run++) {
+                addRun(rows.readers.get(run), rows.positions, rows.getRunStart(run), rows.runEnds[run]);
+            }
             return this;
         }
 
         public TableRows build() {
-            return new TableRows(access, readers, positions.elements(), positions.size());
+            return new TableRows(access, readers, runEnds.elements(), positions.elements(), positions.size());
+        }
+
+        @SuppressWarnings("ReferenceEquality") // A scan opens one reader for each segment.
+        private void addRun(SegmentReader reader, int[] source, int start, int end) {
+            if (start == end) {
+                return;
+            }
+            positions.addElements(positions.size(), source, start, end - start);
+            if (!readers.isEmpty() && readers.getLast() == reader) {
+                runEnds.set(runEnds.size() - 1, positions.size());
+            } else {
+                readers.add(reader);
+                runEnds.add(positions.size());
+            }
         }
     }
 
     private final TableAccess access;
-    private final SegmentReader[] readers;
+
+    /** The segment of each run of consecutive rows. */
+    private final List<SegmentReader> readers;
+
+    private final int[] runEnds;
     private final int[] positions;
 
-    private TableRows(TableAccess access, SegmentReader[] readers, int[] positions, int rowCount) {
+    private TableRows(TableAccess access, List<SegmentReader> readers, int[] runEnds, int[] positions, int rowCount) {
         super(rowCount);
         this.access = access;
         this.readers = readers;
+        this.runEnds = runEnds;
         this.positions = positions;
     }
 
@@ -73,13 +90,21 @@ public final class TableRows extends Rows {
 
     @Override
     public TableRows selectRows(int[] indexes, int count) {
-        SegmentReader[] selectedReaders = new SegmentReader[count];
+        List<SegmentReader> selectedReaders = new ArrayList<>();
+        IntArrayList selectedEnds = new IntArrayList();
         int[] selectedPositions = new int[count];
-        for (int index = 0; index < count; index++) {
-            selectedReaders[index] = readers[indexes[index]];
-            selectedPositions[index] = positions[indexes[index]];
+        for (int index = 0; index < count; ) {
+            int found = Arrays.binarySearch(runEnds, 0, readers.size(), indexes[index]);
+            int run = found < 0 ? -found - 1 : found + 1;
+            for (int start = getRunStart(run);
+                    index < count && indexes[index] >= start && indexes[index] < runEnds[run];
+                    index++) {
+                selectedPositions[index] = positions[indexes[index]];
+            }
+            selectedReaders.add(readers.get(run));
+            selectedEnds.add(index);
         }
-        return new TableRows(access, selectedReaders, selectedPositions, count);
+        return new TableRows(access, selectedReaders, selectedEnds.elements(), selectedPositions, count);
     }
 
     @Override
@@ -93,9 +118,8 @@ public final class TableRows extends Rows {
 
     private ColumnVector readColumn(ColumnDefinition column) {
         VectorBuilder builder = new VectorBuilder(column.type(), getRowCount());
-        for (int start = 0, end; start < getRowCount(); start = end) {
-            end = findRunEnd(start);
-            readers[start].getValues(column).appendValues(builder, positions, start, end);
+        for (int run = 0; run < readers.size(); run++) {
+            readers.get(run).getValues(column).appendValues(builder, positions, getRunStart(run), runEnds[run]);
         }
         return builder.build();
     }
@@ -103,9 +127,10 @@ public final class TableRows extends Rows {
     private ColumnVector readLongColumn(ColumnDefinition column) {
         long[] slots = new long[getRowCount()];
         boolean[] nulls = null;
-        for (int start = 0, end; start < slots.length; start = end) {
-            end = findRunEnd(start);
-            StoredColumn values = readers[start].getValues(column);
+        for (int run = 0; run < readers.size(); run++) {
+            int start = getRunStart(run);
+            int end = runEnds[run];
+            StoredColumn values = readers.get(run).getValues(column);
             values.gatherSlots(positions, start, end, slots);
             for (int index = values.hasNulls() ? start : end; index < end; index++) {
                 if (values.isNull(positions[index])) {
@@ -118,20 +143,16 @@ public final class TableRows extends Rows {
         return new LongVector(column.type(), slots.length, nulls, slots);
     }
 
-    /** Returns the end of the consecutive rows that are in the same segment as row {@code start}. */
-    @SuppressWarnings("ReferenceEquality") // A scan opens one reader for each segment.
-    private int findRunEnd(int start) {
-        int end = start + 1;
-        while (end < getRowCount() && readers[end] == readers[start]) {
-            end++;
-        }
-        return end;
+    private int getRunStart(int run) {
+        return run == 0 ? 0 : runEnds[run - 1];
     }
 
     private ColumnVector computeAddresses() {
         long[] addresses = new long[getRowCount()];
-        for (int index = 0; index < addresses.length; index++) {
-            addresses[index] = readers[index].getRowAddress(positions[index]);
+        for (int run = 0; run < readers.size(); run++) {
+            for (int index = getRunStart(run); index < runEnds[run]; index++) {
+                addresses[index] = readers.get(run).getRowAddress(positions[index]);
+            }
         }
         return new LongVector(SqlType.BIGINT, addresses.length, null, addresses);
     }

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.data.vector.Indexes;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.column.Zone;
@@ -95,11 +96,7 @@ public record ZoneScan(
     public IntArrayList findMatches(int start, int end) {
         IntArrayList positions;
         if (candidates == null) {
-            int[] all = new int[end - start];
-            for (int index = 0; index < all.length; index++) {
-                all[index] = start + index;
-            }
-            positions = IntArrayList.wrap(all);
+            positions = IntArrayList.wrap(Indexes.createRange(start, end));
         } else {
             Positions selected = candidates.selectRange(start, end);
             positions = new IntArrayList(selected.size());

@@ -59,9 +59,7 @@ public final class GroupTable {
         ColumnVector[] columns = rows.columns().toArray(new ColumnVector[keys.length]);
         int[] hashes = new int[groupIds.length];
         for (ColumnVector column : columns) {
-            for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
-                hashes[rowIndex] = 31 * hashes[rowIndex] + Vectors.hashValue(column, rowIndex);
-            }
+            Vectors.combineHashes(column, hashes);
         }
         for (int rowIndex = 0; rowIndex < groupIds.length; rowIndex++) {
             int hash = hashes[rowIndex];

@@ -8,12 +8,16 @@ import io.wharf.data.Values;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** Hashes, compares and converts the values of vectors. Two vectors that meet in a method have the same layout. */
 public final class Vectors {
     private static final Hasher64 BYTES_HASHER = Hashing.komihash5_0();
+
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private Vectors() {}
 
@@ -50,11 +57,7 @@ public final class Vectors {
 
     /** Returns the indexes from 0 to {@code count - 1}. */
     public static int[] createIndexes(int count) {
-        int[] indexes = new int[count];
-        for (int index = 0; index < count; index++) {
-            indexes[index] = index;
-        }
-        return indexes;
+        return Indexes.createRange(0, count);
     }
 
     public static ColumnVector createSingleton(SqlType type, @Nullable Object value) {
@@ -103,7 +106,7 @@ public final class Vectors {
         }
     }
 
-    public static int hashLong(long value) {
+    private static int hashLong(long value) {
         return (int) HashCommon.mix(value);
     }
 
@@ -116,11 +119,52 @@ public final class Vectors {
             return hashLong(longs.getLong(index));
         }
         if (vector instanceof BytesVector bytes) {
-            return (int)
-                    BYTES_HASHER.hashBytesToLong(bytes.getBytes(), bytes.getOffsets()[index], bytes.getLength(index));
+            return hashBytes(bytes, index);
         }
         return HashCommon.mix(Values.normalizeValue(Objects.requireNonNull(vector.getValue(index)))
                 .hashCode());
+    }
+
+    /** Combines the hash of each value of {@code vector} into the entry of {@code hashes} with its index. */
+    static void combineHashes(ColumnVector vector, int[] hashes) {
+        if (vector.getNulls() == null && vector instanceof LongVector longs) {
+            long[] values = longs.getValues();
+            for (int index = 0; index < hashes.length; index++) {
+                hashes[index] = 31 * hashes[index] + hashLong(values[index]);
+            }
+        } else {
+            for (int index = 0; index < hashes.length; index++) {
+                hashes[index] = 31 * hashes[index] + hashValue(vector, index);
+            }
+        }
+    }
+
+    private static int hashBytes(BytesVector vector, int index) {
+        return (int)
+                BYTES_HASHER.hashBytesToLong(vector.getBytes(), vector.getOffsets()[index], vector.getLength(index));
+    }
+
+    /** For a short value, two overlapping loads are cheaper than the call of {@link Arrays#equals}. */
+    private static boolean areEqual(BytesVector left, int leftIndex, BytesVector right, int rightIndex) {
+        int length = left.getLength(leftIndex);
+        if (length != right.getLength(rightIndex)) {
+            return false;
+        }
+        byte[] leftBytes = left.getBytes();
+        byte[] rightBytes = right.getBytes();
+        int leftStart = left.getOffsets()[leftIndex];
+        int rightStart = right.getOffsets()[rightIndex];
+        if (length < Integer.BYTES || length > 2 * Long.BYTES) {
+            return Arrays.equals(leftBytes, leftStart, leftStart + length, rightBytes, rightStart, rightStart + length);
+        }
+        if (length < Long.BYTES) {
+            int last = length - Integer.BYTES;
+            return (int) INTS.get(leftBytes, leftStart) == (int) INTS.get(rightBytes, rightStart)
+                    && (int) INTS.get(leftBytes, leftStart + last) == (int) INTS.get(rightBytes, rightStart + last);
+        }
+        int last = length - Long.BYTES;
+        return (long) LONGS.get(leftBytes, leftStart) == (long) LONGS.get(rightBytes, rightStart)
+                && (long) LONGS.get(leftBytes, leftStart + last) == (long) LONGS.get(rightBytes, rightStart + last);
     }
 
     /** Returns whether two values are equal or both NULL. */
@@ -129,7 +173,12 @@ public final class Vectors {
         if (leftNull || right.isNull(rightIndex)) {
             return leftNull && right.isNull(rightIndex);
         }
-        return compareValues(left, leftIndex, right, rightIndex) == 0;
+        if (left instanceof LongVector leftLongs && right instanceof LongVector rightLongs) {
+            return leftLongs.getLong(leftIndex) == rightLongs.getLong(rightIndex);
+        }
+        return left instanceof BytesVector leftBytes && right instanceof BytesVector rightBytes
+                ? areEqual(leftBytes, leftIndex, rightBytes, rightIndex)
+                : compareValues(left, leftIndex, right, rightIndex) == 0;
     }
 
     /** Compares two values that are not NULL. */
