@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -8,6 +9,7 @@ import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -78,12 +80,13 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     }
 
     /** Queues the missing structures. A failed build is dropped: a query that needs the structure repeats it. */
-    void requestStructures(List<ColumnUse> uses) {
-        for (ColumnUse use : uses) {
-            if (!getLazyStructure(use).isRequested()) {
-                getLazyStructure(use).requestBuild();
-            }
-        }
+    @CanIgnoreReturnValue
+    CompletableFuture<Void> requestStructures(List<ColumnUse> uses) {
+        return CompletableFuture.allOf(uses.stream()
+                .map(this::getLazyStructure)
+                .filter(structure -> !structure.isBuilt())
+                .map(LazyStructure::requestBuild)
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Builds the missing structures on the calling thread. */

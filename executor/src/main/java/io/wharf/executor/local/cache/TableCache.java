@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -84,9 +85,20 @@ public final class TableCache {
                 });
     }
 
-    /** Starts to load what {@code readers} lack of {@code uses}, or throws {@link FallbackException} if that is not worthwhile. */
-    public void admitScan(TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses) {
-        loadFiles(table, findColdFiles(table, readers, uses), uses);
+    /** Loads what {@code readers} lack of {@code uses}, or throws {@link FallbackException} if that is not worthwhile. */
+    public void admitScan(
+            TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, Cancellation cancellation) {
+        List<FileStructures> coldFiles = findColdFiles(table, readers, uses);
+        if (coldFiles.isEmpty()) {
+            return;
+        }
+        loadFiles(table, coldFiles, uses);
+        CompletableFuture<Void> loaded = CompletableFuture.allOf(
+                coldFiles.stream().map(file -> file.requestStructures(uses)).toArray(CompletableFuture<?>[]::new));
+        try (Cancellation.Registration _ = cancellation.addListener(() -> loaded.complete(null))) {
+            LoaderPools.awaitResult(loaded);
+        }
+        cancellation.throwIfCancelled();
     }
 
     /**

@@ -119,7 +119,7 @@ record SegmentSelector(
             readers.add(cache.openSegment(segment));
             rowCount += segment.data().getRowCount();
         }
-        cache.admitScan(table, readers, listUses(probes));
+        cache.admitScan(table, readers, listUses(probes), execution.getContext().cancellation());
         probes.sort(Comparator.comparingInt(IndexProbe::getLookupCount));
         List<SegmentScan> segments = new ArrayList<>(readers.size());
         for (SegmentReader reader : readers) {

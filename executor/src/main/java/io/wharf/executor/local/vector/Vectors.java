@@ -176,9 +176,10 @@ public final class Vectors {
         if (left instanceof LongVector leftLongs && right instanceof LongVector rightLongs) {
             return leftLongs.getLong(leftIndex) == rightLongs.getLong(rightIndex);
         }
-        return left instanceof BytesVector leftBytes && right instanceof BytesVector rightBytes
-                ? areEqual(leftBytes, leftIndex, rightBytes, rightIndex)
-                : compareValues(left, leftIndex, right, rightIndex) == 0;
+        if (left instanceof BytesVector leftBytes && right instanceof BytesVector rightBytes) {
+            return areEqual(leftBytes, leftIndex, rightBytes, rightIndex);
+        }
+        return compareValues(left, leftIndex, right, rightIndex) == 0;
     }
 
     /** Compares two values that are not NULL. */
