@@ -315,7 +315,8 @@ abstract class Accumulator {
             int order = counts[groupId] == 0
                     ? 1
                     : direction * Integer.signum(Values.compareValues(value, objects[groupId]));
-            if (order > 0) {
+            // Of equal values, such as 1.0 and 1.00, PostgreSQL keeps the last.
+            if (order >= 0) {
                 objects[groupId] = value;
             }
             return order;
