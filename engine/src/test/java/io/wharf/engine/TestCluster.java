@@ -123,15 +123,15 @@ final class TestCluster implements AutoCloseable {
         closer.register(executor::close);
         // With these limits, tables of a few pages are joined through their keys, in several windows.
         KeyJoinExecutor keyJoins =
-                new KeyJoinExecutor(executor, storage.getFileCache(), new KeyJoinExecutor.Settings(2, 10_000, 500_000));
+                new KeyJoinExecutor(general, storage.getFileCache(), new KeyJoinExecutor.Settings(2, 10_000, 500_000));
         closer.register(keyJoins::close);
         WriteSplitter splitter = group == null || engines.isEmpty()
                 ? (_, _) -> Optional.empty()
-                : group.startWorkers(general, storage, transport);
+                : group.startWorkers(keyJoins, storage, transport);
         Engine engine = new Engine(
                 catalog,
                 commitService,
-                new ExecutorSwitch(keyJoins, general),
+                new ExecutorSwitch(keyJoins.withDelegate(executor), general),
                 splitter,
                 new EngineOptions(nodeId, groupName, writeLimits, sessionLimits));
         closer.register(engine::close);

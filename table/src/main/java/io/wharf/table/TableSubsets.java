@@ -67,7 +67,11 @@ public final class TableSubsets {
         for (SegmentRecord segment : subset.getSegmentsList()) {
             tree = tree.putSegment(Checkpoint.decodeSegment(storage, table, segment));
         }
-        return table.withTree(tree);
+        // A key lookup visits the uncommitted rows only if their counter has advanced.
+        TableSegment last = tree.findFloor(Long.MAX_VALUE);
+        long nextStagedId = Math.max(RowIdSpace.STAGED.firstId, last == null ? 0 : last.getEndRowId());
+        return table.withTree(tree)
+                .withCounters(new RowIdCounters(RowIdSpace.INLINE.endId, RowIdSpace.BULK.endId, nextStagedId), 0);
     }
 
     private static TableSegment unwrapSegment(Segment segment) {

@@ -69,6 +69,25 @@ public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
 
     @Override
     public PreparedQuery prepareQuery(Plan plan) {
+        return prepareQuery(plan, delegate);
+    }
+
+    /** Returns an executor with another delegate, which shares this one's threads and memory limit. */
+    public QueryExecutor withDelegate(QueryExecutor otherDelegate) {
+        return new QueryExecutor() {
+            @Override
+            public PreparedQuery prepareQuery(Plan plan) {
+                return KeyJoinExecutor.this.prepareQuery(plan, otherDelegate);
+            }
+
+            @Override
+            public void warmFiles(TableDefinition table, List<DataFile> newFiles) {
+                otherDelegate.warmFiles(table, newFiles);
+            }
+        };
+    }
+
+    private PreparedQuery prepareQuery(Plan plan, QueryExecutor delegate) {
         KeyJoinPlan keyJoin = KeyJoinPlan.analyzePlan(plan);
         if (keyJoin == null) {
             return delegate.prepareQuery(plan);
@@ -82,7 +101,7 @@ public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
                     return wholeQuery.get().execute(context);
                 }
                 try {
-                    return startJoin(keyJoin, sourceQuery, context);
+                    return startJoin(keyJoin, delegate, sourceQuery, context);
                 } catch (RuntimeException | StackOverflowError failure) {
                     permits.release();
                     throw failure;
@@ -132,7 +151,8 @@ public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
                                 snapshot.getTable(keyJoin.target().table().id()).getSegments()));
     }
 
-    private RowStream startJoin(KeyJoinPlan plan, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
+    private RowStream startJoin(
+            KeyJoinPlan plan, QueryExecutor delegate, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
         SliceJoin matchedJoin = new SliceJoin(plan, plan.matchedPrograms(), files, delegate, context);
         SliceJoin unmatchedJoin = new SliceJoin(plan, plan.unmatchedPrograms(), files, delegate, context);
         SourceScan scan = SourceScan.createScan(plan.source(), files, delegate, context);

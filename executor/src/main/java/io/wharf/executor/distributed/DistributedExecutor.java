@@ -97,7 +97,10 @@ public final class DistributedExecutor implements QueryExecutor {
             return Optional.empty();
         }
         try {
-            PartResult result = new ScanCoordinator(query, context, singleNode, transport, settings, peers).runParts();
+            // The n-th oldest query has at most 1/n of the limit, so all together have under 3 times the limit.
+            long maxResultBytes = settings.maxResultBytes() / (MAX_SPLIT_QUERY_COUNT - permits.availablePermits());
+            PartResult result = new ScanCoordinator(query, context, singleNode, transport, settings, peers)
+                    .runParts(maxResultBytes);
             return result.tooLarge() ? Optional.empty() : Optional.of(runFinalPlan(query, context, result.batches()));
         } catch (WharfException failure) {
             if (context.cancellation().isCancelled() || failure.getSqlState() == SqlState.INSUFFICIENT_RESOURCES) {

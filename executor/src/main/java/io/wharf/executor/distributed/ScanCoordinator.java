@@ -73,13 +73,13 @@ final class ScanCoordinator {
     }
 
     /** Returns the rows of all parts, or throws the error of this node's part. No part is running afterwards. */
-    PartResult runParts() {
+    PartResult runParts(long maxResultBytes) {
         List<Segment> unfinished = query.segments();
         for (int round = 1; !unfinished.isEmpty(); round++) {
             if (round == MAX_ROUND_COUNT) {
                 peers.clear();
             }
-            List<Part> parts = startParts(unfinished);
+            List<Part> parts = startParts(unfinished, maxResultBytes);
             unfinished = new ArrayList<>();
             try (Cancellation.Registration _ = context.cancellation().addListener(() -> cancelParts(parts))) {
                 if (!awaitParts(parts, unfinished)) {
@@ -94,12 +94,12 @@ final class ScanCoordinator {
         return new PartResult(batches, false);
     }
 
-    private List<Part> startParts(List<Segment> segments) {
+    private List<Part> startParts(List<Segment> segments, long maxResultBytes) {
         List<List<Segment>> assignment = FileAssignment.assignSegments(
                 segments,
                 Stream.concat(Stream.of(settings.nodeId()), peers.stream().map(ScanPeer::nodeId))
                         .toList());
-        long maxPartBytes = settings.maxResultBytes() / assignment.size();
+        long maxPartBytes = Math.min(maxResultBytes / assignment.size(), RpcTransport.MAX_PAYLOAD_BYTES / 2);
         List<Part> parts = new ArrayList<>();
         for (int index = 0; index < assignment.size(); index++) {
             ScanPeer peer = index == 0 ? null : peers.get(index - 1);

@@ -6,7 +6,7 @@ import java.time.Duration;
  * When and how a scan or a write is split.
  *
  * @param minRowCount the fewest rows, after pruning, of a scan that is split
- * @param maxResultBytes the heap size of all partial results of one query; above it, the query runs on one node
+ * @param maxResultBytes the heap size of all partial results of a query that starts alone; above it, the query runs on one node
  * @param pingTimeout how long a worker may leave a ping unanswered before its part runs elsewhere
  * @param minStragglerTimeout the least time that the slower half of the parts gets after the faster half has ended
  * @param writeSlotCount the tasks of one write that a node runs at a time
@@ -24,7 +24,7 @@ public record ScanSettings(
                 nodeId,
                 groupName,
                 minRowCount,
-                Math.min(Runtime.getRuntime().maxMemory() / 64, 64 << 20),
+                Runtime.getRuntime().maxMemory() / 16,
                 Duration.ofSeconds(3),
                 Duration.ofSeconds(15),
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8));

@@ -63,8 +63,12 @@ public record ComputeNode(
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
         Path cacheDirectory = Directories.resetDirectory(directory.resolve("cache"));
         TableStorage tableStorage = openTableStorage(connection.getStore(), cacheDirectory);
+        QueryExecutor general = openGeneralExecutor(tableStorage, cacheDirectory);
+        KeyJoinExecutor keyJoins = runtime.addService(
+                new KeyJoinExecutor(general, tableStorage.getFileCache(), KeyJoinExecutor.Settings.createDefault()));
         GroupScans scans = runtime.addService(new GroupScans(
-                openGeneralExecutor(tableStorage, cacheDirectory),
+                general,
+                keyJoins,
                 tableStorage,
                 connection.getTransport(),
                 address,
@@ -76,9 +80,8 @@ public record ComputeNode(
                         cacheDirectory.resolve("columns"),
                         computeCacheBytes(
                                 configuration.compute().columnCacheMb(), cacheDirectory, COLUMN_CACHE_DISK_DIVISOR))));
-        KeyJoinExecutor keyJoins = runtime.addService(new KeyJoinExecutor(
-                localExecutor, tableStorage.getFileCache(), KeyJoinExecutor.Settings.createDefault()));
-        QueryExecutor executor = new ExecutorSwitch(keyJoins, scans.getExecutor());
+
+        QueryExecutor executor = new ExecutorSwitch(keyJoins.withDelegate(localExecutor), scans.getExecutor());
 
         Catalog catalog = new Catalog(connection.getStore());
         StoreConnection.retryUntilAvailable(catalog::readTopology);

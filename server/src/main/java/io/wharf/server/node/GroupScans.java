@@ -34,15 +34,16 @@ final class GroupScans implements AutoCloseable {
     private final QueryExecutor executor;
     private volatile Supplier<Topology> topologySupplier = () -> Topology.EMPTY;
 
-    /** Partial results arrive on a sibling of {@code nodeTransport}, so that they do not delay commits. */
+    /** {@code writeExecutor} runs the parts of writes, and must not split them again. Partial results arrive on a sibling of {@code nodeTransport}, so that they do not delay commits. */
     GroupScans(
             QueryExecutor singleNode,
+            QueryExecutor writeExecutor,
             TableStorage tableStorage,
             RpcTransport nodeTransport,
             NodeAddress address,
             long minRowCount) {
         this.worker = new ScanWorker(singleNode, tableStorage, address.groupName());
-        this.writeWorker = new WriteWorker(worker, singleNode, tableStorage);
+        this.writeWorker = new WriteWorker(worker, writeExecutor, tableStorage);
         this.settings = ScanSettings.createDefault(address.nodeId(), address.groupName(), minRowCount);
         this.address = address;
         this.transport = nodeTransport.createSibling("scan", 1);
