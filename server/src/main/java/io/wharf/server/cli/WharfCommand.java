@@ -3,7 +3,6 @@ package io.wharf.server.cli;
 import com.google.common.io.Closer;
 import io.wharf.bench.BenchCommand;
 import io.wharf.bench.faults.StoreProvider;
-import io.wharf.common.TimeSlices;
 import io.wharf.common.WharfException;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
@@ -43,7 +42,6 @@ public final class WharfCommand implements StoreProvider {
     public static void main(String[] arguments) {
         // With the default, virtual threads poll the sockets, and some connections starve while all carriers are busy.
         System.setProperty("jdk.pollerMode", "SYSTEM_THREADS");
-        TimeSlices.shortenSlices();
         HeapTarget.startUpdates();
         System.exit(createCommandLine().execute(arguments));
     }

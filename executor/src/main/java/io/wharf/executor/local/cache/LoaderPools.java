@@ -1,7 +1,7 @@
 package io.wharf.executor.local.cache;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.wharf.common.TimeSlices;
+import io.wharf.common.IdleThreads;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -14,8 +14,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 final class LoaderPools implements AutoCloseable {
     private final int threadCount = Runtime.getRuntime().availableProcessors();
     private final ExecutorService loaders = Executors.newFixedThreadPool(threadCount, createFactory("column-loader-"));
-    private final ExecutorService backgroundLoaders = Executors.newFixedThreadPool(
-            Math.ceilDiv(threadCount, 2), TimeSlices.wrapBackgroundFactory(createFactory("column-warming-")));
+    private final ExecutorService idleLoaders =
+            Executors.newFixedThreadPool(threadCount, IdleThreads.wrapFactory(createFactory("column-warming-")));
     private final ThreadPoolExecutor rowReaders =
             (ThreadPoolExecutor) Executors.newFixedThreadPool(threadCount, createFactory("row-reader-"));
 
@@ -29,8 +29,8 @@ final class LoaderPools implements AutoCloseable {
     }
 
     /** Returns the threads that build structures ahead of queries. */
-    Executor getBackgroundLoaders() {
-        return backgroundLoaders;
+    Executor getIdleLoaders() {
+        return idleLoaders;
     }
 
     /** Returns the threads that read single rows, which must not queue behind whole columns. */
@@ -46,7 +46,7 @@ final class LoaderPools implements AutoCloseable {
     @Override
     public void close() {
         loaders.shutdown();
-        backgroundLoaders.shutdown();
+        idleLoaders.shutdown();
         rowReaders.shutdown();
     }
 

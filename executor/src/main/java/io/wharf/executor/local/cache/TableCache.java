@@ -232,7 +232,7 @@ public final class TableCache {
         }
     }
 
-    /** Loads as many of {@code dataFiles} as fit, in their order and in the background. */
+    /** Loads as many of {@code dataFiles} as fit, in their order and at idle priority. */
     @CanIgnoreReturnValue
     private List<CompletableFuture<Void>> startWarming(List<DataFile> dataFiles, List<ColumnUse> uses) {
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
@@ -248,7 +248,7 @@ public final class TableCache {
                     .collect(Collectors.groupingBy(ColumnUse::column))
                     .values()) {
                 tasks.add(CompletableFuture.runAsync(
-                        () -> file.buildStructures(columnUses), cache.getPools().getBackgroundLoaders()));
+                        () -> file.buildStructures(columnUses), cache.getPools().getIdleLoaders()));
             }
         }
         return tasks;
