@@ -3,6 +3,7 @@ package io.wharf.bench.harness;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,7 @@ public final class LatencyRecorder {
     public static final Duration LATENCY_LIMIT = Duration.ofMillis(200);
 
     private static final int WINDOW_SECONDS = 10;
+    private static final int TREND_SECONDS = 300;
 
     /** Latencies in microseconds. */
     private static final class Sample {
@@ -32,6 +34,16 @@ public final class LatencyRecorder {
         void addSample(Sample other) {
             histogram.add(other.histogram);
             missCount += other.missCount;
+        }
+
+        Summary summarizeSample(double seconds) {
+            return new Summary(
+                    histogram.getTotalCount(),
+                    seconds == 0 ? 0 : histogram.getTotalCount() / seconds,
+                    histogram.getValueAtPercentile(50) / 1e3,
+                    histogram.getValueAtPercentile(99) / 1e3,
+                    histogram.getMaxValue() / 1e3,
+                    missCount);
         }
     }
 
@@ -115,12 +127,7 @@ public final class LatencyRecorder {
 
     /** Returns the highest p99 of any 10 consecutive seconds of {@code phases}, or of all of them if they are shorter. */
     public double findWorstWindowMillis(List<String> phases) {
-        TreeMap<Long, Sample> seconds = new TreeMap<>();
-        secondSamples.forEach((second, sample) -> {
-            if (phases.contains(second.phase())) {
-                seconds.computeIfAbsent(second.index(), _ -> new Sample()).addSample(sample);
-            }
-        });
+        NavigableMap<Long, Sample> seconds = mergeSeconds(phases);
         long worstMicros = 0;
         for (long start : seconds.keySet()) {
             if (start == seconds.firstKey() || start + WINDOW_SECONDS - 1 <= seconds.lastKey()) {
@@ -132,6 +139,30 @@ public final class LatencyRecorder {
         return worstMicros / 1e3;
     }
 
+    /** Adds a row to the report's trend table for each whole five minutes of {@code phases}. */
+    public void reportTrend(Report report, List<String> phases) {
+        NavigableMap<Long, Sample> seconds = mergeSeconds(phases);
+        for (long offset = 0; offset + TREND_SECONDS <= seconds.size(); offset += TREND_SECONDS) {
+            long start = seconds.firstKey() + offset;
+            Sample interval = new Sample();
+            seconds.subMap(start, start + TREND_SECONDS).values().forEach(interval::addSample);
+            report.addRow(
+                    "trend",
+                    "%s, from minute %d".formatted(groupName, TimeUnit.SECONDS.toMinutes(offset)),
+                    interval.summarizeSample(TREND_SECONDS));
+        }
+    }
+
+    private NavigableMap<Long, Sample> mergeSeconds(List<String> phases) {
+        NavigableMap<Long, Sample> seconds = new TreeMap<>();
+        secondSamples.forEach((second, sample) -> {
+            if (phases.contains(second.phase())) {
+                seconds.computeIfAbsent(second.index(), _ -> new Sample()).addSample(sample);
+            }
+        });
+        return seconds;
+    }
+
     private Summary summarizeSamples(List<String> phases, Predicate<Key> filter) {
         Sample total = new Sample();
         samples.forEach((key, sample) -> {
@@ -139,14 +170,7 @@ public final class LatencyRecorder {
                 total.addSample(sample);
             }
         });
-        Histogram histogram = total.histogram;
-        double seconds = phases.stream().mapToDouble(timeline::getSeconds).sum();
-        return new Summary(
-                histogram.getTotalCount(),
-                seconds == 0 ? 0 : histogram.getTotalCount() / seconds,
-                histogram.getValueAtPercentile(50) / 1e3,
-                histogram.getValueAtPercentile(99) / 1e3,
-                histogram.getMaxValue() / 1e3,
-                total.missCount);
+        return total.summarizeSample(
+                phases.stream().mapToDouble(timeline::getSeconds).sum());
     }
 }

@@ -227,6 +227,7 @@ public final class MixedCommand extends WorkloadCommand {
         }
         double worseP99Millis = 0;
         for (LatencyRecorder recorder : scored) {
+            recorder.reportTrend(report, SCORED_PHASES);
             LatencyRecorder.Summary summary = recorder.summarizePhases(SCORED_PHASES);
             report.addRow(
                     "from_merge_start",
