@@ -50,7 +50,8 @@ record SplitPlan(Plan partialPlan, Plan finalPlan, String description) {
                     "partial aggregation"));
         }
         Plan rows = PlanFragments.projectUsedOutputs(plan, fragment);
-        if (PlanFragments.returnsComputedNumeric(rows)) {
+        if (PlanFragments.returnsComputedNumeric(rows)
+                || (parent instanceof Plan.Aggregate aggregate && needsConstantArgument(aggregate))) {
             return Optional.empty();
         }
         Plan finalPlan = PlanFragments.replaceNode(plan, fragment, createInput(rows));
@@ -69,6 +70,13 @@ record SplitPlan(Plan partialPlan, Plan finalPlan, String description) {
                         && PlanFragments.listNodes(fragment).stream().anyMatch(Plan.Filter.class::isInstance)
                 ? Optional.of(new SplitPlan(rows, finalPlan, "filter"))
                 : Optional.empty();
+    }
+
+    /** A fraction or a separator must stay a constant, which it would not as a column of the partial results. */
+    private static boolean needsConstantArgument(Plan.Aggregate aggregate) {
+        return aggregate.calls().stream()
+                .map(call -> call.function().name())
+                .anyMatch(name -> name.equals("percentile_cont") || name.equals("string_agg"));
     }
 
     /** Returns the number of leading rows of a sort that its {@code ancestors} need, or null if it is not bounded. */
