@@ -36,8 +36,8 @@ class ScaleOutTest {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
-    /** The local executor has no DISTINCT aggregates, so it passes this query on. */
-    private static final String SUM_SQL = "SELECT sum(n) + count(DISTINCT n % 7) FROM numbers";
+    /** The local executor has no bit_or, so it passes this query on. */
+    private static final String SUM_SQL = "SELECT sum(n) + count(DISTINCT n % 7) + bit_or(n % 7) - 7 FROM numbers";
 
     private static final long EXPECTED_SUM = ROW_COUNT * (ROW_COUNT + 1) / 2 + 7;
     private static final String ENDLESS_SQL =

@@ -52,6 +52,14 @@ public final class KeySet {
             }
             return;
         }
+        if (size() == 1) {
+            for (int position = start; position < end; position++) {
+                if (Vectors.areNotDistinct(values, 0, column, position)) {
+                    positions.add(position);
+                }
+            }
+            return;
+        }
         IntOpenHashSet hashSet = new IntOpenHashSet(hashes, 0.25f);
         for (int position = start; position < end; position++) {
             if (!column.isNull(position) && hashSet.contains(Vectors.hashValue(column, position))) {

@@ -9,16 +9,20 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Orders rows by sort keys. Rows with equal keys keep their order. */
 public final class RowOrder implements IntComparator {
     private final List<SortKey> keys;
-    private final ColumnVector[] columns;
+    private final Rows rows;
+
+    /** Read on first use: a key that only breaks ties is often not needed. */
+    private final @Nullable ColumnVector[] columns;
 
     RowOrder(Rows rows, List<SortKey> keys) {
         this.keys = keys;
         this.columns = new ColumnVector[keys.size()];
-        Arrays.setAll(columns, index -> rows.getColumn(keys.get(index).symbol()));
+        this.rows = rows;
     }
 
     /** Returns the first {@code limit} rows in the order of {@code keys}. */
@@ -63,6 +67,10 @@ public final class RowOrder implements IntComparator {
     public int compare(int leftIndex, int rightIndex) {
         for (int keyIndex = 0; keyIndex < columns.length; keyIndex++) {
             ColumnVector column = columns[keyIndex];
+            if (column == null) {
+                column = rows.getColumn(keys.get(keyIndex).symbol());
+                columns[keyIndex] = column;
+            }
             boolean leftNull = column.isNull(leftIndex);
             boolean rightNull = column.isNull(rightIndex);
             if (leftNull != rightNull) {
