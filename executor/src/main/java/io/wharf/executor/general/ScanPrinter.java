@@ -33,6 +33,7 @@ final class ScanPrinter {
     /** Files that one {@code read_parquet} call can scan with one projection and one filter. */
     private record FileGroup(Set<Integer> missingColumnIds, boolean hasDeletions, int layoutVersion) {}
 
+    private static final int MAX_PLANNED_FILE_COUNT = 1000;
     private static final String FILE_INDEX = "CAST(file_index AS BIGINT)";
 
     private final List<ColumnDefinition> columns;
@@ -123,7 +124,12 @@ final class ScanPrinter {
                 segments,
                 segment -> DuckDbTypes.quoteString(
                         localPaths.apply((DataFile) segment.data()).toString()));
-        String sql = printSelect(items, "read_parquet(" + paths + ", hive_partitioning = false)");
+        // Only with union_by_name does DuckDB plan with the row counts and statistics of all files. It then opens them
+        // first.
+        boolean mergesStatistics = segments.size() > 1 && segments.size() <= MAX_PLANNED_FILE_COUNT;
+        String sql = printSelect(
+                items,
+                "read_parquet(" + paths + ", hive_partitioning = false, union_by_name = " + mergesStatistics + ")");
         if (!group.hasDeletions) {
             return sql;
         }
