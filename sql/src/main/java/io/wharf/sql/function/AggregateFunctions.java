@@ -113,6 +113,9 @@ final class AggregateFunctions {
                 .withJava(call -> interpolateIntervals(call.getList(1), call.getDouble(0)));
         registry.define("percentile_disc(float8, anyelement) -> anyelement")
                 .withParts(site -> List.of(new Part("any_value({0})", SqlType.DOUBLE), collectValues(site, 1)))
+                .withSql(
+                        "list_filter({1}, lambda e: e IS NOT NULL)[greatest(1, CAST(ceil({0} * len(list_filter({1}, lambda e: e IS NOT NULL))) AS BIGINT))]",
+                        "{0} IS NULL OR NOT {0} BETWEEN 0 AND 1")
                 .withJava(call -> selectPercentile(call.getList(1), call.getDouble(0)));
         registry.define("percentile_disc(float8[], anyelement) -> anyarray")
                 .withParts(site -> List.of(new Part("any_value({0})", site.getType(0)), collectValues(site, 1)))
