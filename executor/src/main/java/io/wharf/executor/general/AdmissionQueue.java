@@ -9,12 +9,13 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Grants a fixed number of permits in order of arrival. It accepts a burst whole, measures how fast the queue drains, and
- * then refuses the requests that would wait too long, including those that are already waiting.
+ * then refuses new requests that would wait too long. Those of the burst may wait longer, but not without limit.
  */
 final class AdmissionQueue {
-    static final Duration MAX_EXPECTED_WAIT = Duration.ofSeconds(10);
+    private static final Duration MAX_EXPECTED_WAIT = Duration.ofSeconds(10);
+    private static final Duration MAX_EXPECTED_BURST_WAIT = Duration.ofSeconds(60);
     /** How long requests must have been waiting before the drain rate counts. */
-    static final Duration MIN_MEASURED_TIME = Duration.ofSeconds(2);
+    private static final Duration MIN_MEASURED_TIME = Duration.ofSeconds(2);
 
     private static final int MAX_WAITING_COUNT = 10_000;
 
@@ -62,16 +63,11 @@ final class AdmissionQueue {
 
     /** Refuses the newest requests, as far as they would wait too long. Call it periodically. */
     synchronized void refuseExcessRequests() {
-        long measuredNanos = ticker.read() - measurementStartNanos;
-        double maxWaitingCount = measuredNanos < MIN_MEASURED_TIME.toNanos()
-                ? MAX_WAITING_COUNT
-                : Math.clamp(
-                        grantCount * (double) MAX_EXPECTED_WAIT.toNanos() / (double) measuredNanos,
-                        guaranteedWaitingCount,
-                        MAX_WAITING_COUNT);
+        double maxWaitingCount = computeMaxWaitingCount(MAX_EXPECTED_BURST_WAIT);
         while (newWaiters.size() > maxWaitingCount) {
             newWaiters.removeLast().complete(false);
         }
+        long measuredNanos = ticker.read() - measurementStartNanos;
         if (measuredNanos > MAX_EXPECTED_WAIT.toNanos()) {
             measurementStartNanos += measuredNanos / 2;
             grantCount /= 2;
@@ -88,9 +84,11 @@ final class AdmissionQueue {
             measurementStartNanos = ticker.read();
             grantCount = 0;
         }
+        if (!isAdmitted && newWaiters.size() >= computeMaxWaitingCount(MAX_EXPECTED_WAIT)) {
+            return CompletableFuture.completedFuture(false);
+        }
         CompletableFuture<Boolean> grant = new CompletableFuture<>();
         (isAdmitted ? admittedWaiters : newWaiters).add(grant);
-        refuseExcessRequests();
         return grant;
     }
 
@@ -103,6 +101,16 @@ final class AdmissionQueue {
         } else {
             freeCount++;
         }
+    }
+
+    private double computeMaxWaitingCount(Duration maxWait) {
+        long measuredNanos = ticker.read() - measurementStartNanos;
+        return measuredNanos < MIN_MEASURED_TIME.toNanos()
+                ? MAX_WAITING_COUNT
+                : Math.clamp(
+                        grantCount * (double) maxWait.toNanos() / (double) measuredNanos,
+                        guaranteedWaitingCount,
+                        MAX_WAITING_COUNT);
     }
 
     private synchronized void withdrawRequest(CompletableFuture<Boolean> grant) {

@@ -28,8 +28,8 @@ class AdmissionQueueTest {
     @Test
     void grantsAllOfABurstOfCheapRequestsAfterAStall() {
         List<CompletableFuture<Boolean>> burst = requestPermits(2000);
-        finishRequests(1, Duration.ofSeconds(1));
-        finishRequests(1999, Duration.ofMillis(2));
+        finishRequests(1, Duration.ofMillis(500));
+        finishRequests(1999, Duration.ofMillis(20));
         assertThat(burst).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(true));
     }
 
@@ -37,10 +37,13 @@ class AdmissionQueueTest {
     void keepsOnlyTheRequestsThatStartWithinTheExpectedWait() {
         List<CompletableFuture<Boolean>> flood = requestPermits(200);
         finishRequests(4, Duration.ofMillis(500));
-        assertThat(flood.subList(4, 24)).noneMatch(CompletableFuture::isDone);
-        assertThat(flood.subList(24, 200)).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(false));
+        assertThat(flood.subList(4, 124)).noneMatch(CompletableFuture::isDone);
+        assertThat(flood.subList(124, 200))
+                .allSatisfy(grant -> assertThat(grant).isCompletedWithValue(false));
         assertThat(queue.requestPermit(false)).isCompletedWithValue(false);
-        finishRequests(1, Duration.ofMillis(500));
+        finishRequests(99, Duration.ofMillis(500));
+        assertThat(queue.requestPermit(false)).isCompletedWithValue(false);
+        finishRequests(2, Duration.ofMillis(500));
         assertThat(queue.requestPermit(false)).isNotDone();
     }
 
