@@ -10,22 +10,21 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** A table of incompressible rows, in parts of one file each, whose queries cost storage bandwidth and little CPU. */
+/** A table of incompressible rows, in parts of 16 MB, whose queries cost storage bandwidth and little CPU. */
 final class ArchiveTable {
     private static final int PAYLOAD_BYTES = 1024;
     private static final int PART_MEGABYTES = 16;
     private static final int ROWS_PER_PART = (PART_MEGABYTES << 20) / PAYLOAD_BYTES;
     private static final int LOADER_COUNT = 2;
 
-    /** The window function keeps the query from being answered from cached columns, without the file. */
-    private static final String QUERY =
-            "SELECT max(n) FROM (SELECT row_number() OVER () AS n FROM flood_archive WHERE part = ?) numbered";
+    private static final String QUERY = "SELECT count(*) FROM flood_archive WHERE part = ?";
 
     private final Run run;
     private final int partCount;
@@ -51,6 +50,12 @@ final class ArchiveTable {
     }
 
     Request.Check readRandomPart(Connection connection) throws SQLException {
+        if (!run.target().isPostgres()) {
+            // The local executor would cache the one column, and never read storage again.
+            try (Statement statement = connection.createStatement()) {
+                statement.execute("SET enable_local_executor = off");
+            }
+        }
         try (PreparedStatement statement = Client.prepareStatement(
                         connection, QUERY, List.of(ThreadLocalRandom.current().nextInt(partCount)));
                 ResultSet rows = statement.executeQuery()) {
