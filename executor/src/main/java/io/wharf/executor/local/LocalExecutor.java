@@ -3,6 +3,7 @@ package io.wharf.executor.local;
 import com.google.common.base.Suppliers;
 import io.wharf.common.HeapBudget;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
@@ -15,6 +16,7 @@ import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
@@ -25,7 +27,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +84,9 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
                     planner.compilePlan(plan, List.of()),
                     planner.getSubqueries(),
                     columns,
-                    Suppliers.memoize(() -> general.prepareQuery(plan)));
+                    Suppliers.memoize(() -> general.prepareQuery(plan)),
+                    plan,
+                    new FallbackHistory());
         } catch (FallbackException e) {
             LOGGER.debug("The general executor prepares the query: {}", e.getMessage());
             return general.prepareQuery(plan);
@@ -118,14 +124,46 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
             Operator root,
             IdentityHashMap<Plan, Subquery> subqueries,
             ColumnCache columns,
-            Supplier<PreparedQuery> generalQuery)
+            Supplier<PreparedQuery> generalQuery,
+            Plan plan,
+            FallbackHistory history)
             implements PreparedQuery {
         @Override
         public RowStream execute(ExecutionContext context) {
+            long startNanos = System.nanoTime();
+            if (history.tryStartSkip()) {
+                try {
+                    return generalQuery.get().execute(context);
+                } finally {
+                    history.finishSkip(System.nanoTime() - startNanos);
+                }
+            }
+            RowBatch batch = tryExecuteLocally(context);
+            if (batch != null) {
+                history.recordLocalAnswer();
+                return RowStream.of(List.of(batch));
+            }
+            long fallbackNanos = System.nanoTime();
+            RowStream rows = generalQuery.get().execute(context);
+            history.recordFallback(
+                    fallbackNanos - startNanos, System.nanoTime() - fallbackNanos, countTableRows(context));
+            return rows;
+        }
+
+        private long countTableRows(ExecutionContext context) {
+            LongAdder rowCount = new LongAdder();
+            Plans.forEachNode(plan, node -> {
+                if (node instanceof Plan.TableScan scan) {
+                    rowCount.add(context.snapshot().getTable(scan.table().id()).getRowCount());
+                }
+            });
+            return rowCount.sum();
+        }
+
+        private @Nullable RowBatch tryExecuteLocally(ExecutionContext context) {
             long unmapCount = columns.getUnmapCount();
             try {
-                return RowStream.of(
-                        List.of(root.execute(new Execution(context, subqueries)).getColumns(outputs)));
+                return root.execute(new Execution(context, subqueries)).getColumns(outputs);
             } catch (FallbackException e) {
                 LOGGER.debug("The general executor runs the query: {}", e.getMessage());
             } catch (IllegalStateException | CompletionException e) {
@@ -134,7 +172,7 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
                 }
                 LOGGER.debug("The general executor runs the query, whose columns were evicted", e);
             }
-            return generalQuery.get().execute(context);
+            return null;
         }
 
         @Override

@@ -1,0 +1,55 @@
+package io.wharf.executor.local;
+
+import java.time.Duration;
+
+/**
+ * Keeps a slow analytic query away from the local executor until it has recurred often enough to repay its columns and
+ * summaries, which cost about ten runs on the general executor. A plan that the local executor has ever answered, or that
+ * runs concurrently with itself, is a dashboard's and is never kept away. Thread-safe.
+ */
+final class FallbackHistory {
+    static final int BREAK_EVEN_RUN_COUNT = 10;
+    private static final long MIN_SLOW_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long MIN_TABLE_ROW_COUNT = 2_000_000;
+
+    private volatile boolean answeredLocally;
+    private boolean hasSlowRun;
+    private boolean skipping;
+    private long remainingSkipCount;
+
+    /** Returns whether this run goes straight to the general executor. If so, the caller calls {@link #finishSkip}. */
+    boolean tryStartSkip() {
+        if (answeredLocally) {
+            return false;
+        }
+        synchronized (this) {
+            if (skipping || remainingSkipCount == 0) {
+                return false;
+            }
+            remainingSkipCount--;
+            skipping = true;
+            return true;
+        }
+    }
+
+    synchronized void finishSkip(long generalNanos) {
+        skipping = false;
+        if (generalNanos < MIN_SLOW_NANOS) {
+            remainingSkipCount = 0;
+        }
+    }
+
+    void recordLocalAnswer() {
+        if (!answeredLocally) {
+            answeredLocally = true;
+        }
+    }
+
+    /** Records a run that wasted {@code localNanos}. After the first, the skips keep that waste to a tenth of the time. */
+    synchronized void recordFallback(long localNanos, long generalNanos, long tableRowCount) {
+        if (generalNanos >= MIN_SLOW_NANOS && tableRowCount >= MIN_TABLE_ROW_COUNT) {
+            remainingSkipCount = hasSlowRun ? BREAK_EVEN_RUN_COUNT * localNanos / generalNanos : BREAK_EVEN_RUN_COUNT;
+            hasSlowRun = true;
+        }
+    }
+}
