@@ -7,7 +7,8 @@ upserts and they are the slowest, so the overall p99 is about their p95.
 
 ## Where the time goes
 
-Timers on each stage, on an idle 32-core virtual machine at 1x. Means of the fastest 90%, in ms, before the changes below:
+Timers on each stage, on an idle 32-core virtual machine at 1x. Means of the fastest 90%, in ms, before the changes below. The
+INSERT column is estimated from a mean that included as many single-row inserts:
 
 | Stage | COPY | INSERT with literals | Upsert |
 |---|---|---|---|
@@ -29,7 +30,7 @@ the 6,000 reads and the key lookups put its floor near 1.5 ms in a columnar layo
 
 | Change | Gain by itself |
 |---|---|
-| Literal rows go from the text to vectors, as in COPY, with no token, syntax node or expression for each value | Parse to encode 2.6 to 1.2 ms; the client's median 6.5 to 5.0 ms |
+| Literal rows go from the text to vectors, as in COPY, with no token, syntax node or expression for each value | The client's median went from 6.5 to 5.0 ms |
 | An upsert or update that keeps its keys does not look them up a second time | Key check 0.7 to 0.2 ms |
 | The statement cache takes long texts that have parameters | Not measured. Drivers that never name a statement parsed 6,000 parameters each time |
 | Storage gets one more share of a local cluster's cores, and maintenance one less | Not measured by itself. Maintenance used 0.5 cores at 8x, and storage 2 |

@@ -13,7 +13,7 @@ Flush and compaction are one operation: concatenate segments that are adjacent i
 | Task | When | Input |
 |---|---|---|
 | Seal | An open chunk of at least 1 MB has not grown for 10 s, or the database's tails reach a quarter of the limit | The open chunk |
-| Flush | A chunk is sealed | All sealed chunks, up to one file's worth, so a backlog is flushed in larger steps |
+| Flush | A chunk is sealed | All sealed chunks, so a backlog is flushed in larger steps. A cap of one file limited flushes to about 250,000 rows/s whenever their announcements timed out |
 | Merge | Four or more adjacent files under 500,000 live rows would together triple the largest of them, or no further file fits in 1 million rows | Those files |
 | Purge | More than 30% of a file's rows are deleted | That file |
 

@@ -38,16 +38,12 @@ final class CompactionPolicy {
         this.targetRowCount = targetRowCount;
     }
 
-    /** Returns the oldest consecutive sealed chunks of the tail, up to about one file's worth. */
+    /** Returns the oldest consecutive sealed chunks of the tail. Taking all lets the rate of flushing grow with the backlog. */
     List<Segment> chooseFlush(List<Segment> segments) {
         List<Segment> chunks = new ArrayList<>();
-        long rowCount = 0;
         for (Segment segment : segments) {
-            if (segment.data() instanceof MemoryRows rows
-                    && rows.isSealed()
-                    && (chunks.isEmpty() || rowCount + rows.getRowCount() <= targetRowCount)) {
+            if (segment.data() instanceof MemoryRows rows && rows.isSealed()) {
                 chunks.add(segment);
-                rowCount += rows.getRowCount();
             } else if (!chunks.isEmpty()) {
                 break;
             }
