@@ -35,8 +35,9 @@ final class ConstraintChecks {
 
     /** Returns whether rows that are valid for {@code previous} may be invalid for {@code altered}. */
     static boolean addsConstraints(TableDefinition previous, TableDefinition altered) {
-        return addsPrimaryKey(previous, altered)
-                || !listNewlyRequiredColumns(previous, altered).isEmpty();
+        return !previous.equals(altered)
+                && (addsPrimaryKey(previous, altered)
+                        || !listNewlyRequiredColumns(previous, altered).isEmpty());
     }
 
     /** Checks the live rows of {@code segments} against the constraints that {@code table} has and {@code previous} lacks. */

@@ -40,6 +40,8 @@ final class WriteCombiner {
 
     private record Failed(RuntimeException exception) implements Signal {}
 
+    private record LeaderFailed() implements Signal {}
+
     private static final class Request {
         final List<WriteStatement> statements;
         final @Nullable Workspace changes;
@@ -73,10 +75,13 @@ final class WriteCombiner {
         if (signal instanceof Lead) {
             signal = leadBatch(request);
         }
-        if (signal instanceof Failed(RuntimeException exception)) {
-            throw exception;
-        }
-        return ((Finished) signal).version();
+        return switch (signal) {
+            case Finished(long version) -> version;
+            case Failed(RuntimeException exception) -> throw exception;
+            default ->
+                throw new WharfException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN, "the thread that committed this statement failed");
+        };
     }
 
     /** Returns false, and makes the caller a leader, if another commit may start. */
@@ -115,8 +120,7 @@ final class WriteCombiner {
 
     private Signal leadBatch(Request leader) {
         List<Request> batch = takeBatch(leader);
-        Signal signal = new Failed(new WharfException(
-                SqlState.STATEMENT_COMPLETION_UNKNOWN, "the thread that committed this statement failed"));
+        Signal signal = new LeaderFailed();
         try {
             signal = new Finished(commitBatch(batch));
         } catch (RuntimeException e) {
