@@ -3,8 +3,12 @@ package io.wharf.bench.overload;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.LatencyRecorder;
+import io.wharf.bench.harness.Load;
 import io.wharf.bench.harness.Report;
+import io.wharf.bench.harness.Request;
 import io.wharf.bench.harness.Run;
+import io.wharf.bench.harness.Schedule;
+import io.wharf.bench.harness.Tasks;
 import io.wharf.bench.harness.Timeline;
 import io.wharf.bench.harness.WorkloadCommand;
 import io.wharf.bench.mixed.ReferenceLoad;
@@ -26,6 +30,9 @@ public final class OverloadCommand extends WorkloadCommand {
     private static final String DATABASE = "bench_overload";
     private static final String BASELINE = "no flood";
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(3);
+    // Small commits from the etl group, which pass through the owner's node even when that node floods.
+    private static final int WRITER_COUNT = 20;
+    private static final int WRITES_PER_SECOND = 100;
 
     @Mixin
     private final DatasetOptions datasetOptions = new DatasetOptions();
@@ -70,6 +77,7 @@ public final class OverloadCommand extends WorkloadCommand {
         new ShipmentTables(run, DATABASE, dataset).createTables(ShipmentTables.DASHBOARD_INDEXES);
         try (Client client = new Client(run.target(), Group.ETL, DATABASE)) {
             Flood.createTables(client);
+            client.executeStatements("CREATE TABLE etl_events (amount integer)");
         }
         ArchiveTable archive = new ArchiveTable(run, archiveMegabytes);
         if (kinds.contains(FloodKind.COLD_READS)) {
@@ -82,6 +90,15 @@ public final class OverloadCommand extends WorkloadCommand {
                 .toList();
         try (ReferenceLoad load = new ReferenceLoad(run, DATABASE, loadOptions, model, 0)) {
             load.startLoads();
+            List<Client> writers = Client.connectClients(run.target(), Group.ETL, DATABASE, WRITER_COUNT);
+            LatencyRecorder writerRecorder = run.createRecorder(Group.ETL.getName());
+            Request insert = client -> {
+                client.executeUpdate("INSERT INTO etl_events VALUES (?)", List.of(1));
+                return Request.Check.NONE;
+            };
+            Load writes = new Load(
+                    writers, Schedule.createPoisson(WRITES_PER_SECOND, run.seed()), _ -> insert, writerRecorder);
+            run.timeline().runPhase(Timeline.UNMEASURED, RECOVERY_TIME);
             run.timeline().runPhase(BASELINE, Duration.ofSeconds(seconds));
             for (int index = 0; index < kinds.size(); index++) {
                 FloodKind kind = kinds.get(index);
@@ -94,8 +111,13 @@ public final class OverloadCommand extends WorkloadCommand {
                                         .runFlood(kind.getClientCount(intensity), Duration.ofSeconds(seconds)));
                 run.timeline().runPhase(Timeline.UNMEASURED, RECOVERY_TIME);
             }
+            Load.stopLoads(List.of(writes));
+            Tasks.runConcurrently(writers, Client::close);
             load.close();
-            reportLatencies(run.report(), load.getRecorders());
+            reportLatencies(
+                    run.report(),
+                    Stream.concat(load.getRecorders().stream(), Stream.of(writerRecorder))
+                            .toList());
             load.reconcileTable();
         }
     }
