@@ -37,6 +37,7 @@ import java.util.Set;
 /** A plan with its parameters substituted, its input relations read and the segments of its scans selected. */
 final class BoundQuery {
     private static final int LARGE_JOIN_ROW_COUNT = 200_000;
+    private static final int LARGE_FILTER_ROW_COUNT = 2_000_000;
     /** On fewer rows, the rewritten query would take longer to plan than it saves. */
     private static final int MIN_REWRITTEN_ROW_COUNT = 20_000;
 
@@ -87,12 +88,13 @@ final class BoundQuery {
         return callsSleep;
     }
 
-    /** Returns false for a large join in which no node orders rows, so that all threads may stream its result. */
+    /** Returns false for a large join or filter in which no node orders rows, so that all threads may stream its result. */
     boolean needsInputOrder() {
         List<Plan> nodes = new ArrayList<>();
         Plans.forEachNode(plan, nodes::add);
-        return rowCount < LARGE_JOIN_ROW_COUNT
-                || nodes.stream().noneMatch(Plan.Join.class::isInstance)
+        boolean isLarge = (rowCount >= LARGE_JOIN_ROW_COUNT && nodes.stream().anyMatch(Plan.Join.class::isInstance))
+                || (rowCount >= LARGE_FILTER_ROW_COUNT && nodes.stream().anyMatch(Plan.Filter.class::isInstance));
+        return !isLarge
                 || nodes.stream()
                         .anyMatch(node -> node instanceof Plan.Sort
                                 || node instanceof Plan.Limit

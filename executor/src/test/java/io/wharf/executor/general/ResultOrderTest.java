@@ -9,14 +9,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A large join streams from several threads, which must lose no row and affect no later query on its connection. */
+/** A large join or filter streams from several threads, which must lose no row and affect no later query on its connection. */
 class ResultOrderTest {
     private static final int ROW_COUNT = 300_000;
     private static final String JOIN =
             "SELECT a FROM generate_series(1, 300000) a LEFT JOIN generate_series(1, 600000) b ON a * 3 = b";
 
     @Test
-    void onlyAnUnorderedJoinMayChangeRowOrder(@TempDir Path directory) {
+    void onlyAnUnorderedJoinOrFilterMayChangeRowOrder(@TempDir Path directory) {
         GeneralExecutorSettings.LaneSettings lane =
                 new GeneralExecutorSettings.LaneSettings(4, 1 << 28, false, 1, 1, 1, Duration.ofMillis(70));
         try (TestDatabase database = new TestDatabase(
@@ -25,6 +25,10 @@ class ResultOrderTest {
                         directory, directory, lane, lane, 1000, Duration.ofMillis(50), Duration.ZERO))) {
             long[] expected = LongStream.rangeClosed(1, ROW_COUNT).toArray();
             assertThat(readValues(database, JOIN).sorted().toArray()).isEqualTo(expected);
+            assertThat(readValues(database, "SELECT a / 10 FROM generate_series(1, 3000000) a WHERE a % 10 = 0")
+                            .sorted()
+                            .toArray())
+                    .isEqualTo(expected);
             assertThat(readValues(database, JOIN + " ORDER BY a").toArray()).isEqualTo(expected);
             assertThat(readValues(database, "SELECT a FROM generate_series(1, 300000) a")
                             .toArray())
