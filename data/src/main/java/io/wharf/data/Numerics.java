@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.stream.LongStream;
 
 /** Arithmetic and range checks of the numeric types, with PostgreSQL's results and errors. */
 public final class Numerics {
@@ -17,7 +18,16 @@ public final class Numerics {
     private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
     private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
 
+    private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power)
+            .limit(SqlType.MAX_SHORT_NUMERIC_PRECISION + 1)
+            .toArray();
+
     private Numerics() {}
+
+    /** {@code exponent} is from 0 to 18. */
+    public static long getPowerOfTen(int exponent) {
+        return POWERS_OF_TEN[exponent];
+    }
 
     public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
         if (divisor.signum() == 0) {

@@ -1,6 +1,5 @@
 package io.wharf.data;
 
-import com.google.common.math.LongMath;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -32,7 +31,7 @@ final class ShortDivision {
         long remainder = magnitude % denominator;
         while (remainingDigits > 0) {
             int stepDigits = Math.min(remainingDigits, LONG_DIGITS - divisor.precision());
-            long factor = LongMath.pow(10, stepDigits);
+            long factor = Numerics.getPowerOfTen(stepDigits);
             long digits = remainder * factor / denominator;
             remainder = remainder * factor - digits * denominator;
             high = high * factor + Math.unsignedMultiplyHigh(low, factor);
@@ -60,8 +59,8 @@ final class ShortDivision {
         }
         return (int)
                 (droppedCount >= 0
-                        ? getMagnitude(value) / LongMath.pow(10, droppedCount)
-                        : getMagnitude(value) * LongMath.pow(10, -droppedCount));
+                        ? getMagnitude(value) / Numerics.getPowerOfTen(droppedCount)
+                        : getMagnitude(value) * Numerics.getPowerOfTen(-droppedCount));
     }
 
     private static long getMagnitude(BigDecimal value) {

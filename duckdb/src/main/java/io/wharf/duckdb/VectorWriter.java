@@ -22,10 +22,10 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
-import com.google.common.math.LongMath;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
+import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.vector.BytesVector;
@@ -284,7 +284,7 @@ final class VectorWriter {
                 || unscaled.bitLength() >= BITS_PER_DIGIT * (double) (decimalType.precision() - addedDigitCount)) {
             return false;
         }
-        long factor = LongMath.pow(10, (int) addedDigitCount);
+        long factor = Numerics.getPowerOfTen((int) addedDigitCount);
         long low = unscaled.longValue();
         long high = unscaled.bitLength() < Long.SIZE
                 ? low >> (Long.SIZE - 1)

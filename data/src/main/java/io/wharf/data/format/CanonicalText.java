@@ -8,7 +8,6 @@ import java.time.Month;
 import java.time.Year;
 import java.time.ZoneId;
 import java.util.HexFormat;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +18,6 @@ final class CanonicalText {
     /** The result for a spelling that is not canonical. */
     static final long UNRECOGNIZED = Long.MIN_VALUE;
 
-    private static final long[] POWERS_OF_TEN =
-            LongStream.iterate(1, power -> power * 10).limit(19).toArray();
     private static final int MAX_DIGIT_COUNT = 18;
     private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
     private static final int UUID_LENGTH = 36;
@@ -62,7 +59,8 @@ final class CanonicalText {
         if (unscaled == UNRECOGNIZED) {
             return Double.NaN;
         }
-        return Math.copySign((double) unscaled / (double) POWERS_OF_TEN[scale], bytes[start] == '-' ? -1.0 : 1.0);
+        return Math.copySign(
+                (double) unscaled / (double) Numerics.getPowerOfTen(scale), bytes[start] == '-' ? -1.0 : 1.0);
     }
 
     /** Returns the 16 bytes of a UUID in groups of 8, 4, 4, 4 and 12 digits, or null for any other spelling. */
@@ -106,10 +104,10 @@ final class CanonicalText {
         int missingDigitCount = scale - fractionDigitCount;
         if (missingDigitCount < 0
                 || missingDigitCount > precision
-                || value >= POWERS_OF_TEN[precision - missingDigitCount]) {
+                || value >= Numerics.getPowerOfTen(precision - missingDigitCount)) {
             return UNRECOGNIZED;
         }
-        return (firstIndex == start ? value : -value) * POWERS_OF_TEN[missingDigitCount];
+        return (firstIndex == start ? value : -value) * Numerics.getPowerOfTen(missingDigitCount);
     }
 
     private static long parseDate(byte[] bytes, int start) {
@@ -161,7 +159,7 @@ final class CanonicalText {
             for (int exponent = 5;
                     exponent >= 0 && index < end && bytes[index] >= '0' && bytes[index] <= '9';
                     exponent--) {
-                timestamp += (bytes[index++] - '0') * POWERS_OF_TEN[exponent];
+                timestamp += (bytes[index++] - '0') * Numerics.getPowerOfTen(exponent);
             }
         }
         if (index == end) {
