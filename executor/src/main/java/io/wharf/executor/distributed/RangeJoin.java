@@ -150,11 +150,20 @@ final class RangeJoin {
         List<Part> parts = new ArrayList<>();
         for (int index = 0; index <= boundaries.size(); index++) {
             Plan leftRange = leftInput.selectRange(boundaries, index);
-            Part part = planner.createPart(replaceInputs(leftRange, rightInput.selectRange(boundaries, index)));
-            // Other rows of a right input that is not preserved match nothing, so its range serves only for pruning.
-            parts.add(right.preserved ? part : part.withPlan(replaceInputs(leftRange, rightInput.plan())));
+            Plan rightRange = rightInput.selectRange(boundaries, index);
+            parts.add(planner.createPart(replaceInputs(leftRange, rightRange))
+                    .withPlan(replaceInputs(
+                            needsFilter(left, join.left()) ? leftRange : join.left(),
+                            needsFilter(right, join.right()) ? rightRange : join.right())));
         }
         return parts;
+    }
+
+    /** A target whose other rows match nothing needs its range only for pruning. A filter would hide its key index. */
+    private static boolean needsFilter(Side side, Plan input) {
+        return side.preserved
+                || side.access == Access.SORTED
+                || !(input instanceof Plan.TableScan scan && scan.rowAddress() != null);
     }
 
     private Plan replaceInputs(Plan newLeft, Plan newRight) {

@@ -2,6 +2,7 @@ package io.wharf.executor.local;
 
 import com.google.common.base.Suppliers;
 import io.wharf.common.HeapBudget;
+import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -66,14 +67,11 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
     /** Runs {@code plan}, which must have no side effects, and returns whether that needed no other executor. */
     public boolean canAnswerQuery(Plan plan, ExecutionContext context) {
         try {
-            if (compileQuery(plan) instanceof LocalQuery query) {
-                var _ = query.root.execute(new Execution(context, query.subqueries));
-                return true;
-            }
-        } catch (FallbackException e) {
-            LOGGER.debug("The local executor cannot answer the query: {}", e.getMessage());
+            return compileQuery(plan) instanceof LocalQuery query && query.tryExecuteLocally(context) != null;
+        } catch (WharfException e) {
+            // The error is the answer, which only the statement's own run may report.
+            return true;
         }
-        return false;
     }
 
     private PreparedQuery compileQuery(Plan plan) {
