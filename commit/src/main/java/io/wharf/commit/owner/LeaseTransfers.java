@@ -23,7 +23,7 @@ public final class LeaseTransfers {
     /** The leases that move at once. Writes wait for their takeovers, which must end within the writers' grace period. */
     private static final int BATCH_LEASE_COUNT = 16;
 
-    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(10);
 
     private final Membership membership;
     private final Peers peers;

@@ -84,10 +84,11 @@ public record ComputeNode(
         QueryExecutor executor = new ExecutorSwitch(keyJoins.withDelegate(localExecutor), scans.getExecutor());
 
         Catalog catalog = new Catalog(connection.getStore());
-        StoreConnection.retryUntilAvailable(catalog::readTopology);
-        CommitService commits = runtime.addService(CommitService.start(
-                address,
-                CommitEnvironment.createDefault(connection.getStore(), tableStorage, connection.getTransport())));
+        CommitEnvironment environment =
+                CommitEnvironment.createDefault(connection.getStore(), tableStorage, connection.getTransport());
+        // A registration can also time out while storage is up, when many nodes start together.
+        CommitService commits = runtime.addService(
+                StoreConnection.retryUntilAvailable(() -> CommitService.start(address, environment)));
         commits.setPrefetchListener(executor::warmFiles);
         scans.joinGroup(commits, runtime.getMeterRegistry());
         if (adminPasswordFile != null && catalog.findRole(ADMIN_USER).isEmpty()) {

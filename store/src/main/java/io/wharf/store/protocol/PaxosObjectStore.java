@@ -104,7 +104,7 @@ public class PaxosObjectStore implements ObjectStore {
 
     @Override
     public Optional<StoredObject> getObject(String key) {
-        return readObject(key, chosen -> {
+        return readObject(key, 0, chosen -> {
             ByteString content = readRange(
                     chosen, 0, Math.toIntExact(chosen.record().getValue().getSizeBytes()));
             return content == null ? null : new StoredObject(content, getEtag(chosen.record()));
@@ -113,12 +113,12 @@ public class PaxosObjectStore implements ObjectStore {
 
     @Override
     public Optional<ByteString> getRange(String key, long offset, int length) {
-        return readObject(key, chosen -> readRange(chosen, offset, length));
+        return readObject(key, offset == 0 ? Math.max(length, 0) : 0, chosen -> readRange(chosen, offset, length));
     }
 
     @Override
     public boolean getFile(String key, Path targetFile) {
-        return readObject(key, chosen -> copyToFile(chosen, targetFile) ? targetFile : null)
+        return readObject(key, 0, chosen -> copyToFile(chosen, targetFile) ? targetFile : null)
                 .isPresent();
     }
 
@@ -180,10 +180,11 @@ public class PaxosObjectStore implements ObjectStore {
         return proposer.writeValue(key, write).map(Records::formatEtag);
     }
 
-    private <T> Optional<T> readObject(String key, ContentReader<T> reader) {
+    /** {@code reader} needs only the first {@code prefixBytes} of the content, or all of it if that is 0. */
+    private <T> Optional<T> readObject(String key, int prefixBytes, ContentReader<T> reader) {
         ByteString keyBytes = encodeKey(key);
         for (RetryTimer timer = new RetryTimer(router, keyBytes); ; timer.awaitRetry()) {
-            Chosen chosen = proposer.readRecord(keyBytes, true);
+            Chosen chosen = proposer.readRecordPrefix(keyBytes, prefixBytes);
             if (!Records.isLive(chosen.record())) {
                 return Optional.empty();
             }

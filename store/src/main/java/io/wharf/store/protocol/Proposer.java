@@ -108,10 +108,22 @@ public final class Proposer {
 
     /** Returns the chosen record. If two replicas agree on it, nothing is written and no writer is disturbed. */
     public Chosen readRecord(ByteString key, boolean needsContent) {
+        return readRecord(key, needsContent, 0);
+    }
+
+    /** Like {@link #readRecord}, but unless {@code prefixBytes} is 0, inline content may end after that many bytes. */
+    Chosen readRecordPrefix(ByteString key, int prefixBytes) {
+        return readRecord(key, true, prefixBytes);
+    }
+
+    private Chosen readRecord(ByteString key, boolean needsContent, int prefixBytes) {
         int disagreementCount = 0;
         for (RetryTimer timer = new RetryTimer(router, key); ; timer.awaitRetry()) {
             ShardClient shard = shardResolver.apply(key);
-            Round round = shard.runRound(shard.createRequest().setReadKey(key), timer, Proposer::haveSameBallot);
+            Round round = shard.runRound(
+                    shard.createRequest().setReadKey(key).setContentPrefixBytes(prefixBytes),
+                    timer,
+                    Proposer::haveSameBallot);
             Chosen chosen = null;
             if (round.hasQuorum()) {
                 Response first = round.quorum().getFirst();

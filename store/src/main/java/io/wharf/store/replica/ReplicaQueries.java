@@ -2,6 +2,7 @@ package io.wharf.store.replica;
 
 import static io.wharf.store.protocol.Messages.createReply;
 
+import com.google.protobuf.ByteString;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.ListKeys;
 import io.wharf.store.proto.Reply;
@@ -33,7 +34,7 @@ final class ReplicaQueries {
         Reply.Builder reply = createReply(Code.OK);
         return switch (request.getOperationCase()) {
             case GET_STATUS -> reply;
-            case READ_KEY -> reply.addRecords(table.getRecordWithContent(request.getReadKey(), MAX_VOTE_CONTENT_BYTES));
+            case READ_KEY -> reply.addRecords(readKey(request.getReadKey(), request.getContentPrefixBytes()));
             case LIST_KEYS -> listKeys(request.getListKeys());
             case GET_DIGESTS -> reply.putAllDigests(table.getDigests());
             case SCAN_BUCKETS -> {
@@ -57,6 +58,18 @@ final class ReplicaQueries {
             }
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a query");
         };
+    }
+
+    private KeyRecord readKey(ByteString key, int prefixBytes) {
+        if (prefixBytes <= 0 || prefixBytes > MAX_VOTE_CONTENT_BYTES) {
+            return table.getRecordWithContent(key, MAX_VOTE_CONTENT_BYTES);
+        }
+        KeyRecord record = table.getRecordWithContent(key, Long.MAX_VALUE);
+        return record.getContent().size() > prefixBytes
+                ? record.toBuilder()
+                        .setContent(record.getContent().substring(0, prefixBytes))
+                        .build()
+                : record;
     }
 
     private Reply.Builder listKeys(ListKeys request) {
