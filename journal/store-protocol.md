@@ -41,7 +41,7 @@ Rejoin was first simulated on one write-once key, 2 million runs for each varian
 
 - The first purge confirmed its tombstones in batches and marked a replica as prepared with the first batch. A disk rolled back to between two batches would have passed as current while it still held a deleted value. Found by reading; the simulation has too few keys for two batches. Now all are confirmed first.
 - With 16 ancestors in a value, four threads that incremented one key got "outcome unknown": the winner made 16 writes during a loser's backoff. Three changes went in together, and were not measured apart: 64 ancestors, forgetting attempts below a chosen ballot, and a lead of 64 ballots for a rejected proposer.
-- MinIO closes the connection after each 412 without a `Connection: close` header, so the start-up probe's losers left dead connections in the pool and the next request used up its retries on them. Turning off `Expect: 100-continue` was a wrong guess: it changed nothing, and made refusals of large bodies arrive as connection resets. Conditional writes to a custom endpoint now close their connection.
+- MinIO closes the connection after each 412 without a `Connection: close` header, so the start-up probe's losers left dead connections in the pool and the next request used up its retries on them. Turning off `Expect: 100-continue` was a wrong guess: it changed nothing, and made refusals of large bodies arrive as connection resets. Conditional writes to a custom endpoint then closed their connection, at the cost of a round trip each. Now only a refusal discards it.
 
 ## Simulation
 
@@ -75,5 +75,4 @@ The uploads ran at 200 to 320 MiB/s except in run 3, which is three times that o
 ## Not done
 
 - Pacing of blob writes. While commits flow, a node could keep one chunk in flight instead of two, start none during a commit's sync, or pause between chunks. The prototype's figures suggest a gain, but this store has not been measured with any of them.
-- Adding nodes to a running cluster. Requests and rows carry a shard number, but the layout is a function of the node count.
 - A 1 MiB entry takes about 5 times the disk's floor. RocksDB copies it into the batch, the log and the memtable; a content log of our own is the next step if large entries become common.

@@ -75,7 +75,14 @@ public final class ShardLayout {
 
     /** Returns whether {@code other} is a later version of this cluster's map. */
     public boolean isSupersededBy(ShardMap other) {
-        return other.getVersion() > map.getVersion() && other.getFormattedNodeCount() == map.getFormattedNodeCount();
+        return other.getVersion() > map.getVersion()
+                && mayBeSameCluster(other.getFormattedNodeCount(), other.getClusterId());
+    }
+
+    /** Returns false if a map with these fields belongs to another cluster. A value of 0 is unknown. */
+    public boolean mayBeSameCluster(int formattedNodeCount, long clusterId) {
+        return (formattedNodeCount == 0 || formattedNodeCount == map.getFormattedNodeCount())
+                && (clusterId == 0 || map.getClusterId() == 0 || clusterId == map.getClusterId());
     }
 
     public Optional<MapNode> findNode(int index) {

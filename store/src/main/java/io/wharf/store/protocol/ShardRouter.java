@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +30,20 @@ public final class ShardRouter {
     private final Environment environment;
     private final List<Integer> seedNodes;
     private final Duration timeout;
+    private final OptionalInt localNode;
     private volatile @Nullable Routes routes;
     private @Nullable Exchange refreshExchange;
     private long refreshTimeNanos;
 
     /** Creates a router that gets its first map from {@code seedNodes}. Operations give up after {@code timeout}. */
     public ShardRouter(Environment environment, Collection<Integer> seedNodes, Duration timeout) {
+        this(environment, seedNodes, timeout, OptionalInt.empty());
+    }
+
+    /** Creates the router of a client, or of the storage node {@code localNode}. */
+    public ShardRouter(
+            Environment environment, Collection<Integer> seedNodes, Duration timeout, OptionalInt localNode) {
+        this.localNode = localNode;
         this.environment = environment;
         this.seedNodes = seedNodes.stream().sorted().toList();
         this.timeout = timeout;
@@ -80,6 +89,7 @@ public final class ShardRouter {
                 ? Request.newBuilder()
                 : Request.newBuilder()
                         .setMapVersion(current.layout().getVersion())
+                        .setClusterId(current.layout().getMap().getClusterId())
                         .setFormattedNodeCount(current.layout().getMap().getFormattedNodeCount());
     }
 
@@ -104,10 +114,9 @@ public final class ShardRouter {
 
     /** Sends the current map to {@code nodes}, without waiting. */
     public void sendMap(List<Integer> nodes) {
-        environment
-                .openExchange()
-                .sendRequest(
-                        nodes, createRequest().setAdoptMap(getLayout().getMap()).build());
+        Request.Builder request = createRequest().setAdoptMap(getLayout().getMap());
+        localNode.ifPresent(request::setSenderNode);
+        environment.openExchange().sendRequest(nodes, request.build());
     }
 
     /** Processes the replies to the previous call, and compares maps with all nodes at most once a second. Never waits. */

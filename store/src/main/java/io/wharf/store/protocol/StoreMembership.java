@@ -95,7 +95,10 @@ public final class StoreMembership {
             Map<Integer, MapNode> nodes = new TreeMap<>();
             layout.getMap().getNodesList().forEach(other -> nodes.put(other.getIndex(), other));
             nodes.put(index, node);
+            long clusterId = layout.getMap().getClusterId();
             if (register.tryWriteMap(layout.getMap().toBuilder()
+                    .setClusterId(
+                            clusterId != 0 ? clusterId : router.getEnvironment().drawRandomLong() | 1)
                     .setVersion(layout.getVersion() + 1)
                     .clearNodes()
                     .addAllNodes(nodes.values())

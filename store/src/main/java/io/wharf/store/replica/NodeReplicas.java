@@ -142,6 +142,9 @@ public final class NodeReplicas {
             return Messages.createReply(Reply.Code.CONDITION_FAILED);
         }
         if (request.hasAdoptMap()) {
+            if (!mayAdoptFromSender(request)) {
+                return Messages.createReply(Reply.Code.CONDITION_FAILED);
+            }
             adoptMap(request.getAdoptMap());
             return Messages.createReply(Reply.Code.OK);
         }
@@ -198,9 +201,22 @@ public final class NodeReplicas {
 
     private static boolean isFromOtherCluster(Request request, Assignment assignment) {
         ShardLayout layout = assignment.layout();
-        return layout != null
-                && request.getFormattedNodeCount() != 0
-                && request.getFormattedNodeCount() != layout.getMap().getFormattedNodeCount();
+        return layout != null && !layout.mayBeSameCluster(request.getFormattedNodeCount(), request.getClusterId());
+    }
+
+    /**
+     * Until its map has a cluster id, a node adopts a map only from itself and the nodes that it was formatted with. A
+     * process that is left over from an earlier cluster at the same addresses may send one too.
+     */
+    private boolean mayAdoptFromSender(Request request) {
+        ShardLayout layout = writerAssignment.layout();
+        if (layout != null && layout.getMap().getClusterId() != 0) {
+            return true;
+        }
+        return request.hasSenderNode()
+                && (request.getSenderNode() == nodeIndex
+                        || (layout != null
+                                && layout.findNode(request.getSenderNode()).isPresent()));
     }
 
     private static Reply.Builder reportMap(Reply.Code code, Request request, Assignment assignment) {

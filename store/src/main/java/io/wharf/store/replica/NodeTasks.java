@@ -10,6 +10,7 @@ import io.wharf.store.replica.ReplicaTasks.Settings;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
@@ -39,7 +40,7 @@ public final class NodeTasks {
             NodeReplicas replicas,
             Settings settings,
             BiConsumer<String, Runnable> threadStarter) {
-        this.router = new ShardRouter(environment, seedNodes, REQUEST_TIMEOUT);
+        this.router = new ShardRouter(environment, seedNodes, REQUEST_TIMEOUT, OptionalInt.of(replicas.getNodeIndex()));
         this.register = new MapRegister(router);
         this.replicas = replicas;
         this.nodeIndex = replicas.getNodeIndex();

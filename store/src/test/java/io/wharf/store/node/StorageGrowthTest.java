@@ -13,6 +13,7 @@ import io.wharf.store.protocol.Shards;
 import io.wharf.store.protocol.StoreMembership;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,25 @@ class StorageGrowthTest extends StorageClusterFixture {
         assertThatThrownBy(() -> membership.addNode(3, cluster.formatAddress(3)))
                 .hasMessageContaining("formatted for another cluster");
         assertThat(membership.readLayout().getVersion()).isEqualTo(ShardLayout.INITIAL_VERSION);
+    }
+
+    @Test
+    void ignoresANodeOfAnEarlierClusterAtTheSameAddresses() throws IOException {
+        cluster.addNode(3);
+        cluster.awaitBalance();
+        IntStream.range(0, 3).forEach(cluster::stopNode);
+        for (int node = 0; node < 3; node++) {
+            NodeDirectory.deleteTree(getNodePath(node));
+            StorageNode.formatDirectory(cluster.getConfig(node));
+            cluster.startNode(cluster.getConfig(node));
+        }
+        AWAIT.until(() ->
+                IntStream.range(0, 3).allMatch(node -> cluster.getStatus(node).getCounter("adopt_map") > 1));
+
+        store = cluster.createClient(Duration.ofSeconds(30));
+        putLogAndBlob("new");
+        verifyObjects();
+        assertThat(cluster.getMembership().readLayout().getVersion()).isEqualTo(ShardLayout.INITIAL_VERSION);
     }
 
     @Test
