@@ -40,7 +40,7 @@ public record DuckDbSettings(
                 SET GLOBAL ieee_floating_point_ops = false;
                 SET GLOBAL TimeZone = 'UTC';
                 SET GLOBAL Calendar = 'gregorian';
-                SET GLOBAL parquet_metadata_cache = true;
+                SET GLOBAL parquet_metadata_cache = false;
                 SET GLOBAL enable_external_file_cache = false;
                 SET GLOBAL checkpoint_threshold = '1TB';
                 SET GLOBAL temp_directory = %s;
