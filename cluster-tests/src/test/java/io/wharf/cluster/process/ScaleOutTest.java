@@ -183,7 +183,7 @@ class ScaleOutTest {
 
         Path grown = Files.writeString(directory.resolve("grown.toml"), "[local.groups.storage]\nnodes = 5\n");
         assertThat(cluster.tryWharf("cluster", "start", "--config=" + grown).errors())
-                .contains("formatted with 4 storage nodes");
+                .contains("exceeds the 4 storage nodes", "add-node storage");
     }
 
     @Test
