@@ -13,7 +13,15 @@ public record ExecutorSwitch(QueryExecutor local, QueryExecutor general) impleme
 
     @Override
     public PreparedQuery prepareQuery(Plan plan) {
-        PreparedQuery localQuery = local.prepareQuery(plan);
+        return switchQuery(plan, local.prepareQuery(plan));
+    }
+
+    @Override
+    public PreparedQuery prepareBulkQuery(Plan plan) {
+        return switchQuery(plan, local.prepareBulkQuery(plan));
+    }
+
+    private PreparedQuery switchQuery(Plan plan, PreparedQuery localQuery) {
         return new PreparedQuery() {
             @Override
             public RowStream execute(ExecutionContext context) {

@@ -9,6 +9,11 @@ import java.util.List;
 public interface QueryExecutor {
     PreparedQuery prepareQuery(Plan plan);
 
+    /** Like {@link #prepareQuery}, for a caller that reads all rows without delay, so that they may be computed far ahead. */
+    default PreparedQuery prepareBulkQuery(Plan plan) {
+        return prepareQuery(plan);
+    }
+
     /** Loads what this node's queries on {@code table} are likely to need from {@code files}, before they commit. */
     void warmFiles(TableDefinition table, List<DataFile> files);
 }

@@ -29,8 +29,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Supplies the rows of an {@link IndexSite} to the rounds of a recomputation. At first it fetches the rows of each new probe
- * value, from only the files whose bounds admit it. If that is slow, it loads all rows, provided that they fit in memory.
+ * Supplies the rows of an {@link IndexSite} to the rounds of a recomputation. It loads all rows if that is cheap, or
+ * once the alternative has proved slow, provided that they fit in memory. Otherwise it fetches the rows of each new probe value,
+ * from only the files whose bounds admit it.
  */
 final class SiteRows {
     private static final String PROBES_NAME = "probe_values";
@@ -40,6 +41,9 @@ final class SiteRows {
 
     /** More values prune the files by their range instead of one by one. They also mean that more rounds will follow. */
     private static final int MAX_LISTED_VALUE_COUNT = 1000;
+
+    /** Loading a table of this size takes about as long as two fetches. */
+    private static final long MAX_EAGERLY_LOADED_ROW_COUNT = 1_000_000;
 
     /** The rows of a larger table would take seconds to load, and are unlikely to fit. */
     private static final long MAX_LOADED_TABLE_ROW_COUNT = 8_000_000;
@@ -93,7 +97,10 @@ final class SiteRows {
                 .filter(row -> addFetchedValue(probes.getRow(row)))
                 .toArray();
         if (missingIndexes.length == 0
-                || ((hadSlowFetch || missingIndexes.length > MAX_LISTED_VALUE_COUNT) && tryLoadingRows(snapshot))) {
+                || ((hadSlowFetch
+                                || missingIndexes.length > MAX_LISTED_VALUE_COUNT
+                                || countLargestTableRows(snapshot) <= MAX_EAGERLY_LOADED_ROW_COUNT)
+                        && tryLoadingRows(snapshot))) {
             return;
         }
         long startNanos = System.nanoTime();
@@ -125,10 +132,8 @@ final class SiteRows {
 
     private boolean tryLoadingRows(DatabaseSnapshot snapshot) {
         if (loadFailed
-                || IndexSites.listNodes(site.query()).stream()
-                        .anyMatch(node -> node instanceof Plan.TableScan scan
-                                && snapshot.getTable(scan.table().id()).getRowCount() > MAX_LOADED_TABLE_ROW_COUNT
-                                && !site.keys().isEmpty())) {
+                || (countLargestTableRows(snapshot) > MAX_LOADED_TABLE_ROW_COUNT
+                        && !site.keys().isEmpty())) {
             return false;
         }
         SourceIndex loaded = createIndex();
@@ -152,6 +157,15 @@ final class SiteRows {
         complete = true;
         fetchedValues.clear();
         return true;
+    }
+
+    private long countLargestTableRows(DatabaseSnapshot snapshot) {
+        return IndexSites.listNodes(site.query()).stream()
+                .mapToLong(node -> node instanceof Plan.TableScan scan
+                        ? snapshot.getTable(scan.table().id()).getRowCount()
+                        : 0)
+                .max()
+                .orElse(0);
     }
 
     /** Whether {@code IN} is NULL or FALSE for a value that it does not find depends on the rows with a NULL, and on emptiness. */
@@ -213,6 +227,6 @@ final class SiteRows {
     }
 
     private RowStream runQuery(Plan plan, DatabaseSnapshot snapshot, List<RowBatch> probes) {
-        return executor.prepareQuery(plan).execute(scope.createContext(snapshot, Map.of(PROBES_NAME, probes)));
+        return executor.prepareBulkQuery(plan).execute(scope.createContext(snapshot, Map.of(PROBES_NAME, probes)));
     }
 }

@@ -93,7 +93,7 @@ public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
             return delegate.prepareQuery(plan);
         }
         Supplier<PreparedQuery> wholeQuery = Suppliers.memoize(() -> delegate.prepareQuery(plan));
-        Supplier<PreparedQuery> sourceQuery = Suppliers.memoize(() -> delegate.prepareQuery(keyJoin.source()));
+        Supplier<PreparedQuery> sourceQuery = Suppliers.memoize(() -> prepareBulkQuery(keyJoin.source()));
         return new PreparedQuery() {
             @Override
             public RowStream execute(ExecutionContext context) {
@@ -117,6 +117,28 @@ public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
                         List.of("Key join on " + keyJoin.target().table().name() + ", with the source:"));
                 lines.addAll(sourceQuery.get().explainPlan(context));
                 return lines;
+            }
+        };
+    }
+
+    /** Decodes a table that the plan only projects on all workers, which is several times faster than streaming it from DuckDB. */
+    @Override
+    public PreparedQuery prepareBulkQuery(Plan plan) {
+        Supplier<PreparedQuery> query = Suppliers.memoize(() -> delegate.prepareQuery(plan));
+        return new PreparedQuery() {
+            @Override
+            public RowStream execute(ExecutionContext context) {
+                SourceScan scan = SourceScan.createScan(plan, files, delegate, context);
+                return scan == null
+                        ? query.get().execute(context)
+                        : new TaskStream(scan, workers, context.cancellation());
+            }
+
+            @Override
+            public List<String> explainPlan(ExecutionContext context) {
+                return SourceScan.createScan(plan, files, delegate, context) == null
+                        ? query.get().explainPlan(context)
+                        : List.of("Parallel scan of all pages");
             }
         };
     }
@@ -155,10 +177,7 @@ public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
             KeyJoinPlan plan, QueryExecutor delegate, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
         SliceJoin matchedJoin = new SliceJoin(plan, plan.matchedPrograms(), files, delegate, context);
         SliceJoin unmatchedJoin = new SliceJoin(plan, plan.unmatchedPrograms(), files, delegate, context);
-        SourceScan scan = SourceScan.createScan(plan.source(), files, delegate, context);
-        RowStream source = scan == null
-                ? sourceQuery.get().execute(context)
-                : new TaskStream(scan, workers, context.cancellation());
+        RowStream source = sourceQuery.get().execute(context);
         return new TaskStream(
                 new KeyJoin(
                         plan.target().table(),
