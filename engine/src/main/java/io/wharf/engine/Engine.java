@@ -107,6 +107,11 @@ public final class Engine implements SqlService, AutoCloseable {
         services.suppliedTables().put(tableName, rowSupplier);
     }
 
+    /** See {@link WriteAdmission#runAtFirstBulkStatement}. */
+    public void runAtFirstBulkStatement(Runnable action) {
+        services.admission().runAtFirstBulkStatement(action);
+    }
+
     public List<RunningStatement> listRunningStatements() {
         return services.sessions().listRunningStatements();
     }

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
 /** Admits one node's writes within its {@link WriteLimits}, and refuses the excess with error 53000. Thread-safe. */
@@ -18,12 +19,18 @@ public final class WriteAdmission {
 
     private final WriteLimits limits;
     private final Semaphore bulkPermits;
+    private final CompletableFuture<Boolean> firstBulkStatement = new CompletableFuture<>();
     private final HeapAccount heapAccount;
 
     public WriteAdmission(WriteLimits limits) {
         this.limits = limits;
         this.heapAccount = new HeapAccount("uncommitted writes and returned rows", limits.maxBufferedBytes());
         this.bulkPermits = new Semaphore(limits.maxBulkStatementCount(), true);
+    }
+
+    /** Runs {@code action}, which must not block, once a statement has become bulk. */
+    public void runAtFirstBulkStatement(Runnable action) {
+        var _ = firstBulkStatement.thenRun(action);
     }
 
     /** Returns an empty reservation, which grows with a statement's changes. */
@@ -40,6 +47,7 @@ public final class WriteAdmission {
     }
 
     void acquireBulkPermit(Cancellation cancellation) {
+        firstBulkStatement.complete(true);
         if (bulkPermits.getQueueLength() < limits.maxBulkStatementCount() * QUEUED_STATEMENTS_PER_PERMIT) {
             long deadlineNanos = System.nanoTime() + limits.bulkQueueTimeout().toNanos();
             do {
