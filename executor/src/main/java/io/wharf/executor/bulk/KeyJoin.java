@@ -24,7 +24,7 @@ final class KeyJoin implements TaskStream.TaskSource {
     private static final int TARGET_ROWS_PER_WINDOW_ROW = 16;
 
     private static final int MIN_WINDOW_ROW_LIMIT = 1_000_000;
-    private static final int MAX_WINDOW_ROW_LIMIT = 1 << (TargetOrder.ROW_NUMBER_BITS - 1);
+    private static final int MAX_WINDOW_ROW_LIMIT = 32_000_000;
 
     /** The key index, the address and the sort entry of a row. */
     private static final int OVERHEAD_BYTES_PER_ROW = 40;
@@ -91,7 +91,9 @@ final class KeyJoin implements TaskStream.TaskSource {
 
     private BatchList readWindow() {
         int maxRowCount = Math.clamp(
-                order.getTargetRowCount() / TARGET_ROWS_PER_WINDOW_ROW, MIN_WINDOW_ROW_LIMIT, MAX_WINDOW_ROW_LIMIT);
+                snapshot.getTable(table.id()).getRowCount() / TARGET_ROWS_PER_WINDOW_ROW,
+                MIN_WINDOW_ROW_LIMIT,
+                MAX_WINDOW_ROW_LIMIT);
         List<RowBatch> batches = new ArrayList<>();
         long rowCount = 0;
         long sizeBytes = 0;
