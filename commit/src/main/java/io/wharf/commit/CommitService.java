@@ -95,6 +95,10 @@ public final class CommitService implements AutoCloseable {
                 .retainAll(membership.getTopology().databases().keySet()));
         PeerHandlers.registerHandlers(server, node, failureDetector, leaseTransfers, executor);
         owners.reconcileOwners();
+        environment
+                .tableStorage()
+                .setUploadListener((databasePrefix, announcement) ->
+                        databases.values().forEach(database -> database.announceUploads(databasePrefix, announcement)));
         tasks.startTasks(failureDetector, leaseTransfers);
     }
 

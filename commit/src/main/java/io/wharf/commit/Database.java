@@ -18,6 +18,7 @@ import io.wharf.table.proto.TransactionChanges;
 public final class Database {
     private final DatabaseRecord record;
     private final NodeServices node;
+    private final String databasePrefix;
     private final Counters counters;
     private final OwnerClient ownerClient;
     private final OutcomeResolver resolver;
@@ -26,9 +27,9 @@ public final class Database {
     Database(DatabaseRecord record, NodeServices node) {
         this.record = record;
         this.node = node;
-        this.counters = new Counters(
-                node.environment().store(),
-                new ManifestLog(node.environment().store(), record.id()).getCounterPrefix());
+        ManifestLog log = new ManifestLog(node.environment().store(), record.id());
+        this.databasePrefix = log.getDatabasePrefix();
+        this.counters = new Counters(node.environment().store(), log.getCounterPrefix());
         this.ownerClient = new OwnerClient(record, node);
         this.resolver = new OutcomeResolver(ownerClient, node.membership());
         this.archive = new OutcomeArchive(record.id(), ownerClient, resolver, node);
@@ -40,6 +41,14 @@ public final class Database {
 
     public String getName() {
         return record.name();
+    }
+
+    /** Lets the followers prefetch the uploads of a running statement, if they are under this database's prefix. */
+    void announceUploads(String uploadPrefix, TransactionChanges announcement) {
+        if (uploadPrefix.equals(databasePrefix)) {
+            ownerClient.sendNotification(
+                    FileAnnouncer.createRequest(announcement, node.getOptions().announcementTimeout()));
+        }
     }
 
     /**

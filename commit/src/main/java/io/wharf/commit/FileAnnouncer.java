@@ -30,6 +30,13 @@ final class FileAnnouncer {
         this.node = node;
     }
 
+    static OwnerRequest.Builder createRequest(TransactionChanges announcement, Duration timeout) {
+        return OwnerRequest.newBuilder()
+                .setAnnounce(OwnerRequest.Announce.newBuilder()
+                        .setChanges(announcement.toByteString())
+                        .setTimeoutMillis(timeout.toMillis()));
+    }
+
     /** Announces the files of {@code changes} that are new, and waits. */
     void announceFiles(TransactionChanges changes) {
         long newBytes = addNewFiles(changes);
@@ -72,10 +79,7 @@ final class FileAnnouncer {
                 .announcementTimeout()
                 .multipliedBy(Math.min(Math.ceilDiv(newBytes, ANNOUNCED_BYTES_PER_TIMEOUT), MAX_TIMEOUT_FACTOR));
         ownerClient.sendRequest(
-                OwnerRequest.newBuilder()
-                        .setAnnounce(OwnerRequest.Announce.newBuilder()
-                                .setChanges(Changes.createAnnouncement(changes).toByteString())
-                                .setTimeoutMillis(timeout.toMillis())),
+                createRequest(Changes.createAnnouncement(changes), timeout),
                 timeout.plus(node.getOptions().responseTimeout()));
     }
 }

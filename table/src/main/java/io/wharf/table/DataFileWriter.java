@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -31,6 +32,7 @@ final class DataFileWriter implements AutoCloseable {
     private final UploadScope scope;
     private final TableStorage storage;
     private final TableDefinition table;
+    private final Consumer<DataFileDescriptor> fullFileListener;
     private final List<CompletableFuture<DataFileDescriptor>> files = new ArrayList<>();
     private List<RowBatch> bufferedBatches = new ArrayList<>();
     private int bufferedRowCount;
@@ -38,6 +40,12 @@ final class DataFileWriter implements AutoCloseable {
     private volatile boolean closed;
 
     DataFileWriter(UploadScope scope, TableDefinition table) {
+        this(scope, table, _ -> {});
+    }
+
+    /** {@code fullFileListener} receives each file that ended because it was full, once it is uploaded. */
+    DataFileWriter(UploadScope scope, TableDefinition table, Consumer<DataFileDescriptor> fullFileListener) {
+        this.fullFileListener = fullFileListener;
         this.scope = scope;
         this.storage = scope.storage();
         this.table = table;
@@ -55,6 +63,7 @@ final class DataFileWriter implements AutoCloseable {
         long byteLimit = storage.addUnendedFileBytes(sizeBytes) ? MIN_FILE_MEMORY_BYTES : MAX_FILE_MEMORY_BYTES;
         if (bufferedRowCount >= storage.getOptions().fileRowCount() || bufferedBytes >= byteLimit) {
             endFile();
+            var _ = files.getLast().thenAccept(fullFileListener);
         }
     }
 

@@ -60,6 +60,7 @@ public final class TableStorage implements AutoCloseable {
     private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
     private final Semaphore writeBufferMebibytes;
     private final AtomicLong unendedFileBytes = new AtomicLong();
+    private volatile UploadListener uploadListener = (_, _) -> {};
     private final int deleteCacheSlotCount =
             (int) (HeapBudget.DELETE_FILE_CACHE.getSizeBytes() / BYTES_PER_DELETE_SLOT);
 
@@ -78,6 +79,14 @@ public final class TableStorage implements AutoCloseable {
         objectCache = new LocalObjectCache(options.directory.resolve("objects"), options.cacheCapacityBytes);
         computeWorkers = new WorkerPool("table-worker", options.workerThreadCount);
         writeBufferMebibytes = new Semaphore(convertToPermits(options.writeBufferBytes), true);
+    }
+
+    public void setUploadListener(UploadListener listener) {
+        uploadListener = listener;
+    }
+
+    UploadListener getUploadListener() {
+        return uploadListener;
     }
 
     public DataFileCache getFileCache() {

@@ -4,8 +4,11 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.ParquetFiles;
+import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.WrittenPart;
 import java.util.BitSet;
 import java.util.List;
@@ -45,7 +48,7 @@ public final class TableWriter implements AutoCloseable {
         this.policy = policy;
         storage = workspace.getBase().getStorage();
         deletes = new MaskEdits(original);
-        fileWriter = new DataFileWriter(workspace.getUploadScope(), original.getDefinition());
+        fileWriter = new DataFileWriter(workspace.getUploadScope(), original.getDefinition(), this::announceFile);
         acceptedRows = original.withTree(SegmentTree.EMPTY);
     }
 
@@ -104,15 +107,19 @@ public final class TableWriter implements AutoCloseable {
         }
         if (fitsInline(0, 0)) {
             table = fileWriter.hasRows() ? table.appendRows(RowIdSpace.STAGED, concatenateBufferedRows()) : table;
-        } else {
-
-            table = stageFiles(table);
-            if (!keysAreChecked) {
-                checkFileKeys(table);
-            }
+            fileWriter.close();
+            return workspace.withWrite(table, MaskEdits.findDeletedIds(masked, original));
+        }
+        // The deletes are uploaded, and prefetched by other nodes, while the workers write the last file.
+        fileWriter.endFile();
+        Workspace deleting = workspace.withWrite(masked, MaskEdits.findDeletedIds(masked, original));
+        deleting.announceDeletes(original.getDefinition().id());
+        table = stageFiles(table);
+        if (!keysAreChecked) {
+            checkFileKeys(table);
         }
         fileWriter.close();
-        return workspace.withWrite(table, MaskEdits.findDeletedIds(masked, original));
+        return deleting.withWrite(table, RowIdSet.EMPTY);
     }
 
     /** Ends the current file, so that later rows go to the next one. */
@@ -134,6 +141,14 @@ public final class TableWriter implements AutoCloseable {
     @Override
     public void close() {
         fileWriter.close();
+    }
+
+    private void announceFile(DataFileDescriptor file) {
+        workspace
+                .getUploadScope()
+                .announceUploads(TableWrite.newBuilder()
+                        .setTableId(original.getDefinition().id())
+                        .addFiles(SegmentRecord.newBuilder().setFile(file)));
     }
 
     private boolean canAppendTo(MemoryChunk chunk) {

@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
 import java.util.Locale;
 import java.util.UUID;
 
@@ -10,6 +12,13 @@ import java.util.UUID;
 record UploadScope(TableStorage storage, String databasePrefix, long version) {
     String createDataKey(String extension) {
         return createKey("data", extension);
+    }
+
+    void announceUploads(TableWrite.Builder write) {
+        storage.getUploadListener()
+                .announceUploads(
+                        databasePrefix,
+                        TransactionChanges.newBuilder().addWrites(write).build());
     }
 
     String createCheckpointKey() {

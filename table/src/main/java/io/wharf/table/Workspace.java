@@ -10,6 +10,7 @@ import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.proto.RelationPrecondition;
+import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -196,6 +197,14 @@ public final class Workspace {
                 : withTable(
                         edited, getStagedTable(tableId).deletes().removeIds(MaskEdits.findDeletedIds(table, edited)));
         return new Discard(remaining.rebase(newer), discardedKeyCount);
+    }
+
+    /** Lets other nodes prefetch the table's newest delete file. */
+    void announceDeletes(long tableId) {
+        getStagedTable(tableId).deletes().files().stream()
+                .findFirst()
+                .ifPresent(file -> scope.announceUploads(
+                        TableWrite.newBuilder().setTableId(tableId).addDeleteFiles(file)));
     }
 
     UploadScope getUploadScope() {

@@ -5,6 +5,7 @@ import static io.wharf.table.TestDatabase.assertFails;
 import static io.wharf.table.TestDatabase.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.data.ColumnDefinition;
@@ -14,12 +15,15 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -182,6 +186,30 @@ class StoredObjectsTest {
                         .getTable(TABLE_ID)
                         .findKeys(createRows(LongStream.of(5)).selectColumns(List.of(0))))
                 .doesNotContain(-1L);
+    }
+
+    @Test
+    void fullFilesAndDeletesAreAnnouncedBeforeTheStatementEnds() {
+        loadFiles(5);
+        BlockingQueue<TransactionChanges> announcements = new LinkedBlockingQueue<>();
+        writer.storage.setUploadListener((_, announcement) -> announcements.add(announcement));
+        long[] addresses = writer.head
+                .getTable(TABLE_ID)
+                .findKeys(createRows(LongStream.range(0, 400)).selectColumns(List.of(0)));
+        try (TableWriter tableWriter =
+                writer.beginTransaction().openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            tableWriter.deleteRows(addresses, addresses.length);
+            tableWriter.appendRows(createRows(LongStream.range(0, 100)));
+            TransactionChanges fileAnnouncement = Uninterruptibles.takeUninterruptibly(announcements);
+
+            TableWrite write = tableWriter.finish().toChanges().getWrites(0);
+
+            assertThat(fileAnnouncement.getWrites(0).getFiles(0).getFile())
+                    .isEqualTo(write.getFiles(0).getFile());
+            assertThat(announcements.remove().getWrites(0).getDeleteFilesList())
+                    .isNotEmpty()
+                    .isEqualTo(write.getDeleteFilesList());
+        }
     }
 
     @Test
