@@ -23,6 +23,7 @@ public final class Database {
     private final OwnerClient ownerClient;
     private final OutcomeResolver resolver;
     private final OutcomeArchive archive;
+    private final DatabaseHistory history;
 
     Database(DatabaseRecord record, NodeServices node) {
         this.record = record;
@@ -33,6 +34,11 @@ public final class Database {
         this.ownerClient = new OwnerClient(record, node);
         this.resolver = new OutcomeResolver(ownerClient, node.membership());
         this.archive = new OutcomeArchive(record.id(), ownerClient, resolver, node);
+        this.history = new DatabaseHistory(this, node.environment());
+    }
+
+    public DatabaseHistory getHistory() {
+        return history;
     }
 
     public String getId() {
@@ -132,7 +138,7 @@ public final class Database {
         return new Committer(openReplica(), ownerClient, resolver, archive, node);
     }
 
-    private Replica openReplica() {
+    Replica openReplica() {
         return node.replicas().openReplica(record.id());
     }
 }

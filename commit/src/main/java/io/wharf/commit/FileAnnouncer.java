@@ -68,7 +68,7 @@ final class FileAnnouncer {
 
     private long addNewFiles(TransactionChanges changes) {
         long newBytes = 0;
-        for (ObjectReference upload : Changes.listObjects(changes)) {
+        for (ObjectReference upload : Changes.listUploads(changes)) {
             newBytes += announcedKeys.add(upload.getKey()) ? upload.getSizeBytes() : 0;
         }
         return newBytes;

@@ -10,13 +10,19 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * files written from that state, so a writer closes it after its commit.
  */
 public final class PinnedSnapshot implements AutoCloseable {
-    private final Replica replica;
+    private final Runnable release;
     private final LogHead head;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     PinnedSnapshot(Replica replica) {
-        this.replica = replica;
         this.head = replica.pinHead();
+        this.release = () -> replica.releaseSnapshot(head.getVersion());
+    }
+
+    /** Pins {@code head}, which is a past version. */
+    PinnedSnapshot(Replica replica, LogHead head) {
+        this.head = head;
+        this.release = replica.pinPastVersion(head.getVersion());
     }
 
     public DatabaseState getState() {
@@ -30,7 +36,7 @@ public final class PinnedSnapshot implements AutoCloseable {
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
-            replica.releaseSnapshot(head.getVersion());
+            release.run();
         }
     }
 }

@@ -78,6 +78,21 @@ public record TableDefinition(
                 newComments);
     }
 
+    public TableDefinition withId(long newId) {
+        return new TableDefinition(
+                newId,
+                schemaName,
+                name,
+                columns,
+                primaryKey,
+                nextColumnId,
+                checks,
+                identities,
+                keyName,
+                indexes,
+                comments);
+    }
+
     /** The primary key keeps its name. */
     @Override
     public TableDefinition withName(String newSchemaName, String newName) {

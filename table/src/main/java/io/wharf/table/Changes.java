@@ -3,10 +3,13 @@ package io.wharf.table;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
+import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Creates the commits of maintenance, and inspects any commit. */
 public final class Changes {
@@ -38,11 +41,37 @@ public final class Changes {
         return RowIdSpace.findSpace(segment.data().getFirstRowId()) == RowIdSpace.BULK;
     }
 
-    /** Returns the uploads that {@code changes} refer to. No state refers to a delete file: only replay needs it. */
+    /** Returns the objects that {@code changes} refer to. No state refers to a delete file: only replay needs it. */
     public static List<ObjectReference> listObjects(TransactionChanges changes) {
+        return listObjects(changes, true);
+    }
+
+    /** Returns {@link #listObjects} without the files that are shared with another table. */
+    public static List<ObjectReference> listUploads(TransactionChanges changes) {
+        return listObjects(changes, false);
+    }
+
+    /** Returns the versions of the tables whose files {@code changes} share. */
+    public static Set<Long> listSourceVersions(TransactionChanges changes) {
+        Set<Long> versions = new HashSet<>(0);
+        for (TableWrite write : changes.getWritesList()) {
+            for (SegmentRecord file : write.getFilesList()) {
+                if (file.hasSourceVersion()) {
+                    versions.add(file.getSourceVersion());
+                }
+            }
+        }
+        return versions;
+    }
+
+    private static List<ObjectReference> listObjects(TransactionChanges changes, boolean includesShared) {
         List<ObjectReference> objects = new ArrayList<>();
         for (TableWrite write : changes.getWritesList()) {
-            write.getFilesList().forEach(file -> StoredFile.addObjects(file.getFile(), objects));
+            for (SegmentRecord file : write.getFilesList()) {
+                if (includesShared || !file.hasSourceVersion()) {
+                    StoredFile.addObjects(file.getFile(), objects);
+                }
+            }
             objects.addAll(write.getDeleteFilesList());
         }
         for (Rewrite rewrite : changes.getRewritesList()) {
@@ -63,7 +92,9 @@ public final class Changes {
             announcement
                     .addWritesBuilder()
                     .setTableId(write.getTableId())
-                    .addAllFiles(write.getFilesList())
+                    .addAllFiles(write.getFilesList().stream()
+                            .filter(file -> !file.hasSourceVersion())
+                            .toList())
                     .addAllDeleteFiles(write.getDeleteFilesList());
         }
         for (Rewrite rewrite : changes.getRewritesList()) {

@@ -1,7 +1,9 @@
 package io.wharf.table;
 
 import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +11,14 @@ import org.jspecify.annotations.Nullable;
  * What a workspace knows about a table that it changed, besides the table's view.
  *
  * @param replacesRows whether the transaction created or truncated the table, so that no committed row matters
+ * @param sourceVersions for the object key of each staged file that is shared with another table, that table's version
  */
-record StagedTable(StagedDeletes deletes, boolean replacesRows) {
-    static final StagedTable UNCHANGED = new StagedTable(StagedDeletes.EMPTY, false);
-    static final StagedTable REPLACED = new StagedTable(StagedDeletes.EMPTY, true);
+record StagedTable(StagedDeletes deletes, boolean replacesRows, Map<String, Long> sourceVersions) {
+    static final StagedTable UNCHANGED = new StagedTable(StagedDeletes.EMPTY, false, Map.of());
+    static final StagedTable REPLACED = new StagedTable(StagedDeletes.EMPTY, true, Map.of());
 
     StagedTable withDeletes(StagedDeletes newDeletes) {
-        return new StagedTable(newDeletes, replacesRows);
+        return new StagedTable(newDeletes, replacesRows, sourceVersions);
     }
 
     boolean hasUploads(TableState view) {
@@ -43,9 +46,10 @@ record StagedTable(StagedDeletes deletes, boolean replacesRows) {
                 continue;
             }
             if (segment.getRows() instanceof StoredFile file) {
-                write.addFilesBuilder()
+                SegmentRecord.Builder stored = write.addFilesBuilder()
                         .setFile(file.getDescriptor())
                         .setDeletedPositions(segment.getMask().toPositions().encodeSet());
+                Optional.ofNullable(sourceVersions.get(file.getObjectKey())).ifPresent(stored::setSourceVersion);
             } else {
                 write.setInlineRows(RowBatchEncoding.encodeRows(
                         segment.loadLiveRows(view.getDefinition().columns(), 0)));

@@ -87,10 +87,14 @@ final class StoredFile implements DataFile, SegmentRows {
                 || storage.getObjectCache().findEntry(getKeyIndexCacheKey()) != null;
     }
 
+    /** Tables that share the file may give a column that it lacks different types and values. */
     private String getKeyIndexCacheKey() {
         return hasStoredKeyIndex(descriptor, keyColumns)
                 ? descriptor.getKeyIndex().getObject().getKey()
-                : getObjectKey() + ColumnLists.listColumnIds(keyColumns);
+                : getObjectKey()
+                        + keyColumns.stream()
+                                .map(column -> column.id() + " " + column.type() + " " + column.missingValueText())
+                                .toList();
     }
 
     boolean hasKeyColumns() {

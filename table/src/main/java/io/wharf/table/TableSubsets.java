@@ -26,6 +26,15 @@ public final class TableSubsets {
         return state.withTable(state.getTableState(tableId).withTree(tree));
     }
 
+    /** Returns {@code snapshot} with the table {@code tableId} of {@code source} added under {@code scanId}, but not to its catalog. */
+    public static DatabaseSnapshot addTable(
+            DatabaseSnapshot snapshot, DatabaseState source, long tableId, long scanId) {
+        TableState table = source.getTableState(tableId);
+        return ((DatabaseState) snapshot)
+                .withTable(TableState.createEmpty(table.getDefinition().withId(scanId))
+                        .withTree(table.getTree()));
+    }
+
     /** Encodes file descriptors, deletion masks and in-memory rows. Row addresses are preserved, but row ids are not. */
     public static ByteString encodeSubset(TableDefinition table, List<Segment> segments) {
         // Without a primary key, the receiver builds no key index for the in-memory rows.

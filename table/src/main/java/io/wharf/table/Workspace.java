@@ -12,7 +12,9 @@ import io.wharf.table.key.KeyBatch;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +109,40 @@ public final class Workspace {
             };
         }
         return new Workspace(scope, base, newView, schemaChanges.plusAll(changes), staged, readTableIds);
+    }
+
+    /**
+     * Fills {@code targetId}, which this workspace has just created or truncated, with the rows of {@code sourceId}. It shares the
+     * source's files and copies only its in-memory rows. The target has the source's columns and key.
+     *
+     * @param source this workspace, or one that was begun on a past version; its base stays pinned until the commit
+     */
+    public Workspace cloneRows(long targetId, Workspace source, long sourceId) {
+        TableState target = view.getTableState(targetId);
+        Map<String, Long> sourceVersions =
+                new HashMap<>(source.getStagedTable(sourceId).sourceVersions());
+        List<TableSegment> chunks = new ArrayList<>();
+        for (TableSegment segment :
+                source.view.getTableState(sourceId).getTree().listSegments()) {
+            if (!(segment.getRows() instanceof StoredFile file)) {
+                chunks.add(segment);
+                continue;
+            }
+            target = target.appendFile(RowIdSpace.STAGED, scope.storage(), file.getDescriptor(), segment.getMask());
+            if (RowIdSpace.findSpace(segment.getFirstRowId()) != RowIdSpace.STAGED) {
+                sourceVersions.put(file.getObjectKey(), source.base.getVersion());
+            }
+        }
+        StagedTable staged = new StagedTable(StagedDeletes.EMPTY, true, sourceVersions);
+        Workspace sharing = new Workspace(
+                scope, base, view.withTable(target), schemaChanges, stagedTables.plus(targetId, staged), readTableIds);
+        try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            writer.assumeVacantKeys();
+            for (TableSegment chunk : chunks) {
+                writer.appendRows(chunk.loadLiveRows(target.getDefinition().columns(), 0));
+            }
+            return writer.finish();
+        }
     }
 
     /** Makes the commit fail with 40001 if another transaction changes the table first, as SERIALIZABLE requires. */

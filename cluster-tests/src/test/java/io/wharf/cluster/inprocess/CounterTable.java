@@ -76,6 +76,14 @@ public final class CounterTable {
         }
     }
 
+    /** Stages RESTORE TABLE from {@code past}. The commit conflicts with any change of the rows after {@code snapshot}. */
+    public static Workspace stageRestore(PinnedSnapshot snapshot, PinnedSnapshot past) {
+        return Workspace.begin(snapshot.getState())
+                .recordRead(TABLE_ID)
+                .applySchemaChanges(List.of(new SchemaChange.TruncateTable(TABLE_ID)))
+                .cloneRows(TABLE_ID, Workspace.begin(past.getState()), TABLE_ID);
+    }
+
     public void createTable() {
         try (PinnedSnapshot snapshot = acquireSnapshot()) {
             commitWorkspace(Workspace.begin(snapshot.getState())

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.DatabaseHistory;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.maintenance.collection.GarbageCollector;
@@ -17,8 +19,12 @@ import io.wharf.table.Workspace;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -259,6 +265,97 @@ class GarbageCollectionTest extends InProcessCluster {
         String entryKey = openLog(atOwner).getEntryKey(2);
         store.deleteObject(entryKey);
         assertThat(verifyStorage().problems()).singleElement().asString().endsWith(entryKey + " is missing");
+    }
+
+    @Test
+    void keepsFilesThatARestoreSharesAfterTheyWereMarkedDead() {
+        Set<String> oldKeys = listReferencedKeys();
+        try (PinnedSnapshot past = atEtl.database.acquireSnapshot(0, true)) {
+            rewriteTable(1);
+            collectUntilOnlyRemain(oldKeys);
+            restoreTable(past);
+        }
+        trimLog(maintenance, atOwner, atEtl.putCounter(10, 0));
+        collectUntilOnlyRemain(Set.of());
+
+        assertThat(listDataKeys()).containsAll(oldKeys);
+        assertThat(readFromStorage(DATABASE))
+                .hasSize(11)
+                .allSatisfy((id, value) -> assertThat(value).isZero());
+        rewriteTable(2);
+        collectUntilOnlyRemain(Set.of());
+    }
+
+    @Test
+    void refusesARestoreWhoseFilesWereDeletedAlsoAtTheNextOwner() {
+        try (PinnedSnapshot past = atEtl.database.acquireSnapshot(0, true)) {
+            expirePinsOfEtl();
+            etl.service.setOwnerGroup(DATABASE, "etl");
+            waitUntil(() -> etl.ownsDatabase(atOwner));
+
+            assertFailsWith(SqlState.SNAPSHOT_TOO_OLD, () -> restoreTable(past));
+        }
+        assertThat(readFromStorage(DATABASE)).containsEntry(5L, 2L);
+    }
+
+    @Test
+    void keepsEveryVersionWithinTheHistoryRetention() {
+        DatabaseHistory history = atEtl.database.getHistory();
+        history.setRetention(Duration.ofHours(1));
+        Set<String> oldKeys = listReferencedKeys();
+        Map<Long, Long> valuesByVersion = new TreeMap<>();
+        for (long value = 1; value <= 3; value++) {
+            valuesByVersion.put(atMaintenance.putRange(0, 10, value), value);
+            long version = atMaintenance.compactTable();
+            valuesByVersion.put(version, value);
+            waitUntil(() -> {
+                collector.collectGarbage();
+                return openLog(atOwner).readRoot().checkpointVersion() >= version;
+            });
+        }
+        collector.collectGarbage();
+
+        valuesByVersion.forEach((version, value) -> {
+            try (PinnedSnapshot past = history.acquireSnapshot(version)) {
+                assertThat(atEtl.readCounters(past).values()).hasSize(10).containsOnly(value);
+            }
+        });
+        assertThat(listDataKeys()).containsAll(oldKeys);
+        assertThat(verifyStorage().problems()).isEmpty();
+
+        history.setRetention(null);
+        collectUntilOnlyRemain(Set.of());
+        assertFailsWith(
+                SqlState.SNAPSHOT_TOO_OLD, () -> history.acquireSnapshot(Collections.min(valuesByVersion.keySet())));
+    }
+
+    @Test
+    void restartedCollectorDeletesWhatWasDeadAtTheFloor() {
+        Set<String> oldKeys = listReferencedKeys();
+        rewriteTable(1);
+        long revokedVersion = atMaintenance.database.revokeUploads(RevokedUploads.newBuilder()
+                .setHorizonVersion(atMaintenance.putCounter(0, 1))
+                .build());
+        trimLogKeepingFiles(revokedVersion);
+        atEtl.database.getHistory().setRetention(Duration.ofHours(1));
+        Set<String> retainedKeys = listReferencedKeys();
+        rewriteTable(2);
+
+        collectUntilOnlyRemain(retainedKeys);
+
+        assertThat(listDataKeys()).doesNotContainAnyElementsOf(oldKeys);
+    }
+
+    private void trimLogKeepingFiles(long version) {
+        ManifestLog log = openLog(atOwner);
+        waitUntil(() -> log.readRoot().checkpointVersion() >= version);
+        log.updateRoot(root -> root.raiseFloor(root.checkpointVersion(), Instant.now()));
+    }
+
+    private void restoreTable(PinnedSnapshot past) {
+        try (PinnedSnapshot snapshot = atEtl.database.acquireSnapshot(0, true)) {
+            atEtl.commitWorkspace(CounterTable.stageRestore(snapshot, past));
+        }
     }
 
     private void rewriteTable(long value) {

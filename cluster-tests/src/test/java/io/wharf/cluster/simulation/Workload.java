@@ -13,12 +13,15 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
 /** The clients and the maintenance of one compute process. Each method is one operation, and blocks. */
 final class Workload {
     private static final Duration MAX_SCAN_DURATION = Duration.ofSeconds(8);
+
+    private static final int MAX_HISTORY_DISTANCE = 6;
 
     /** The errors after which nothing was applied. 72000 is not among them, because no pin expires in a run. */
     private static final Set<SqlState> REFUSALS = Set.of(
@@ -110,6 +113,32 @@ final class Workload {
             simulation
                     .getHistory(counters.database.getId())
                     .recordSnapshot(snapshot.getState().getVersion(), counters.readCounters(snapshot));
+        }
+    }
+
+    /** Reads a past version, and restores it if it has the current rows. That shares the files that compaction has replaced since. */
+    void restoreTable(String databaseName) {
+        CounterTable counters = openCounters(databaseName);
+        try (PinnedSnapshot snapshot = acquireSnapshot(counters);
+                PinnedSnapshot past = counters.database
+                        .getHistory()
+                        .acquireSnapshot(Math.max(
+                                0,
+                                snapshot.getState().getVersion() - scheduler.random.nextInt(MAX_HISTORY_DISTANCE)))) {
+            if (past.getState().getCatalog().getRelations().isEmpty()) {
+                return;
+            }
+            Map<Long, Long> rows = counters.readCounters(past);
+            simulation
+                    .getHistory(counters.database.getId())
+                    .recordSnapshot(past.getState().getVersion(), rows);
+            if (rows.equals(counters.readCounters(snapshot))) {
+                counters.database.commitTransaction(CounterTable.stageRestore(snapshot, past), Workspace::rebase);
+            }
+        } catch (WharfException e) {
+            if (e.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
         }
     }
 

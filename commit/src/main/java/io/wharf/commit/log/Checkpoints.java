@@ -1,6 +1,5 @@
 package io.wharf.commit.log;
 
-import com.google.protobuf.ByteString;
 import io.wharf.commit.proto.CheckpointManifest;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -19,6 +18,8 @@ public final class Checkpoints {
     /** A checkpoint that the root named, from which the next one may reuse chunks. */
     public record Published(String key, Checkpoint checkpoint) {}
 
+    static final String MANIFEST_SUFFIX = ".manifest";
+
     private Checkpoints() {}
 
     /**
@@ -28,12 +29,14 @@ public final class Checkpoints {
     public static Optional<Published> publishCheckpoint(ManifestLog log, LogHead head, @Nullable Published previous) {
         Checkpoint checkpoint = Checkpoint.write(head.state(), previous == null ? null : previous.checkpoint());
         String key = log.getCheckpointPrefix() + ManifestLog.formatVersion(head.getVersion()) + "-" + UUID.randomUUID()
-                + ".manifest";
+                + MANIFEST_SUFFIX;
         CheckpointManifest manifest = CheckpointManifest.newBuilder()
                 .setVersion(head.getVersion())
                 .setEpoch(head.epoch())
                 .setEntryHash(head.entryHash())
                 .setRevokedUploads(head.revokedUploads())
+                .setCommitMicros(head.commitMicros())
+                .setLastSharingVersion(head.lastSharingVersion())
                 .setState(checkpoint.getRoot().toByteString())
                 .build();
         log.getStore().putObject(key, Messages.encodeEnvelope(manifest));
@@ -59,24 +62,48 @@ public final class Checkpoints {
         return root.checkpointVersion() == 0 ? List.of() : Checkpoint.listChunks(parseState(readManifest(log, root)));
     }
 
+    /** Returns the chunks of the checkpoint at {@code key}; none if it has been deleted. */
+    public static List<ObjectReference> listChunks(ManifestLog log, String key) {
+        return findManifest(log, key)
+                .map(manifest -> Checkpoint.listChunks(parseState(manifest)))
+                .orElse(List.of());
+    }
+
     static LogHead readCheckpoint(ManifestLog log, LogRoot root, TableStorage tableStorage) {
-        CheckpointManifest manifest = readManifest(log, root);
+        return loadHead(log, readManifest(log, root), tableStorage);
+    }
+
+    static Optional<LogHead> findCheckpoint(ManifestLog log, String key, TableStorage tableStorage) {
+        return findManifest(log, key).map(manifest -> loadHead(log, manifest, tableStorage));
+    }
+
+    /** Returns 0 if the checkpoint has been deleted or has no time. */
+    static long readCommitMicros(ManifestLog log, String key) {
+        return findManifest(log, key).map(CheckpointManifest::getCommitMicros).orElse(0L);
+    }
+
+    private static LogHead loadHead(ManifestLog log, CheckpointManifest manifest, TableStorage tableStorage) {
         DatabaseState state = Checkpoint.readState(tableStorage, log.getDatabasePrefix(), parseState(manifest));
         return new LogHead(
                 state.withVersion(manifest.getVersion()),
                 manifest.getEpoch(),
                 manifest.getEntryHash(),
-                manifest.getRevokedUploads());
+                manifest.getRevokedUploads(),
+                manifest.getCommitMicros(),
+                manifest.getLastSharingVersion());
     }
 
     private static CheckpointManifest readManifest(ManifestLog log, LogRoot root) {
         String key = root.checkpointKey();
-        ByteString content = log.getStore()
-                .getObject(key)
+        return findManifest(log, key)
                 .orElseThrow(
-                        () -> new WharfException(SqlState.DATA_CORRUPTED, "checkpoint %s is missing".formatted(key)))
-                .content();
-        return Messages.decodeEnvelope(CheckpointManifest.parser(), content, key);
+                        () -> new WharfException(SqlState.DATA_CORRUPTED, "checkpoint %s is missing".formatted(key)));
+    }
+
+    private static Optional<CheckpointManifest> findManifest(ManifestLog log, String key) {
+        return log.getStore()
+                .getObject(key)
+                .map(object -> Messages.decodeEnvelope(CheckpointManifest.parser(), object.content(), key));
     }
 
     private static StateCheckpoint parseState(CheckpointManifest manifest) {

@@ -2,11 +2,9 @@ package io.wharf.commit.log;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.commit.proto.RevokedUploads;
-import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.TableStorage;
-import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.Condition;
@@ -36,7 +34,9 @@ public final class LogFollower {
                 DatabaseState.createEmpty(tableStorage, log.getDatabasePrefix()),
                 0,
                 0,
-                RevokedUploads.getDefaultInstance());
+                RevokedUploads.getDefaultInstance(),
+                0,
+                0);
     }
 
     public ManifestLog getLog() {
@@ -90,21 +90,7 @@ public final class LogFollower {
             if (current.isDropped() || entry.getVersion() <= current.getVersion()) {
                 return;
             }
-            if (!current.isFollowedBy(entry)) {
-                throw new WharfException(
-                        SqlState.DATA_CORRUPTED,
-                        "%s (epoch %d) does not continue the log at version %d (epoch %d)"
-                                .formatted(
-                                        log.getEntryKey(entry.getVersion()),
-                                        entry.getEpoch(),
-                                        current.getVersion(),
-                                        current.epoch()));
-            }
-            DatabaseState state = current.state();
-            for (TransactionChanges changes : entry.parseChanges()) {
-                state = state.applyChanges(changes);
-            }
-            installHead(current.advanceTo(entry, state));
+            installHead(current.applyEntry(entry, log));
         } finally {
             applyLock.unlock();
         }
@@ -139,7 +125,7 @@ public final class LogFollower {
             LogRoot root = log.readRoot();
             try {
                 if (root.dropped()) {
-                    installHead(new LogHead(current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads()));
+                    installHead(new LogHead(current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads(), 0, 0));
                 } else if (needsCheckpoint(current.getVersion(), root)) {
                     installHead(Checkpoints.readCheckpoint(log, root, tableStorage));
                 } else {

@@ -2,14 +2,25 @@ package io.wharf.commit.log;
 
 import io.wharf.commit.proto.LogEntry;
 import io.wharf.commit.proto.RevokedUploads;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.table.DatabaseState;
+import io.wharf.table.proto.TransactionChanges;
 
 /**
  * The result of replaying a log up to one version. Immutable.
  *
  * @param entryHash the hash of the last entry, which the next entry must carry
+ * @param commitMicros the time of the last entry that has one, or 0
+ * @param lastSharingVersion the last entry that shares files between tables or versions, or 0
  */
-public record LogHead(DatabaseState state, long epoch, long entryHash, RevokedUploads revokedUploads) {
+public record LogHead(
+        DatabaseState state,
+        long epoch,
+        long entryHash,
+        RevokedUploads revokedUploads,
+        long commitMicros,
+        long lastSharingVersion) {
     /** The epoch of the fence that DROP DATABASE writes. No owner can follow it. */
     public static final long DROPPED_EPOCH = Long.MAX_VALUE;
 
@@ -36,11 +47,28 @@ public record LogHead(DatabaseState state, long epoch, long entryHash, RevokedUp
                 newState.withVersion(entry.getVersion()),
                 entry.getEpoch(),
                 Messages.getHash(next.content()),
-                entry.hasRevokedUploads() ? entry.getRevokedUploads() : revokedUploads);
+                entry.hasRevokedUploads() ? entry.getRevokedUploads() : revokedUploads,
+                Math.max(commitMicros, entry.getCommitMicros()),
+                entry.hasPreviousSharingVersion() ? entry.getVersion() : lastSharingVersion);
+    }
+
+    /** Returns the head after {@code next}, an entry of {@code log}. One that does not follow this head is error XX001. */
+    LogHead applyEntry(StoredEntry next, ManifestLog log) {
+        if (!isFollowedBy(next)) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED,
+                    "%s (epoch %d) does not continue the log at version %d (epoch %d)"
+                            .formatted(log.getEntryKey(next.getVersion()), next.getEpoch(), getVersion(), epoch));
+        }
+        DatabaseState newState = state;
+        for (TransactionChanges changes : next.parseChanges()) {
+            newState = newState.applyChanges(changes);
+        }
+        return advanceTo(next, newState);
     }
 
     /** Returns whether {@code next} continues the hash chain, in the same epoch or as a fence of a later one. */
-    boolean isFollowedBy(StoredEntry next) {
+    private boolean isFollowedBy(StoredEntry next) {
         return next.getVersion() == getVersion() + 1
                 && next.entry().getPreviousHash() == entryHash
                 && (next.isFence() ? next.getEpoch() > epoch : next.getEpoch() == epoch);

@@ -1,5 +1,10 @@
 package io.wharf.commit.log;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The one mutable object of a database. Its versions only rise, and {@code trimmedVersion <= floorVersion <=
  * checkpointVersion}.
@@ -8,19 +13,45 @@ package io.wharf.commit.log;
  * @param floorVersion slots up to this version may have been deleted and refilled, so their content proves nothing
  * @param trimmedVersion slots up to this version have been deleted, except for fences
  * @param dropped whether the log has ended in the final fence, so that any other object may have been deleted
+ * @param history null unless the database has a retention of its own
  */
 public record LogRoot(
-        long checkpointVersion, String checkpointKey, long floorVersion, long trimmedVersion, boolean dropped) {
-    static final LogRoot INITIAL = new LogRoot(0, "", 0, 0, false);
+        long checkpointVersion,
+        String checkpointKey,
+        long floorVersion,
+        long trimmedVersion,
+        boolean dropped,
+        @Nullable HistoryRetention history) {
+    static final LogRoot INITIAL = new LogRoot(0, "", 0, 0, false, null);
 
     LogRoot withCheckpoint(long version, String key) {
-        return new LogRoot(version, key, floorVersion, trimmedVersion, dropped);
+        return new LogRoot(version, key, floorVersion, trimmedVersion, dropped, history);
     }
 
-    /** Raises the floor toward {@code version}, but not past the checkpoint. */
-    public LogRoot raiseFloor(long version) {
-        long newFloorVersion = Math.clamp(version, floorVersion, checkpointVersion);
-        return new LogRoot(checkpointVersion, checkpointKey, newFloorVersion, trimmedVersion, dropped);
+    /** Sets the retention of past versions, or removes the setting if {@code retention} is null. */
+    public LogRoot withRetention(@Nullable Duration retention) {
+        return new LogRoot(
+                checkpointVersion,
+                checkpointKey,
+                floorVersion,
+                trimmedVersion,
+                dropped,
+                retention == null
+                        ? null
+                        : new HistoryRetention(retention.toSeconds(), history == null ? List.of() : history.samples()));
+    }
+
+    /** Raises the floor toward {@code version}, a checkpoint that the root has named, as far as the retention allows at {@code now}. */
+    public LogRoot raiseFloor(long version, Instant now) {
+        long allowedVersion = history == null ? version : Math.min(version, history.findExpiredVersion(now));
+        long newFloorVersion = Math.clamp(allowedVersion, floorVersion, checkpointVersion);
+        return new LogRoot(
+                checkpointVersion,
+                checkpointKey,
+                newFloorVersion,
+                trimmedVersion,
+                dropped,
+                history == null ? null : history.updateSamples(newFloorVersion, checkpointVersion, now));
     }
 
     /** Returns whether the slot of {@code version} may have been deleted and refilled. */
@@ -29,10 +60,11 @@ public record LogRoot(
     }
 
     public LogRoot markTrimmed(long version) {
-        return new LogRoot(checkpointVersion, checkpointKey, floorVersion, Math.max(version, trimmedVersion), dropped);
+        return new LogRoot(
+                checkpointVersion, checkpointKey, floorVersion, Math.max(version, trimmedVersion), dropped, history);
     }
 
     public LogRoot markDropped() {
-        return new LogRoot(checkpointVersion, checkpointKey, floorVersion, trimmedVersion, true);
+        return new LogRoot(checkpointVersion, checkpointKey, floorVersion, trimmedVersion, true, history);
     }
 }

@@ -24,14 +24,17 @@ public final class UploadLeases {
 
     /** Returns the union of two sets of revoked leases, so that a late revocation cannot restore a lease. */
     public static RevokedUploads mergeRevocations(RevokedUploads first, RevokedUploads second) {
-        return RevokedUploads.newBuilder()
+        RevokedUploads.Builder merged = RevokedUploads.newBuilder()
                 .setHorizonVersion(Math.max(first.getHorizonVersion(), second.getHorizonVersion()))
                 .addAllKeptVersions(
                         Stream.concat(first.getKeptVersionsList().stream(), second.getKeptVersionsList().stream())
                                 .filter(version -> !isRevoked(first, version) && !isRevoked(second, version))
                                 .distinct()
                                 .sorted()
-                                .toList())
-                .build();
+                                .toList());
+        if (first.hasShares() || second.hasShares()) {
+            merged.setShares(mergeRevocations(first.getShares(), second.getShares()));
+        }
+        return merged.build();
     }
 }

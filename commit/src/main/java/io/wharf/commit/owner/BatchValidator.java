@@ -16,6 +16,7 @@ import io.wharf.table.ChangeCheck;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TableWrite;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +57,9 @@ final class BatchValidator {
         if (batch.entry.getTransactionsCount() == 0 && !batch.entry.hasRevokedUploads()) {
             return new Decision(null, head, responses);
         }
+        Instant now = Instant.now();
+        batch.entry.setCommitMicros(
+                Math.max(head.commitMicros() + 1, now.getEpochSecond() * 1_000_000 + now.getNano() / 1000));
         StoredEntry entry = StoredEntry.encodeEntry(batch.entry.build());
         return new Decision(entry, head.advanceTo(entry, batch.state), responses);
     }
@@ -63,6 +67,7 @@ final class BatchValidator {
     private final class Batch {
         final LogEntry.Builder entry;
         final long tailBytes;
+        final long lastSharingVersion;
         final Predicate<String> refusedGroups;
         DatabaseState state;
         RevokedUploads revokedUploads;
@@ -70,6 +75,7 @@ final class BatchValidator {
         Batch(LogHead head) {
             entry = head.startEntry(head.epoch());
             state = head.state();
+            lastSharingVersion = head.lastSharingVersion();
             tailBytes = state.getTailBytes();
             refusedGroups = tailLimit.findRefusedGroups(tailBytes, state::getTailBytes);
             revokedUploads = head.revokedUploads();
@@ -119,6 +125,12 @@ final class BatchValidator {
                             Status.UPLOAD_REVOKED, "the upload lease of %s has expired".formatted(upload.getKey()));
                 }
             }
+            for (long version : pending.sourceVersions()) {
+                if (UploadLeases.isRevoked(revokedUploads.getShares(), version)) {
+                    return Responses.createResponse(
+                            Status.UPLOAD_REVOKED, "version %d is outside the history retention".formatted(version));
+                }
+            }
             boolean growsTail =
                     pending.changes().getWritesCount() > 0 && pending.uploads().isEmpty();
             if (growsTail && refusedGroups.test(groupName)) {
@@ -132,6 +144,9 @@ final class BatchValidator {
                 case ChangeCheck.Valid _ -> {
                     DatabaseState oldState = state;
                     state = state.applyChanges(pending.changes());
+                    if (!pending.sourceVersions().isEmpty()) {
+                        entry.setPreviousSharingVersion(lastSharingVersion);
+                    }
                     entry.addTransactions(LoggedTransaction.newBuilder()
                             .setNonce(commit.getNonce())
                             .setChanges(commit.getChanges()));

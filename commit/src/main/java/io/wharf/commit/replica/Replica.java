@@ -1,6 +1,8 @@
 package io.wharf.commit.replica;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.NodePins;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,6 +73,8 @@ public final class Replica {
 
     /** The number of open snapshots by version. Every statement changes one, so that takes no lock. */
     private final Map<Long, AtomicInteger> snapshotCounts = new ConcurrentHashMap<>();
+
+    private final Multiset<Long> pastVersions = ConcurrentHashMultiset.create();
 
     /** The replica loads on first use, after {@code pinPublisher} has made its standing pin durable. */
     Replica(String databaseId, CommitEnvironment environment, Executor executor, Runnable pinPublisher) {
@@ -151,6 +156,12 @@ public final class Replica {
         Objects.requireNonNull(snapshotCounts.get(version)).decrementAndGet();
     }
 
+    /** Pins {@code version}, which the head may have passed long ago, and returns the action that releases it. */
+    public Runnable pinPastVersion(long version) {
+        pastVersions.add(version);
+        return () -> pastVersions.remove(version);
+    }
+
     /** Records that this node writes {@code tableId}, so that it prefetches the table's new key indexes. */
     public void recordWrite(long tableId) {
         if (!writtenTableIds.contains(tableId)) {
@@ -190,7 +201,9 @@ public final class Replica {
 
     /** Returns whether no snapshot is open and nothing has used the replica for {@code duration}. */
     boolean isIdle(Duration duration) {
-        return !wasUsedWithin(duration) && snapshotCounts.values().stream().allMatch(count -> count.get() == 0);
+        return !wasUsedWithin(duration)
+                && pastVersions.isEmpty()
+                && snapshotCounts.values().stream().allMatch(count -> count.get() == 0);
     }
 
     boolean wasUsedWithin(Duration duration) {
@@ -206,8 +219,9 @@ public final class Replica {
                         entry.getKey() < headVersion && entry.getValue().get() == 0);
         return new NodePins.DatabasePins(
                 headVersion,
-                snapshotCounts.keySet().stream()
+                Stream.concat(snapshotCounts.keySet().stream(), pastVersions.elementSet().stream())
                         .filter(version -> version < headVersion)
+                        .distinct()
                         .sorted()
                         .toList());
     }

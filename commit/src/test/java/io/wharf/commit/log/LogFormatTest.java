@@ -8,6 +8,7 @@ import io.wharf.commit.proto.LogEntry;
 import io.wharf.commit.proto.LoggedTransaction;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.WharfException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -48,8 +49,11 @@ class LogFormatTest {
     @Test
     void raisesTheFloorOnlyUpToTheCheckpoint() {
         LogRoot root = LogRoot.INITIAL.withCheckpoint(10, "key");
-        assertThat(root.raiseFloor(20).floorVersion()).isEqualTo(10);
-        assertThat(root.raiseFloor(7).raiseFloor(3).floorVersion()).isEqualTo(7);
+        assertThat(root.raiseFloor(20, Instant.EPOCH).floorVersion()).isEqualTo(10);
+        assertThat(root.raiseFloor(7, Instant.EPOCH)
+                        .raiseFloor(3, Instant.EPOCH)
+                        .floorVersion())
+                .isEqualTo(7);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +46,11 @@ class SchedulingTest {
                 .setCommit(OwnerRequest.Commit.newBuilder().setChanges(ByteString.copyFrom(new byte[1 << 20])));
         int acceptedCount = 0;
         while (queue.offerRequest(new PendingRequest(
-                large.build(), TransactionChanges.getDefaultInstance(), List.of(), new CompletableFuture<>()))) {
+                large.build(),
+                TransactionChanges.getDefaultInstance(),
+                List.of(),
+                Set.of(),
+                new CompletableFuture<>()))) {
             acceptedCount++;
         }
         assertThat(acceptedCount).isEqualTo(64);

@@ -2,8 +2,12 @@ package io.wharf.engine.session;
 
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
+import io.wharf.commit.log.HistoryRetention;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.Interval;
+import io.wharf.data.SqlType;
+import io.wharf.data.format.TextFormat;
 import io.wharf.engine.access.GrantEditor;
 import io.wharf.engine.access.PolicyCache;
 import io.wharf.engine.access.Principal;
@@ -13,6 +17,9 @@ import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.Command;
 import io.wharf.store.StoreUnavailableException;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 
 /** Executes the statements that change the shared catalog. They take effect at once, outside any transaction. */
 final class ClusterCommands {
@@ -32,6 +39,7 @@ final class ClusterCommands {
             case Command.CreateDatabase create -> runCommand("CREATE DATABASE", () -> createDatabase(create.name()));
             case Command.DropDatabase drop -> runCommand("DROP DATABASE", () -> dropDatabase(drop));
             case Command.SetOwnerGroup set -> runCommand("ALTER DATABASE", () -> setOwnerGroup(set));
+            case Command.SetHistoryRetention set -> runCommand("ALTER DATABASE", () -> setHistoryRetention(set));
             case AccessCommand.CreateRole create ->
                 runCommand("CREATE ROLE", () -> editRoles().createRole(create));
             case AccessCommand.AlterRole alter ->
@@ -91,6 +99,30 @@ final class ClusterCommands {
                 GrantEditor.resolveDatabase(session.services.catalog().readTopology(), command.databaseName()));
         user.requireGroupUsage(command.groupName());
         commitService.setOwnerGroup(command.databaseName(), command.groupName());
+    }
+
+    private void setHistoryRetention(Command.SetHistoryRetention command) {
+        Topology topology = session.services.catalog().readTopology();
+        session.access
+                .getCurrentPrincipal()
+                .requireOwnership(GrantEditor.resolveDatabase(topology, command.databaseName()));
+        commitService
+                .getDatabase(topology.findDatabase(command.databaseName()).orElseThrow())
+                .getHistory()
+                .setRetention(command.intervalText() == null ? null : parseRetention(command.intervalText()));
+    }
+
+    private static Duration parseRetention(String text) {
+        Interval interval = (Interval) TextFormat.parseValue(text, SqlType.INTERVAL, ZoneOffset.UTC);
+        Duration retention = Duration.ofDays(30L * interval.months() + interval.days())
+                .plus(interval.microseconds(), ChronoUnit.MICROS);
+        if (retention.isNegative() || retention.compareTo(HistoryRetention.MAX_DURATION) > 0) {
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "history_retention must be between 0 and %d days, but is \"%s\""
+                            .formatted(HistoryRetention.MAX_DURATION.toDays(), text));
+        }
+        return retention;
     }
 
     private void dropDatabase(Command.DropDatabase command) {

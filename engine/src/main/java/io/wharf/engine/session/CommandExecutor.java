@@ -20,8 +20,11 @@ import io.wharf.engine.write.CopyInput;
 import io.wharf.engine.write.WriteOutcome;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.executor.PreparedQuery;
+import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,11 +68,22 @@ final class CommandExecutor {
     private StatementHandle bindStatement(
             SharedStatement statement, SchemaCatalog catalog, List<SqlType> parameterTypes) {
         StatementHandle handle = new StatementHandle(
-                statement, session.createEnvironment(catalog, session.settings.getValues()), parameterTypes);
+                statement,
+                session.createEnvironment(catalog, session.settings.getValues()),
+                parameterTypes,
+                point -> openVersionUnbound(point, catalog));
         if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
             handle.adoptResultColumns(session.namedStatements.getStatement(execute.name()));
         }
         return handle;
+    }
+
+    /** Parameters have no values yet, so a point that depends on them is described by the current {@code catalog}. */
+    private SchemaHistory.PastCatalog openVersionUnbound(Plan point, SchemaCatalog catalog) {
+        return Plans.usesParameters(point)
+                ? new SchemaHistory.PastCatalog(0, catalog)
+                : new StatementVersions(session, session.transactions.getTransaction())
+                        .openVersion(point, new StatementContext(session, List.of()));
     }
 
     StatementResult executeStatement(
@@ -247,6 +261,7 @@ final class CommandExecutor {
             case Write write -> write.kind().name();
             case Command.ChangeSchema change -> change.commandTag();
             case Command.Explain explain -> getCommandName(explain.command());
+            case Command.CloneTable clone -> clone.change().commandTag();
             case Command.CopyFrom _ -> "COPY FROM";
             default -> "CREATE TABLE AS";
         };

@@ -3,16 +3,21 @@ package io.wharf.engine.session;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodePins;
 import io.wharf.catalog.Topology;
+import io.wharf.commit.DatabaseHistory;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
+import io.wharf.data.Interval;
 import io.wharf.data.RelationDefinition;
 import io.wharf.table.Changes;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.proto.TransactionChanges;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -49,6 +54,23 @@ final class LogViews {
                 .toList();
     }
 
+    static Map<String, Object> describeHistory(SessionState session, DatabaseSnapshot snapshot) {
+        DatabaseHistory.Summary summary =
+                session.database.getDatabase().getHistory().readSummary();
+        Map<String, Object> row = new HashMap<>(
+                Map.of("oldest_version", summary.oldestVersion(), "current_version", snapshot.getVersion()));
+        Duration retention = summary.retention();
+        if (retention != null) {
+            row.put(
+                    "retention",
+                    new Interval(
+                            0,
+                            (int) retention.toDays(),
+                            TimeUnit.MICROSECONDS.convert(retention.minusDays(retention.toDays()))));
+        }
+        return row;
+    }
+
     static List<Map<String, Object>> listPins(NodeServices services) {
         Topology topology = services.commitService().getTopology();
         List<Map<String, Object>> rows = new ArrayList<>();
@@ -77,7 +99,7 @@ final class LogViews {
                 .distinct()
                 .sorted()
                 .toList();
-        return Map.ofEntries(
+        Map<String, Object> row = new HashMap<>(Map.ofEntries(
                 Map.entry("version", entry.getVersion()),
                 Map.entry("epoch", entry.getEpoch()),
                 Map.entry("is_takeover", entry.isFence()),
@@ -93,6 +115,10 @@ final class LogViews {
                                 .mapToInt(TransactionChanges::getRewritesCount)
                                 .sum()),
                 Map.entry("written_tables", writtenTables),
-                Map.entry("size_bytes", entry.content().size()));
+                Map.entry("size_bytes", entry.content().size())));
+        if (entry.entry().getCommitMicros() != 0) {
+            row.put("commit_time", entry.entry().getCommitMicros());
+        }
+        return row;
     }
 }

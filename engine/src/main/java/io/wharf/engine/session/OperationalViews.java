@@ -36,6 +36,7 @@ final class OperationalViews {
                 viewer.requireSuperuser("read " + tableName);
                 yield LogViews.listCommits(session, snapshot);
             }
+            case "wharf_history" -> List.of(LogViews.describeHistory(session, snapshot));
             case "wharf_pins" -> {
                 viewer.requireSuperuser("read " + tableName);
                 yield LogViews.listPins(session.services);

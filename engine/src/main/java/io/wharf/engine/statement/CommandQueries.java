@@ -45,6 +45,7 @@ public final class CommandQueries {
         return switch (command) {
             case Command.ChangeSchema change -> change;
             case Command.CreateTableAs create -> create.create();
+            case Command.CloneTable clone -> clone.change();
             case Command.Explain explain -> findSchemaChange(explain.command());
             default -> null;
         };

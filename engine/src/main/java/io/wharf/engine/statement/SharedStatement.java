@@ -7,6 +7,7 @@ import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.ParsedStatement;
 import java.util.List;
@@ -51,7 +52,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
     }
 
     /** Returns the plan for {@code environment}. Of the sessions that miss at once, one binds and the rest wait. */
-    public BoundPlan getPlan(BindEnvironment environment, List<SqlType> declaredTypes) {
+    public BoundPlan getPlan(BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history) {
         BoundPlan plan = findPlan(environment, declaredTypes);
         if (plan != null) {
             return plan;
@@ -59,7 +60,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         bindLock.lock();
         try {
             plan = findPlan(environment, declaredTypes);
-            return plan != null ? plan : bindPlan(environment, List.copyOf(declaredTypes));
+            return plan != null ? plan : bindPlan(environment, List.copyOf(declaredTypes), history);
         } finally {
             bindLock.unlock();
         }
@@ -69,6 +70,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         return switch (syntax.syntax()) {
             case SchemaSyntax.CreateTable create -> create.relation();
             case SchemaSyntax.CreateTableAs create -> create.relation();
+            case SchemaSyntax.CloneTable clone -> clone.relation();
             case SchemaSyntax.CreateView create -> create.relation();
             default -> null;
         };
@@ -83,8 +85,8 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         return null;
     }
 
-    private BoundPlan bindPlan(BindEnvironment environment, List<SqlType> declaredTypes) {
-        BoundStatement bound = Binder.bindStatement(syntax, environment, declaredTypes);
+    private BoundPlan bindPlan(BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history) {
+        BoundStatement bound = Binder.bindStatement(syntax, environment, declaredTypes, history);
         BoundPlan plan = new BoundPlan(environment, declaredTypes, bound, findOrCreateQueries(bound.command()));
         if (bound.cacheable()) {
             plans = Stream.concat(Stream.of(plan), plans.stream().limit(MAX_PLAN_COUNT - 1))

@@ -5,6 +5,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.ResultColumn;
 import java.util.List;
 import java.util.Objects;
@@ -18,9 +19,13 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     private BoundPlan plan;
 
     /** Binds {@code statement}, which is not a utility statement. */
-    public StatementHandle(SharedStatement statement, BindEnvironment environment, List<SqlType> declaredTypes) {
+    public StatementHandle(
+            SharedStatement statement,
+            BindEnvironment environment,
+            List<SqlType> declaredTypes,
+            SchemaHistory history) {
         this.statement = statement;
-        this.plan = statement.getPlan(environment, declaredTypes);
+        this.plan = statement.getPlan(environment, declaredTypes, history);
         this.parameterTypes = plan.getBoundStatement().parameterTypes();
         this.resultColumns = plan.getQueries().getResultColumns();
     }
@@ -53,9 +58,9 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     }
 
     /** Returns the plan for {@code environment}, after a new binding if the last one is stale. */
-    public BoundPlan refreshPlan(BindEnvironment environment) {
+    public BoundPlan refreshPlan(BindEnvironment environment, SchemaHistory history) {
         if (!plan.isValidFor(environment)) {
-            BoundPlan newPlan = statement.getPlan(environment, parameterTypes);
+            BoundPlan newPlan = statement.getPlan(environment, parameterTypes, history);
             requireResultColumns(newPlan.getQueries().getResultColumns());
             plan = newPlan;
         }

@@ -17,8 +17,10 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ public final class Transaction {
     private @Nullable PinnedSnapshot pin;
     /** Pins of earlier snapshots, which an open stream, a savepoint or an uploaded file may still need. */
     private final List<PinnedSnapshot> olderPins = new ArrayList<>(0);
+
+    private final Map<Long, PinnedSnapshot> pastPins = new HashMap<>(0);
 
     private int openStreamCount;
     private boolean triedCombining;
@@ -110,6 +114,12 @@ public final class Transaction {
         return workspace != null ? workspace.getSnapshot() : getBase();
     }
 
+    /** Returns the state at {@code version}, which stays pinned until the transaction ends. */
+    public DatabaseState pinPastVersion(long version) {
+        return pastPins.computeIfAbsent(version, database.getDatabase().getHistory()::acquireSnapshot)
+                .getState();
+    }
+
     /** Notes that the client learns the result of {@code plan}. */
     public void recordReads(BoundPlan plan) {
         if (isolationLevel == IsolationLevel.SERIALIZABLE) {
@@ -174,6 +184,8 @@ public final class Transaction {
 
     /** Releases the snapshots and the admitted memory, and forgets the changes. */
     void releaseResources() {
+        pastPins.values().forEach(PinnedSnapshot::close);
+        pastPins.clear();
         releaseOlderPins();
         if (pin != null) {
             pin.close();

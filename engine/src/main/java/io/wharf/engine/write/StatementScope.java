@@ -6,6 +6,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.DatabaseState;
 import java.util.List;
 import java.util.Map;
 
@@ -16,6 +17,9 @@ public interface StatementScope {
 
     /** Returns the context of one run. {@code inputs} holds input relations besides the system relations. */
     ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs);
+
+    /** Returns the state of a past version that the last {@link #bindPlan} has resolved. */
+    DatabaseState getPastState(long version);
 
     Cancellation getCancellation();
 

@@ -10,6 +10,7 @@ import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
@@ -105,7 +106,10 @@ public final class WriteStatement {
         if (write == null) {
             Objects.requireNonNull(schemaChange);
             setOutcome(new WriteOutcome(schemaChange.commandTag(), 0, List.of(), schemaChange.notices()));
-            return changed;
+            return command instanceof Command.CloneTable clone
+                            && !schemaChange.changes().isEmpty()
+                    ? cloneRows(clone, changed)
+                    : changed;
         }
         Optional<WriteSplitter.SplitWrite> split = copyInput != null || isSmall()
                 ? Optional.empty()
@@ -134,7 +138,8 @@ public final class WriteStatement {
         if (isSmall()
                 || !(plan.getCommand() instanceof Write write)
                 || write.keyRestricted() == null
-                || !write.returning().isEmpty()) {
+                || !write.returning().isEmpty()
+                || !plan.getBoundStatement().pastTables().isEmpty()) {
             return null;
         }
         if (recomputation == null) {
@@ -147,6 +152,18 @@ public final class WriteStatement {
         long rowCount = getOutcome().rowCount() + result.rowCountDelta();
         setOutcome(WriteOutcome.createForRows(write, write, rowCount, List.of()));
         return result.workspace();
+    }
+
+    private Workspace cloneRows(Command.CloneTable clone, Workspace workspace) {
+        for (PastTable past : plan.getBoundStatement().pastTables()) {
+            if (past.scanId() == clone.sourceId()) {
+                return workspace.cloneRows(
+                        clone.targetId(),
+                        Workspace.begin(scope.getPastState(past.version())),
+                        past.definition().id());
+            }
+        }
+        return workspace.cloneRows(clone.targetId(), workspace, clone.sourceId());
     }
 
     private Workspace runSplitWrite(Command command, Write write, WriteSplitter.SplitWrite split, Workspace workspace) {

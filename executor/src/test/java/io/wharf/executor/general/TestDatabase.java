@@ -145,7 +145,9 @@ final class TestDatabase implements AutoCloseable {
     private Command bindStatement(String sql) {
         BindEnvironment environment =
                 new BindEnvironment(state.getCatalog(), "wharf", session.getSearchPath(), session.getTimeZone());
-        return Binder.bindStatement(Parser.parseStatements(sql).getFirst(), environment, List.of())
+        return Binder.bindStatement(Parser.parseStatements(sql).getFirst(), environment, List.of(), _ -> {
+                    throw new AssertionError("unexpected AS OF");
+                })
                 .command();
     }
 

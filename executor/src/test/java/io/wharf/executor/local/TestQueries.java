@@ -25,7 +25,10 @@ public final class TestQueries {
         return ((Command.Query) Binder.bindStatement(
                                 Parser.parseStatements(query.sql()).getFirst(),
                                 environment,
-                                Collections.nCopies(query.parameters().size(), SqlType.BIGINT))
+                                Collections.nCopies(query.parameters().size(), SqlType.BIGINT),
+                                _ -> {
+                                    throw new AssertionError("unexpected AS OF");
+                                })
                         .command())
                 .plan();
     }

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.Checkpoints;
+import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
@@ -11,12 +12,16 @@ import io.wharf.commit.log.UploadLeases;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.proto.RevokedUploads;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,6 +32,9 @@ import java.util.stream.Stream;
  * revoked, or it is part of a superseded checkpoint. Its key holds a version K from before it was committed. So only
  * the snapshots from K up to D can need it. A listing only proposes candidates, and what this class remembers only
  * makes D earlier, so neither a partial listing nor a restart nor a second collector can delete a needed object.
+ *
+ * <p>CLONE and RESTORE are the exception to "no later state can". So an object is deleted only after the owner has stopped accepting
+ * files shared from the versions K up to D, and the entries that shared files until then have been checked for it.
  */
 final class LiveDatabaseCollector implements Collector {
     /** How often a database without commits or garbage is searched for abandoned uploads. */
@@ -38,11 +46,12 @@ final class LiveDatabaseCollector implements Collector {
     /** Once a round lists this many data objects, it revokes their upload leases, so that later rounds skip them. */
     private static final int MAX_RELISTED_OBJECT_COUNT = 1000;
 
-    private record VersionSample(long atNanos, long version) {}
+    private record VersionSample(long atNanos, long checkpointVersion) {}
 
     private final Database database;
     private final ManifestLog log;
     private final ObjectDeleter deleter;
+    private final HistoryReader history;
     private final Ticker ticker;
     private final Duration retention;
     private final ArrayDeque<VersionSample> versionSamples = new ArrayDeque<>();
@@ -50,6 +59,12 @@ final class LiveDatabaseCollector implements Collector {
     private final ReferencedObjects referencedObjects = new ReferencedObjects();
     private long horizonVersion;
     private long expiredVersion;
+    /** The marks of {@link #deadVersionsByKey} reflect the entries up to this version that share files. */
+    private long sharingCheckedVersion;
+    /** The marks of the first round have this version, however long their objects have been garbage. */
+    private long firstMarkedVersion;
+
+    private long backdatedFloorVersion;
     private long nextRoundNanos;
     private long nextFullListingNanos;
 
@@ -61,6 +76,7 @@ final class LiveDatabaseCollector implements Collector {
         this.database = database;
         this.log = new ManifestLog(environment.store(), database.getId());
         this.deleter = new ObjectDeleter(log);
+        this.history = new HistoryReader(log, environment.tableStorage());
         this.ticker = environment.ticker();
         this.retention = retention;
         this.nextRoundNanos = ticker.read();
@@ -74,26 +90,36 @@ final class LiveDatabaseCollector implements Collector {
 
     @Override
     public void fixHorizon() {
+        long checkpointVersion = log.readRoot().checkpointVersion();
         horizonVersion = readHead(0, true).getVersion();
-        versionSamples.add(new VersionSample(ticker.read(), horizonVersion));
+        versionSamples.add(new VersionSample(ticker.read(), checkpointVersion));
         while (!versionSamples.isEmpty()
                 && ticker.read() - versionSamples.getFirst().atNanos() >= retention.toNanos()) {
-            expiredVersion = versionSamples.removeFirst().version();
+            expiredVersion = versionSamples.removeFirst().checkpointVersion();
         }
         nextRoundNanos = ticker.read() + retention.toNanos() / 2;
     }
 
     @Override
     public void deleteGarbage(PinSet pins) {
+        unmarkSharedObjects(readHead(0, false));
         // The floor rises before any entry is deleted, so that a reader can tell a trimmed slot from an empty one.
-        LogRoot root = log.updateRoot(current -> current.raiseFloor(expiredVersion));
+        LogRoot root = log.updateRoot(current -> current.raiseFloor(expiredVersion, Instant.now()));
         if (root.trimmedVersion() < root.floorVersion()) {
             deleter.deleteEntries(root.trimmedVersion(), root.floorVersion());
             log.updateRoot(current -> current.markTrimmed(root.floorVersion()));
         }
+        if (root.history() != null
+                && root.floorVersion() > backdatedFloorVersion
+                && root.floorVersion() < firstMarkedVersion) {
+            backdateMarks(root.floorVersion());
+        }
         deleteDeadObjects(root.floorVersion(), pins);
         boolean hasUndecidedUploads = markDeadUploads(pins);
         markDeadChunks();
+        if (firstMarkedVersion == 0) {
+            firstMarkedVersion = readHead(0, true).getVersion();
+        }
         if (!hasUndecidedUploads && deadVersionsByKey.isEmpty() && root.floorVersion() >= horizonVersion) {
             nextRoundNanos = ticker.read() + SETTLED_INTERVAL.toNanos();
         }
@@ -102,14 +128,81 @@ final class LiveDatabaseCollector implements Collector {
     private void deleteDeadObjects(long floorVersion, PinSet pins) {
         // Another collector may have raised the floor past the version that was fixed before the pins were read.
         long lastDeadVersion = Math.min(floorVersion, horizonVersion);
-        List<String> keys = deadVersionsByKey.entrySet().stream()
-                .filter(dead -> dead.getValue() <= lastDeadVersion)
-                .filter(dead -> dead.getKey().startsWith(log.getCheckpointPrefix())
-                        || !pins.pinsAnyVersion(getKeyVersion(dead.getKey()), dead.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
-        deleter.deleteObjects(keys);
+        RevokedUploads shares = pins.createRevocation(lastDeadVersion);
+        LogHead head = readHead(0, false);
+        if (!listDeletableKeys(lastDeadVersion, head.revokedUploads().getShares(), pins)
+                .containsAll(listDeletableKeys(lastDeadVersion, shares, pins))) {
+            head = readHead(
+                    database.revokeUploads(
+                            RevokedUploads.newBuilder().setShares(shares).build()),
+                    false);
+        }
+        unmarkSharedObjects(head);
+        Set<String> keys =
+                listDeletableKeys(lastDeadVersion, head.revokedUploads().getShares(), pins);
+        deleter.deleteObjects(List.copyOf(keys));
         keys.forEach(deadVersionsByKey::remove);
+    }
+
+    private Set<String> listDeletableKeys(long lastDeadVersion, RevokedUploads revokedShares, PinSet pins) {
+        PinSet sharableVersions =
+                new PinSet(revokedShares.getHorizonVersion(), new TreeSet<>(revokedShares.getKeptVersionsList()));
+        return deadVersionsByKey.entrySet().stream()
+                .filter(dead -> dead.getValue() <= lastDeadVersion)
+                .filter(dead -> isCheckpointKey(dead.getKey())
+                        || Stream.of(pins, sharableVersions)
+                                .noneMatch(versions ->
+                                        versions.pinsAnyVersion(getKeyVersion(dead.getKey()), dead.getValue())))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    /** Makes the data objects that were shared after their dead version candidates again. */
+    private void unmarkSharedObjects(LogHead head) {
+        if (head.lastSharingVersion() > sharingCheckedVersion && !deadVersionsByKey.isEmpty()) {
+            Optional<Map<String, Long>> sharingVersions =
+                    SharedObjects.findSharingVersions(log, head, sharingCheckedVersion);
+            List<String> keys = deadVersionsByKey.entrySet().stream()
+                    .filter(dead -> !isCheckpointKey(dead.getKey())
+                            && dead.getValue()
+                                    < sharingVersions
+                                            .map(versions -> versions.getOrDefault(dead.getKey(), 0L))
+                                            .orElse(head.lastSharingVersion()))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            keys.forEach(deadVersionsByKey::remove);
+            referencedObjects.addReleasedKeys(keys);
+        }
+        sharingCheckedVersion = head.getVersion();
+    }
+
+    /** Moves to the floor the marks of the objects that were dead there, so that a restart does not keep them for another retention. */
+    private void backdateMarks(long floorVersion) {
+        List<String> checkpointKeys = history.listCheckpointKeys(floorVersion, floorVersion);
+        if (checkpointKeys.isEmpty()) {
+            return;
+        }
+        LogHead floor = history.readVersion(floorVersion);
+        Set<String> neededKeys = new HashSet<>();
+        floor.state().listObjects().forEach(object -> neededKeys.add(object.getKey()));
+        for (String key : checkpointKeys) {
+            Checkpoints.listChunks(log, key).forEach(chunk -> neededKeys.add(chunk.getKey()));
+        }
+        // A checkpoint that was deleted during the listing would leave its chunks out of neededKeys.
+        if (log.readRoot().floorVersion() == floorVersion) {
+            deadVersionsByKey.replaceAll((key, version) -> !neededKeys.contains(key)
+                            && (isCheckpointKey(key)
+                                    ? getKeyVersion(key) < floorVersion
+                                    : isRevoked(floor.revokedUploads(), key))
+                    ? Math.min(version, floorVersion)
+                    : version);
+            sharingCheckedVersion = Math.min(sharingCheckedVersion, floorVersion);
+            backdatedFloorVersion = floorVersion;
+        }
+    }
+
+    private boolean isCheckpointKey(String key) {
+        return key.startsWith(log.getCheckpointPrefix());
     }
 
     /** Returns whether an unreferenced object remains whose upload lease is still valid. */

@@ -32,6 +32,11 @@ final class ReferencedObjects {
         candidates.removeIf(keys::contains);
     }
 
+    /** Makes {@code unmarkedKeys} candidates of the next update. */
+    void addReleasedKeys(List<String> unmarkedKeys) {
+        releasedKeys.addAll(unmarkedKeys);
+    }
+
     /** Forgets the released keys, once a round has dealt with them. */
     void clearReleasedKeys() {
         releasedKeys.clear();

@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.commit.log.Checkpoints;
+import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.LogFollower;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
@@ -29,7 +30,7 @@ import java.util.stream.Collectors;
 
 /**
  * Checks that everything which the databases need is in storage and matches its checksum: the checkpoint, the log above
- * the floor, the objects that those entries add, and the objects of the newest state. It only reads, needs no compute
+ * the floor, the objects that those entries add, and the objects of the oldest and the newest state. It only reads, needs no compute
  * node, and may run beside writers and the garbage collector.
  */
 public final class StorageVerifier {
@@ -89,9 +90,31 @@ public final class StorageVerifier {
         LogRoot root = log.readRoot();
         List<ObjectReference> objects = new ArrayList<>(Checkpoints.listChunks(log, root));
         objects.addAll(head.state().listObjects());
+        objects.addAll(listFloorObjects(log));
         objects.addAll(listLoggedObjects(log, root.floorVersion(), Math.max(head.getVersion(), lastListedVersion)));
         return objects.stream()
                 .collect(Collectors.toMap(ObjectReference::getKey, object -> object, (first, second) -> first));
+    }
+
+    /** With the objects that later entries add, the files at the floor are those of every past version. */
+    private List<ObjectReference> listFloorObjects(ManifestLog log) {
+        HistoryReader history = new HistoryReader(log, tableStorage);
+        while (true) {
+            long floorVersion = log.readRoot().floorVersion();
+            try {
+                // An earlier release may have left a floor that has no checkpoint.
+                return history.listCheckpointKeys(floorVersion, floorVersion).isEmpty()
+                        ? List.of()
+                        : history.readVersion(floorVersion).state().listObjects();
+            } catch (WharfException e) {
+                if (log.readRoot().floorVersion() == floorVersion) {
+                    throw new WharfException(
+                            SqlState.DATA_CORRUPTED,
+                            "the checkpoint at the floor, version %d, cannot be read".formatted(floorVersion),
+                            e);
+                }
+            }
+        }
     }
 
     private static List<ObjectReference> listLoggedObjects(ManifestLog log, long floorVersion, long lastVersion) {

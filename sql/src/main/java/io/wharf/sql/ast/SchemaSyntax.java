@@ -62,6 +62,11 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     record CreateTableAs(NewRelation relation, List<Identifier> columnNames, QuerySyntax query, boolean withData)
             implements SchemaSyntax {}
 
+    /** {@code source} is a named or a past table. */
+    record CloneTable(NewRelation relation, TableSyntax source) implements SchemaSyntax {}
+
+    record RestoreTable(TableSyntax.PastTable source) implements SchemaSyntax {}
+
     record CreateView(
             NewRelation relation, boolean orReplace, List<Identifier> columnNames, QuerySyntax query, String querySql)
             implements SchemaSyntax {}

@@ -10,6 +10,13 @@ public sealed interface TableSyntax {
 
     record NamedTable(QualifiedName name, @Nullable Alias alias) implements TableSyntax {}
 
+    /** A table AS OF {@code point}, which is a version or a time. */
+    record PastTable(
+            QualifiedName name,
+            boolean isVersion,
+            ExpressionSyntax point,
+            @Nullable Alias alias) implements TableSyntax {}
+
     record DerivedTable(
             QuerySyntax query, boolean lateral, @Nullable Alias alias) implements TableSyntax {}
 

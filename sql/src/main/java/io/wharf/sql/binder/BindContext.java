@@ -27,6 +27,7 @@ final class BindContext {
     private final BindEnvironment environment;
     private final ParameterTypes parameters;
     private final RelationResolver relations;
+    private final PastTables pastTables;
     private final Coercions coercions = new Coercions(this);
     private final TextForms textForms = new TextForms();
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
@@ -38,8 +39,9 @@ final class BindContext {
     private int nextSymbolId;
     private int nextCommonTableId;
 
-    BindContext(BindEnvironment environment, String source, List<SqlType> parameterTypes) {
+    BindContext(BindEnvironment environment, String source, List<SqlType> parameterTypes, SchemaHistory history) {
         this.environment = environment;
+        this.pastTables = new PastTables(this, history);
         this.source = source;
         this.parameters = new ParameterTypes(parameterTypes);
         this.relations = new RelationResolver(this, environment);
@@ -56,6 +58,10 @@ final class BindContext {
 
     RelationResolver getRelations() {
         return relations;
+    }
+
+    PastTables getPastTables() {
+        return pastTables;
     }
 
     Coercions getCoercions() {

@@ -16,20 +16,25 @@ public final class Binder {
 
     /** {@code parameterTypes} may be short or hold UNKNOWN; the binder infers those types. */
     public static BoundStatement bindStatement(
-            ParsedStatement statement, BindEnvironment environment, List<SqlType> parameterTypes) {
-        BindContext context = new BindContext(environment, statement.source(), parameterTypes);
+            ParsedStatement statement,
+            BindEnvironment environment,
+            List<SqlType> parameterTypes,
+            SchemaHistory history) {
+        BindContext context = new BindContext(environment, statement.source(), parameterTypes, history);
         Command command = bindCommand(context, statement.syntax());
         List<SqlType> resolvedTypes = context.getParameters().getResolvedTypes();
         if (context.getParameters().isUsedWithoutType()) {
-            return bindStatement(statement, environment, resolvedTypes);
+            return bindStatement(statement, environment, resolvedTypes, history);
         }
         return new BoundStatement(
                 command,
                 resolvedTypes,
-                !(statement.syntax() instanceof SchemaSyntax),
+                !(statement.syntax() instanceof SchemaSyntax)
+                        && context.getPastTables().listTables().isEmpty(),
                 Set.copyOf(context.getScannedTableIds()),
                 context.getRelations().getScannedRelations(),
-                Set.copyOf(context.getInputRelationNames()));
+                Set.copyOf(context.getInputRelationNames()),
+                context.getPastTables().listTables());
     }
 
     private static Command bindCommand(BindContext context, StatementSyntax syntax) {
@@ -50,6 +55,8 @@ public final class Binder {
             case SchemaSyntax.CreateSchema create -> new CreateBinder(context).bindCreateSchema(create);
             case SchemaSyntax.CreateTable create -> new CreateBinder(context).bindCreateTable(create);
             case SchemaSyntax.CreateTableAs create -> new CreateBinder(context).bindCreateTableAs(create);
+            case SchemaSyntax.CloneTable clone -> new CloneBinder(context).bindClone(clone);
+            case SchemaSyntax.RestoreTable restore -> new CloneBinder(context).bindRestore(restore);
             case SchemaSyntax.CreateView create -> new CreateBinder(context).bindCreateView(create);
             case SchemaSyntax.CreateIndex create -> new IndexBinder(context).bindCreate(create);
             case SchemaSyntax.RenameIndex rename -> new IndexBinder(context).bindRename(rename);

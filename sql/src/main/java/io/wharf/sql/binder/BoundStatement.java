@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.command.PastTable;
 import java.util.List;
 import java.util.Set;
 
@@ -22,4 +23,5 @@ public record BoundStatement(
         boolean cacheable,
         Set<Long> readTableIds,
         List<RelationDefinition> scannedRelations,
-        Set<String> inputRelationNames) {}
+        Set<String> inputRelationNames,
+        List<PastTable> pastTables) {}

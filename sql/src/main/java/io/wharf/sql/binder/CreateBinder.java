@@ -98,7 +98,7 @@ final class CreateBinder {
     }
 
     /** Returns the command that creates {@code relation}, or that skips it if its name is taken. */
-    private Command.ChangeSchema createRelation(String commandTag, RelationDefinition relation, boolean ifNotExists) {
+    Command.ChangeSchema createRelation(String commandTag, RelationDefinition relation, boolean ifNotExists) {
         if (ObjectNames.findOwner(catalog, relation.schemaName(), relation.name())
                 .isPresent()) {
             return skipExisting(commandTag, ifNotExists, createDuplicateRelationError(relation.name()));
@@ -113,15 +113,18 @@ final class CreateBinder {
     }
 
     private TableBuilder startTable(SchemaSyntax.NewRelation relation) {
-        return new TableBuilder(
-                context,
-                new TableDefinition(
-                        createRelationId(),
-                        selectSchema(relation.name(), relation.temporary()),
-                        relation.name().getLastPart(),
-                        List.of(),
-                        List.of(),
-                        1));
+        return new TableBuilder(context, defineEmptyTable(relation));
+    }
+
+    /** Returns a table with a new id, the name of {@code relation}, and no columns. */
+    TableDefinition defineEmptyTable(SchemaSyntax.NewRelation relation) {
+        return new TableDefinition(
+                createRelationId(),
+                selectSchema(relation.name(), relation.temporary()),
+                relation.name().getLastPart(),
+                List.of(),
+                List.of(),
+                1);
     }
 
     Command bindCreateTable(SchemaSyntax.CreateTable create) {
@@ -240,6 +243,9 @@ final class CreateBinder {
         Plan plan = query.toPlan(context);
         if (!context.getParameters().getResolvedTypes().isEmpty()) {
             throw new WharfException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
+        }
+        if (!context.getPastTables().listTables().isEmpty()) {
+            throw WharfException.createUnsupported("AS OF in a view");
         }
         List<RelationDefinition> dependencies = relations.getScannedRelations();
         boolean temporary = create.relation().temporary()

@@ -26,7 +26,7 @@ final class FromBinder {
     /** The rows of some FROM items and the names of their columns. */
     record Source(Plan plan, Namespace namespace) {}
 
-    private static final Plan SINGLE_ROW = new Plan.Values(List.of(), List.of(List.of()));
+    static final Plan SINGLE_ROW = new Plan.Values(List.of(), List.of(List.of()));
 
     private final BindContext context;
     private final Scope outer;
@@ -63,6 +63,15 @@ final class FromBinder {
     private Source bindTable(TableSyntax table, Namespace preceding) {
         return switch (table) {
             case TableSyntax.NamedTable named -> bindNamedTable(named);
+            case TableSyntax.PastTable past -> {
+                TableDefinition definition =
+                        context.getPastTables().resolveTable(past).getScannedDefinition();
+                yield nameRelation(
+                        past.name(),
+                        past.alias(),
+                        definition,
+                        BoundQuery.of(context.createScan(definition, false), List.of()));
+            }
             case TableSyntax.DerivedTable derived -> {
                 BoundQuery query = QueryBinder.bindQuery(
                         context, derived.query(), derived.lateral() ? outer.createChild(preceding) : outer);
@@ -124,11 +133,16 @@ final class FromBinder {
                         List.of());
             case ViewDefinition view -> relations.expandView(view);
         };
+        return nameRelation(name, alias, relation, scan);
+    }
+
+    private Source nameRelation(
+            QualifiedName name, TableSyntax.@Nullable Alias alias, RelationDefinition relation, BoundQuery scan) {
 
         List<Expression> primaryKey = relation instanceof TableDefinition definition
                 ? definition.primaryKey().stream().map(scan.outputs()::get).toList()
                 : List.of();
-        List<Field> fields = renameFields(relations.nameColumns(name, relation, scan), alias);
+        List<Field> fields = renameFields(context.getRelations().nameColumns(name, relation, scan), alias);
         return new Source(
                 scan.input(),
                 Namespace.of(

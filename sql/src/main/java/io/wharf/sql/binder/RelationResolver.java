@@ -74,7 +74,10 @@ final class RelationResolver {
     }
 
     Optional<RelationDefinition> findRelation(QualifiedName name) {
-        SchemaCatalog catalog = environment.catalog();
+        return findRelation(environment.catalog(), name);
+    }
+
+    Optional<RelationDefinition> findRelation(SchemaCatalog catalog, QualifiedName name) {
         Optional<ViewDefinition.Dependency> dependency = findDependency(name);
         if (dependency.isPresent()) {
             return catalog.getRelations().stream()

@@ -12,6 +12,7 @@ public sealed interface Command
                 Write,
                 Command.ChangeSchema,
                 Command.CreateTableAs,
+                Command.CloneTable,
                 Command.CopyFrom,
                 Command.CopyTo,
                 Command.Explain,
@@ -26,6 +27,12 @@ public sealed interface Command
 
     /** Applies {@code create}, then runs {@code insert} if it is present. */
     record CreateTableAs(ChangeSchema create, @Nullable Write insert) implements Command {}
+
+    /**
+     * CLONE or RESTORE. Unless {@code change} is empty, it leaves {@code targetId} without rows, and the target then gets those of
+     * {@code sourceId}, which is a table's id or the scan id of a {@link PastTable}.
+     */
+    record CloneTable(ChangeSchema change, long sourceId, long targetId) implements Command {}
 
     /** COPY FROM STDIN. {@code insert} reads the decoded {@code columns} from the input relation {@link #INPUT_NAME}. */
     record CopyFrom(List<ResultColumn> columns, CopyOptions options, Write insert) implements Command {
@@ -102,6 +109,10 @@ public sealed interface Command
     record DropDatabase(String name, boolean ifExists) implements Utility {}
 
     record SetOwnerGroup(String databaseName, String groupName) implements Utility {}
+
+    /** {@code intervalText} is null for the default. */
+    record SetHistoryRetention(
+            String databaseName, @Nullable String intervalText) implements Utility {}
 
     /** VACUUM or ANALYZE, which background maintenance makes unnecessary. */
     record Housekeeping(String commandTag) implements Utility {}

@@ -15,6 +15,8 @@ final class FromParser {
     private static final Set<String> JOIN_KEYWORDS =
             Set.of("join", "inner", "left", "right", "full", "cross", "natural");
 
+    private static final Set<String> PAST_POINT_KINDS = Set.of("version", "system_time", "timestamp");
+
     private final TokenStream tokens;
     private final ExpressionParser expressions;
     private final QueryParser queries;
@@ -36,6 +38,23 @@ final class FromParser {
         QualifiedName name = tokens.parseQualifiedName();
         tokens.accept("*");
         return name;
+    }
+
+    /** Returns whether FOR VERSION AS OF, FOR SYSTEM_TIME AS OF or FOR TIMESTAMP AS OF follows. */
+    boolean isAtPastPoint() {
+        return tokens.isAt("for") && tokens.peek(1).matchesAny(PAST_POINT_KINDS);
+    }
+
+    /** Parses {@code keyword}, the kind of point, AS OF and its argument. */
+    TableSyntax.PastTable parsePastTable(QualifiedName name, String keyword, boolean allowsAlias) {
+        tokens.expect(keyword);
+        if (!tokens.peek().matchesAny(PAST_POINT_KINDS)) {
+            throw tokens.createSyntaxError();
+        }
+        boolean isVersion = tokens.next().matches("version");
+        tokens.expect("as", "of");
+        return new TableSyntax.PastTable(
+                name, isVersion, expressions.parseExpression(), allowsAlias ? parseAlias() : null);
     }
 
     TableSyntax parseTable() {
@@ -88,7 +107,8 @@ final class FromParser {
             ExpressionSyntax.FunctionCall call = new CallParser(tokens, expressions, queries).parseCall(name);
             return new TableSyntax.FunctionTable(call, tokens.accept("with", "ordinality"), parseAlias());
         }
-        TableSyntax table = new TableSyntax.NamedTable(name, parseAlias());
+        TableSyntax table =
+                isAtPastPoint() ? parsePastTable(name, "for", true) : new TableSyntax.NamedTable(name, parseAlias());
         tokens.rejectFeature("TABLESAMPLE", "tablesample");
         return table;
     }

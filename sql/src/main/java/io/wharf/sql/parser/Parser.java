@@ -103,6 +103,8 @@ public final class Parser {
             return new SchemaParser(tokens, queries).parseAlter();
         } else if (tokens.accept("truncate")) {
             return new SchemaParser(tokens, queries).parseTruncate();
+        } else if (tokens.accept("restore")) {
+            return new SchemaParser(tokens, queries).parseRestore();
         } else if (tokens.accept("comment")) {
             return new SchemaParser(tokens, queries).parseComment();
         } else if (tokens.accept("copy")) {

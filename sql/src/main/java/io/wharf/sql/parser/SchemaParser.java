@@ -9,12 +9,13 @@ import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.SchemaSyntax.ObjectKind;
 import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.StatementSyntax.UtilityStatement;
+import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.Command;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
-/** Parses CREATE, DROP, ALTER, COMMENT and TRUNCATE, each after its first keyword. */
+/** Parses CREATE, DROP, ALTER, COMMENT, RESTORE and TRUNCATE, each after its first keyword. */
 final class SchemaParser {
     private static final Set<String> UNSUPPORTED_OBJECTS = Keywords.splitWords("""
             access aggregate cast collation constraint conversion database default domain event extension foreign
@@ -85,6 +86,15 @@ final class SchemaParser {
 
     private StatementSyntax parseTable(SchemaSyntax.NewRelation relation) {
         tokens.rejectFeature("a typed table or partition", "of", "partition");
+        if (tokens.accept("clone")) {
+            FromParser tables = queries.getFromParser();
+            QualifiedName source = tables.parseTableName();
+            return new SchemaSyntax.CloneTable(
+                    relation,
+                    tables.isAtPastPoint()
+                            ? tables.parsePastTable(source, "for", false)
+                            : new TableSyntax.NamedTable(source, null));
+        }
         if (tokens.accept("(", ")")) {
             throw tokens.createUnsupported("a table without columns");
         }
@@ -156,12 +166,7 @@ final class SchemaParser {
 
     StatementSyntax parseAlter() {
         if (tokens.accept("database")) {
-            String name = tokens.parseName();
-            if (!tokens.accept("set", "owner_group")) {
-                throw tokens.createUnsupported("ALTER DATABASE, other than SET owner_group,");
-            }
-            tokens.expect(tokens.isAt("to") ? "to" : "=");
-            return new UtilityStatement(new Command.SetOwnerGroup(name, tokens.parseOptionValue()));
+            return new UtilityStatement(parseDatabaseSetting(tokens.parseName()));
         }
         if (tokens.accept("index")) {
             return new IndexParser(tokens, queries).parseAlter();
@@ -170,6 +175,27 @@ final class SchemaParser {
         boolean ifExists = tokens.accept("if", "exists");
         return new SchemaSyntax.Alter(
                 kind, queries.getFromParser().parseTableName(), ifExists, elements.parseAlterations());
+    }
+
+    private Command.Utility parseDatabaseSetting(String name) {
+        if (tokens.accept("reset", "history_retention")) {
+            return new Command.SetHistoryRetention(name, null);
+        }
+        boolean isRetention = tokens.accept("set", "history_retention");
+        if (!isRetention && !tokens.accept("set", "owner_group")) {
+            throw tokens.createUnsupported("ALTER DATABASE, other than SET owner_group or history_retention,");
+        }
+        tokens.expect(tokens.isAt("to") ? "to" : "=");
+        return isRetention
+                ? new Command.SetHistoryRetention(name, tokens.accept("default") ? null : tokens.parseOptionValue())
+                : new Command.SetOwnerGroup(name, tokens.parseOptionValue());
+    }
+
+    StatementSyntax parseRestore() {
+        tokens.expect("table");
+        FromParser tables = queries.getFromParser();
+        return new SchemaSyntax.RestoreTable(
+                tables.parsePastTable(tables.parseTableName(), tokens.isAt("for") ? "for" : "to", false));
     }
 
     StatementSyntax parseTruncate() {

@@ -160,6 +160,14 @@ public final class Plans {
         getInputs(plan).forEach(input -> forEachNode(input, visitor));
     }
 
+    /** Returns whether any expression in the tree, or in its subqueries, is a parameter. */
+    public static boolean usesParameters(Plan plan) {
+        List<Expression> expressions = new ArrayList<>();
+        forEachNode(plan, node -> expressions.addAll(getExpressions(node)));
+        return expressions.stream()
+                .anyMatch(expression -> Expressions.anyMatch(expression, Expression.Parameter.class::isInstance));
+    }
+
     /** Returns whether any expression in the tree, or in its subqueries, calls a volatile function. */
     public static boolean isVolatile(Plan plan) {
         List<Expression> expressions = new ArrayList<>();

@@ -76,7 +76,8 @@ CREATE TABLE wharf_node_usage (
     node_id text, session_count int, statement_count bigint, refusal_count bigint, cpu_seconds float8);
 CREATE TABLE wharf_commits (
     version bigint, epoch bigint, is_takeover bool, transaction_count int, schema_change_count int, rewrite_count int,
-    written_tables text[], size_bytes int);
+    written_tables text[], size_bytes int, commit_time timestamptz);
+CREATE TABLE wharf_history (retention interval, oldest_version bigint, current_version bigint);
 CREATE TABLE wharf_pins (node_id text, database_name name, standing_version bigint, held_versions bigint[]);
 CREATE TABLE wharf_table_storage (
     schema_name name, table_name name, live_rows bigint DEFAULT 0, deleted_rows bigint DEFAULT 0,

@@ -58,7 +58,9 @@ final class BinderBenchmark {
             long startNanos = System.nanoTime();
             ParsedStatement statement = Parser.parseStatements(sql).getFirst();
             long parsedNanos = System.nanoTime();
-            Binder.bindStatement(statement, environment, List.of());
+            Binder.bindStatement(statement, environment, List.of(), _ -> {
+                throw new AssertionError("unexpected AS OF");
+            });
             parseNanos[iteration] = parsedNanos - startNanos;
             bindNanos[iteration] = System.nanoTime() - parsedNanos;
         }

@@ -33,7 +33,10 @@ final class TestCatalog implements SchemaCatalog {
         return Binder.bindStatement(
                 Parser.parseStatements(sql).getFirst(),
                 new BindEnvironment(this, "wharf", List.of("public"), ZoneOffset.UTC),
-                List.of(parameterTypes));
+                List.of(parameterTypes),
+                _ -> {
+                    throw new AssertionError("unexpected AS OF");
+                });
     }
 
     @Override

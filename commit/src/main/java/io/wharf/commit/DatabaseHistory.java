@@ -1,0 +1,85 @@
+package io.wharf.commit;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.commit.log.HistoryReader;
+import io.wharf.commit.log.HistoryRetention;
+import io.wharf.commit.log.LogHead;
+import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.time.Duration;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** The past versions of one database, as one node reads them. Thread-safe. */
+public final class DatabaseHistory {
+    /** A rebuilt state holds its own copy of the unflushed rows, so few are kept. */
+    private static final int MAX_CACHED_VERSION_COUNT = 2;
+
+    /** {@code retention} is null if the database has no setting of its own. */
+    public record Summary(@Nullable Duration retention, long oldestVersion) {}
+
+    private final Database database;
+    private final ManifestLog log;
+    private final HistoryReader reader;
+    private final Cache<Long, LogHead> rebuiltVersions = Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_VERSION_COUNT)
+            .softValues()
+            .build();
+    private final ReentrantLock rebuildLock = new ReentrantLock();
+
+    DatabaseHistory(Database database, CommitEnvironment environment) {
+        this.database = database;
+        this.log = new ManifestLog(environment.store(), database.getId());
+        this.reader = new HistoryReader(log, environment.tableStorage());
+    }
+
+    /** Sets how long past versions stay readable. With null, the collector's own retention applies. */
+    public void setRetention(@Nullable Duration retention) {
+        log.updateRoot(root -> root.withRetention(retention));
+    }
+
+    public Summary readSummary() {
+        HistoryRetention history = log.readRoot().history();
+        return new Summary(history == null ? null : history.getDuration(), reader.findOldestVersion(confirmHead()));
+    }
+
+    /** Returns the version that was the newest at {@code epochMicros}, by the owner's clock, or throws 72000. */
+    public long findVersion(long epochMicros) {
+        return reader.findVersion(epochMicros, confirmHead());
+    }
+
+    /** Pins {@code version}. One that is outside the retention is error 72000, and one that does not exist yet 22023. */
+    public PinnedSnapshot acquireSnapshot(long version) {
+        LogHead head = confirmHead();
+        if (version < 0 || version > head.getVersion()) {
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "version %d does not exist: the current version is %d".formatted(version, head.getVersion()));
+        }
+        reader.checkRetained(version, head);
+        return new PinnedSnapshot(
+                database.openReplica(), version == head.getVersion() ? head : rebuildVersion(version));
+    }
+
+    private LogHead rebuildVersion(long version) {
+        LogHead cached = rebuiltVersions.getIfPresent(version);
+        if (cached != null) {
+            return cached;
+        }
+        rebuildLock.lock();
+        try {
+            return rebuiltVersions.get(version, reader::readVersion);
+        } finally {
+            rebuildLock.unlock();
+        }
+    }
+
+    private LogHead confirmHead() {
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true)) {
+            return snapshot.getHead();
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package io.wharf.commit.log;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.store.ObjectStore;
+import io.wharf.table.TableStorage;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Finds and rebuilds past versions of one database from its checkpoints and log entries. The floor is the version of a
+ * checkpoint, so every version from the floor on can be rebuilt. Anything earlier is error 72000.
+ */
+public final class HistoryReader {
+    private static final int MAX_CONCURRENT_READS = 32;
+    private static final int LISTING_PAGE_SIZE = 1000;
+    /** Checkpoints are normally closer than this many versions, so the first listing starts that far back. */
+    private static final int CHECKPOINT_SEARCH_DISTANCE = 2000;
+
+    private final ManifestLog log;
+    private final TableStorage tableStorage;
+
+    public HistoryReader(ManifestLog log, TableStorage tableStorage) {
+        this.log = log;
+        this.tableStorage = tableStorage;
+    }
+
+    /** Returns the last version up to {@code head} that was committed at or before {@code epochMicros}. */
+    public long findVersion(long epochMicros, LogHead head) {
+        LogRoot root = log.readRoot();
+        if (epochMicros < getCutoffMicros(root)) {
+            throw createExpiredError("the requested time");
+        }
+        return searchVersion(epochMicros, head, root).orElseThrow(() -> createExpiredError("the requested time"));
+    }
+
+    /** Returns the first version that {@link #checkRetained} accepts. */
+    public long findOldestVersion(LogHead head) {
+        LogRoot root = log.readRoot();
+        return root.history() == null
+                ? root.floorVersion()
+                : searchVersion(getCutoffMicros(root), head, root).orElse(root.floorVersion());
+    }
+
+    /** Throws 72000 unless {@code version}, which is at most that of {@code head}, was the newest one within the retention. */
+    public void checkRetained(long version, LogHead head) {
+        if (version == head.getVersion()) {
+            return;
+        }
+        LogRoot root = log.readRoot();
+        if (version < root.floorVersion()
+                || (root.history() != null && readNextCommitMicros(version, head) <= getCutoffMicros(root))) {
+            throw createExpiredError("version " + version);
+        }
+    }
+
+    /** Rebuilds the durable {@code version} from the nearest checkpoint. */
+    public LogHead readVersion(long version) {
+        for (String key : listCheckpointKeys(version)) {
+            Optional<LogHead> base = findCheckpoint(key);
+            if (base.isPresent()) {
+                return replayEntries(base.get(), version);
+            }
+        }
+        return replayEntries(new LogFollower(log, tableStorage).getHead(), version);
+    }
+
+    private OptionalLong searchVersion(long epochMicros, LogHead head, LogRoot root) {
+        if (epochMicros >= head.commitMicros()) {
+            return head.commitMicros() == 0 ? OptionalLong.empty() : OptionalLong.of(head.getVersion());
+        }
+        long low = root.floorVersion();
+        long high = head.getVersion();
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (readNextCommitMicros(middle, head) <= epochMicros) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        if (log.readRoot().floorVersion() != root.floorVersion()) {
+            return searchVersion(epochMicros, head, log.readRoot());
+        }
+        return isCommittedBy(low, epochMicros, root) ? OptionalLong.of(low) : OptionalLong.empty();
+    }
+
+    /** Returns false also if {@code version} was written by a release that recorded no commit times. */
+    private boolean isCommittedBy(long version, long epochMicros, LogRoot root) {
+        long commitMicros = version == 0
+                ? epochMicros
+                : version > root.floorVersion()
+                        ? log.readEntry(version)
+                                .map(entry -> entry.entry().getCommitMicros())
+                                .orElse(0L)
+                        : listCheckpointKeys(version).stream()
+                                .findFirst()
+                                .map(key -> Checkpoints.readCommitMicros(log, key))
+                                .orElse(0L);
+        return commitMicros != 0 && commitMicros <= epochMicros;
+    }
+
+    /**
+     * Returns the time of the first entry after {@code version} that may change the state: 0 if it is trimmed or has no time, and
+     * {@link Long#MAX_VALUE} if there is none.
+     */
+    private long readNextCommitMicros(long version, LogHead head) {
+        for (long next = version + 1; next <= head.getVersion(); next++) {
+            Optional<StoredEntry> entry = log.readEntry(next);
+            if (entry.isEmpty()
+                    || !(entry.get().isFence() || entry.get().entry().getPlaceholder())) {
+                return entry.map(found -> found.entry().getCommitMicros()).orElse(0L);
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns the keys of the checkpoints from the floor up to {@code version}, newest first. Distant ones may be omitted. */
+    private List<String> listCheckpointKeys(long version) {
+        long floorVersion = log.readRoot().floorVersion();
+        long nearVersion = Math.max(floorVersion, version - CHECKPOINT_SEARCH_DISTANCE);
+        List<String> keys = listCheckpointKeys(nearVersion, version);
+        return keys.size() > 1 || nearVersion == floorVersion ? keys : listCheckpointKeys(floorVersion, version);
+    }
+
+    /** Returns the keys of the checkpoint manifests with versions in the closed range, newest first. */
+    public List<String> listCheckpointKeys(long firstVersion, long lastVersion) {
+        String prefix = log.getCheckpointPrefix();
+        String endKey = prefix + ManifestLog.formatVersion(lastVersion + 1);
+        List<String> keys = new ArrayList<>();
+        for (String position = prefix + ManifestLog.formatVersion(firstVersion); position.compareTo(endKey) < 0; ) {
+            ObjectStore.ObjectPage page = log.getStore().listObjects(prefix, position, LISTING_PAGE_SIZE);
+            page.objects().stream()
+                    .map(ObjectStore.ObjectSummary::key)
+                    .filter(key -> key.compareTo(endKey) < 0 && key.endsWith(Checkpoints.MANIFEST_SUFFIX))
+                    .forEach(keys::add);
+            position = page.truncated() ? page.objects().getLast().key() : endKey;
+        }
+        return keys.reversed();
+    }
+
+    /** A checkpoint that the root never named has the right content, but the collector may have deleted parts of it. */
+    private Optional<LogHead> findCheckpoint(String key) {
+        try {
+            return Checkpoints.findCheckpoint(log, key, tableStorage);
+        } catch (WharfException e) {
+            if (e.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** The hash chain rejects a slot that was trimmed and refilled by another epoch, and the floor any other. */
+    private LogHead replayEntries(LogHead base, long version) {
+        LogHead head = base;
+        while (head.getVersion() < version) {
+            List<StoredEntry> entries = log.readEntries(
+                    head.getVersion() + 1, (int) Math.min(MAX_CONCURRENT_READS, version - head.getVersion()));
+            if (log.readRoot().mayHaveTrimmed(head.getVersion() + 1)) {
+                throw createExpiredError("version " + version);
+            }
+            if (entries.isEmpty()) {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED, log.getEntryKey(head.getVersion() + 1) + " is missing");
+            }
+            for (StoredEntry entry : entries) {
+                head = head.applyEntry(entry, log);
+            }
+        }
+        return head;
+    }
+
+    private static long getCutoffMicros(LogRoot root) {
+        return root.history() == null
+                ? Long.MIN_VALUE
+                : ChronoUnit.MICROS.between(
+                        Instant.EPOCH, Instant.now().minus(root.history().getDuration()));
+    }
+
+    private static WharfException createExpiredError(String subject) {
+        return new WharfException(
+                        SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: " + subject + " is outside the history retention")
+                .withHint(
+                        "wharf_history shows the oldest version. ALTER DATABASE ... SET history_retention keeps more.");
+    }
+}

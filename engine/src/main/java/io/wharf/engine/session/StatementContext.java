@@ -1,0 +1,134 @@
+package io.wharf.engine.session;
+
+import com.google.common.base.Suppliers;
+import io.wharf.commit.TransactionOutcome;
+import io.wharf.common.Cancellation;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SessionContext;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.engine.settings.SettingValues;
+import io.wharf.engine.settings.Settings;
+import io.wharf.engine.transaction.TransactionManager;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.system.SystemRows;
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.DatabaseSnapshot;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What expressions see of the session: the parameters, the settings and the time at which one statement started. */
+final class StatementContext implements SessionContext {
+    private final SessionState session;
+    private final List<@Nullable Object> parameters;
+    private final SettingValues settingValues;
+    private final long transactionStartMicros;
+    private final long statementStartMicros = TransactionManager.readClockMicros();
+    private final Cancellation cancellation = new Cancellation();
+    private @Nullable SchemaCatalog lastCatalog;
+
+    StatementContext(SessionState session, List<@Nullable Object> parameters) {
+        this.session = session;
+        this.parameters = parameters;
+        this.settingValues = session.settings.getValues();
+        this.transactionStartMicros = Math.min(
+                statementStartMicros, session.transactions.getTransaction().getStartMicros());
+    }
+
+    SettingValues getSettingValues() {
+        return settingValues;
+    }
+
+    Cancellation getCancellation() {
+        return cancellation;
+    }
+
+    ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
+        lastCatalog = snapshot.getCatalog();
+        Supplier<SystemRows> systemRows = Suppliers.memoize(() -> createSystemRows(snapshot));
+        Function<String, List<RowBatch>> readInput = name -> Objects.requireNonNullElseGet(
+                inputs.get(name), () -> List.of(systemRows.get().readRelation(name)));
+        return new ExecutionContext(snapshot, parameters, readInput, this, cancellation);
+    }
+
+    private SystemRows createSystemRows(DatabaseSnapshot snapshot) {
+        List<String> searchPath =
+                session.createEnvironment(snapshot.getCatalog(), settingValues).searchPath();
+        return new SystemRows(snapshot.getCatalog(), searchPath, new SessionInformation(session, snapshot));
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return settingValues.getTimeZone();
+    }
+
+    @Override
+    public long getTransactionStartMicros() {
+        return transactionStartMicros;
+    }
+
+    @Override
+    public long getStatementStartMicros() {
+        return statementStartMicros;
+    }
+
+    @Override
+    public String getUserName() {
+        return session.userName;
+    }
+
+    @Override
+    public String getDatabaseName() {
+        return session.getDatabaseName();
+    }
+
+    @Override
+    public int getProcessId() {
+        return session.processId;
+    }
+
+    @Override
+    public List<String> getSearchPath() {
+        Set<String> schemaNames = Objects.requireNonNull(lastCatalog).getSchemaNames();
+        return settingValues.getSearchPath().stream()
+                .filter(name ->
+                        schemaNames.contains(name) || name.equals("pg_catalog") || name.equals("information_schema"))
+                .toList();
+    }
+
+    @Override
+    public @Nullable String findSetting(String name) {
+        return session.findSetting(name);
+    }
+
+    @Override
+    public synchronized boolean cancelBackend(int processId, boolean disconnect) {
+        return session.services.sessions().cancelStatement(processId, disconnect, session.access.getPrincipal());
+    }
+
+    @Override
+    public long takeCounterNumber(long counterId) {
+        try {
+            return session.database.getDatabase().takeCounterNumber(counterId);
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        }
+    }
+
+    @Override
+    public String findTransactionStatus(String transactionId) {
+        TransactionOutcome outcome = session.database.getDatabase().findOutcome(transactionId);
+        return outcome.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    @Override
+    public synchronized void changeSetting(String name, String value, boolean transactionLocal) {
+        session.changeSetting(Settings.getSetting(name), value, transactionLocal);
+    }
+}

@@ -1,0 +1,43 @@
+# History: past versions, restore and clone
+
+## Problem
+
+Users need to read a table as it was, undo a bad DELETE or DROP, and copy a large table for a test. The commit path must not pay for it, and
+the collector's proof ([garbage-collection.md](garbage-collection.md)) assumed that a file which has left the state never returns.
+
+## Where the past is kept
+
+The options were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Keep old states in each node's heap | Lost at restart, and a day of states holds a day of tails |
+| Version ranges on rows and files | Every delete would store a version, and every scan would filter by it |
+| **Replay the log from a checkpoint** | Chosen. Both exist already. The cost is storage, and a slow first read |
+
+The floor used to rise to any version. It now rises only to checkpoints that the root has named. The existing deletion rules then keep
+exactly what every version from the floor on needs, without a new rule. A commit gains one clock read and 9 bytes for each batch.
+
+The collector timed the retention in its own memory, which is fine for 2 minutes. With a week, a daily restart would have stopped
+collection for good. So the root holds about 16 samples of checkpoint and time, and a restarted collector compares its candidates with the
+state at the floor, instead of waiting for the floor to reach the version at which it first saw them.
+
+## Sharing files
+
+A clone is a commit of the source's file descriptors and masks, as if they had been uploaded. They get new row ids, so validation, rebase,
+checkpoints and compaction are unchanged. The alternative, a commit that names the source table and version, would be smaller, but every
+follower would have to rebuild that version while it applies the log.
+
+| Idea for the collector | Why not |
+|---|---|
+| Check the head again before deleting | A paused writer can commit after the check |
+| Use the upload lease of the source version | It is revoked within seconds, long before the retention ends |
+| Find revived files by comparing states | A file can be restored and dropped again between two rounds, and the versions in between need it |
+| After any sharing commit, forget all marks | An hourly clone would stop collection |
+| **Revoke sharing through the log, and link the sharing entries** | Chosen. It costs one commit in each round that deletes data files |
+
+If a linked entry is already trimmed, the collector forgets its earlier marks, which only delays deletion.
+
+A review of the caches found one collision. A key index that a node builds itself was cached by file and column ids, and two clones can add
+different columns under one id. The key now includes the types and missing values. The column cache is by table, and a past version is scanned
+under an id of its own, so it cannot displace the live table's list of files.

@@ -1,0 +1,127 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.ast.TableSyntax;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.PastTable;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Binds CREATE TABLE ... CLONE and RESTORE TABLE. Both keep the source's column ids, by which its files name their columns. */
+final class CloneBinder {
+    private static final String RESTORE_TAG = "RESTORE TABLE";
+
+    private final BindContext context;
+    private final SchemaCatalog catalog;
+
+    CloneBinder(BindContext context) {
+        this.context = context;
+        this.catalog = context.getEnvironment().catalog();
+    }
+
+    Command bindClone(SchemaSyntax.CloneTable clone) {
+        TableDefinition source = clone.source() instanceof TableSyntax.PastTable past
+                ? context.getPastTables().resolveTable(past).getScannedDefinition()
+                : resolveCurrentTable((TableSyntax.NamedTable) clone.source());
+        CreateBinder creator = new CreateBinder(context);
+        TableDefinition target = copyDefinition(source, creator.defineEmptyTable(clone.relation()));
+        return new Command.CloneTable(
+                creator.createRelation("CREATE TABLE", target, clone.relation().ifNotExists()),
+                source.id(),
+                target.id());
+    }
+
+    Command bindRestore(SchemaSyntax.RestoreTable restore) {
+        PastTable source = context.getPastTables().resolveTable(restore.source());
+        TableDefinition past = source.definition();
+        RelationDefinition current =
+                catalog.findRelation(past.schemaName(), past.name()).orElse(null);
+        if (current instanceof TableDefinition table && table.id() == past.id()) {
+            checkViews(past);
+            List<SchemaChange> changes = List.of(
+                    new SchemaChange.TruncateTable(table.id()),
+                    new SchemaChange.AlterRelation(copyDefinition(past, table)));
+            return new Command.CloneTable(
+                    new Command.ChangeSchema(RESTORE_TAG, changes, List.of()), source.scanId(), table.id());
+        }
+        if (current != null) {
+            throw CreateBinder.createDuplicateRelationError(past.name())
+                    .withDetail("At version %d the name belonged to another table.".formatted(source.version()))
+                    .withHint("Drop or rename it, or use CREATE TABLE ... CLONE with AS OF.");
+        }
+        CreateBinder creator = new CreateBinder(context);
+        QualifiedName name = new QualifiedName(
+                List.of(past.schemaName(), past.name()), restore.source().name().offset());
+        TableDefinition target =
+                copyDefinition(past, creator.defineEmptyTable(new SchemaSyntax.NewRelation(name, false, false)));
+        return new Command.CloneTable(creator.createRelation(RESTORE_TAG, target, false), source.scanId(), target.id());
+    }
+
+    private TableDefinition resolveCurrentTable(TableSyntax.NamedTable syntax) {
+        RelationDefinition relation = context.getRelations().resolveScanned(syntax.name());
+        RelationResolver.checkUserSchema(relation.schemaName());
+        DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.TABLE);
+        // SERIALIZABLE validates the source like any table that the statement reads.
+        context.getScannedTableIds().add(relation.id());
+        return (TableDefinition) relation;
+    }
+
+    /** Returns {@code source} with the id and name of {@code target}. Index names stay if the table's name does and they are free. */
+    private TableDefinition copyDefinition(TableDefinition source, TableDefinition target) {
+        Predicate<String> isUsed = name -> ObjectNames.findOwner(catalog, target.schemaName(), name)
+                .filter(owner -> owner.id() != target.id())
+                .isPresent();
+        boolean keepsNames = source.name().equals(target.name())
+                && source.listIndexNames().stream().noneMatch(isUsed);
+        TableBuilder builder = new TableBuilder(
+                context,
+                new TableDefinition(
+                        target.id(),
+                        target.schemaName(),
+                        target.name(),
+                        source.columns(),
+                        source.primaryKey(),
+                        Math.max(source.nextColumnId(), target.nextColumnId()),
+                        source.checks(),
+                        source.identities(),
+                        keepsNames ? source.keyName() : ObjectNames.generateName(target.name(), "", "pkey", isUsed),
+                        keepsNames ? source.indexes() : List.of(),
+                        source.comments()));
+        if (!keepsNames) {
+            source.indexes().forEach(index -> IndexBinder.addUnnamedIndex(catalog, builder, index));
+        }
+        return builder.build();
+    }
+
+    /** Throws 2BP01 if a view uses a column that {@code past} does not have. */
+    private void checkViews(TableDefinition past) {
+        Set<Integer> columnIds =
+                past.columns().stream().map(ColumnDefinition::id).collect(Collectors.toSet());
+        for (RelationDefinition relation : catalog.getRelations()) {
+            if (relation instanceof ViewDefinition view) {
+                view.dependencies().stream()
+                        .filter(dependency -> dependency.relationId() == past.id())
+                        .flatMap(dependency -> dependency.columns().stream())
+                        .filter(column -> column.used() && !columnIds.contains(column.id()))
+                        .findFirst()
+                        .ifPresent(column -> {
+                            throw new WharfException(
+                                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                                    "cannot restore table \"%s\" because view \"%s\" depends on its later column \"%s\""
+                                            .formatted(past.name(), view.name(), column.name()));
+                        });
+            }
+        }
+    }
+}

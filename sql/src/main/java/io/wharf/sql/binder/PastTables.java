@@ -1,0 +1,76 @@
+package io.wharf.sql.binder;
+
+import com.google.common.hash.Hashing;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.sql.ast.TableSyntax;
+import io.wharf.sql.command.PastTable;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.system.SystemCatalog;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Resolves the tables that one statement reads AS OF a version or a time. */
+final class PastTables {
+    private final BindContext context;
+    private final SchemaHistory history;
+    private final Set<PastTable> tables = new LinkedHashSet<>();
+
+    PastTables(BindContext context, SchemaHistory history) {
+        this.context = context;
+        this.history = history;
+    }
+
+    List<PastTable> listTables() {
+        return List.copyOf(tables);
+    }
+
+    /** Resolves the name of {@code syntax} in the catalog of its version. */
+    PastTable resolveTable(TableSyntax.PastTable syntax) {
+        SchemaHistory.PastCatalog past = history.openVersion(bindPoint(syntax));
+        RelationDefinition relation = context.getRelations()
+                .findRelation(past.catalog(), syntax.name())
+                .orElseThrow(() -> context.createError(
+                        SqlState.UNDEFINED_TABLE,
+                        "relation \"%s\" does not exist at version %d".formatted(syntax.name(), past.version()),
+                        syntax.name().offset()));
+        if (!(relation instanceof TableDefinition table)
+                || SystemCatalog.isSystemSchema(relation.schemaName())
+                || SystemCatalog.isTemporarySchema(relation.schemaName())) {
+            throw context.createError(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "AS OF on a view, system table or temporary table is not supported",
+                    syntax.name().offset());
+        }
+        context.getRelations().recordScan(table);
+        long scanId = Hashing.murmur3_128()
+                        .newHasher()
+                        .putLong(table.id())
+                        .putLong(past.version())
+                        .hash()
+                        .asLong()
+                >>> 1;
+        PastTable pastTable = new PastTable(past.version(), table, scanId);
+        tables.add(pastTable);
+        return pastTable;
+    }
+
+    private Plan bindPoint(TableSyntax.PastTable syntax) {
+        int scanCount = context.getScannedTableIds().size();
+        Expression point = context.getCoercions()
+                .coerceOperand(
+                        new ExpressionBinder(context, Scope.EMPTY, Clause.of("AS OF")).bind(syntax.point()),
+                        syntax.isVersion() ? SqlType.BIGINT : SqlType.TIMESTAMPTZ,
+                        "AS OF",
+                        syntax.name().offset());
+        if (context.getScannedTableIds().size() > scanCount) {
+            throw WharfException.createUnsupported("reading a table in the argument of AS OF");
+        }
+        return new BoundQuery(FromBinder.SINGLE_ROW, List.of("point"), List.of(point)).toPlan(context);
+    }
+}

@@ -1,0 +1,12 @@
+package io.wharf.sql.binder;
+
+import io.wharf.data.SchemaCatalog;
+import io.wharf.sql.plan.Plan;
+
+/** The binder's access to past versions of the database. */
+public interface SchemaHistory {
+    record PastCatalog(long version, SchemaCatalog catalog) {}
+
+    /** Evaluates {@code point}, which yields one version (bigint) or time (timestamptz), and returns the catalog at that point. */
+    PastCatalog openVersion(Plan point);
+}
