@@ -20,6 +20,7 @@ class SqlAlchemyPandasTest(unittest.TestCase):
             """CREATE TABLE freight.rates (
                    lane varchar(10), day date, price numeric(10, 2) NOT NULL DEFAULT 0, tags text[],
                    PRIMARY KEY (day, lane));
+               CREATE INDEX by_price ON freight.rates (price DESC, lower(lane));
                CREATE VIEW freight.lanes AS SELECT lane FROM freight.rates"""
         )
         metadata = sqlalchemy.MetaData(schema="freight")
@@ -32,6 +33,9 @@ class SqlAlchemyPandasTest(unittest.TestCase):
         )
         self.assertEqual(rates.primary_key.columns.keys(), ["day", "lane"])
         self.assertEqual(rates.columns.price.server_default.arg.text, "0")
+        [index] = sqlalchemy.inspect(self.connection).get_indexes("rates", schema="freight")
+        self.assertEqual(index["expressions"], ["price", "lower(lane)"])
+        self.assertEqual(index["column_sorting"], {"price": ("desc",)})
         self.assertFalse(sqlalchemy.inspect(self.connection).has_table("lanes"))
 
     def test_data_frame_round_trips(self):

@@ -8,7 +8,10 @@ SELECT t, regexp_split_to_array(t, ',*?b'), regexp_split_to_array(t, ''), regexp
 SELECT t, regexp_replace(t, '\s+', '~', 'g'), regexp_replace(t, '[\W_]+', '~', 'g'), regexp_replace(t, '\w', '~', 'g'), regexp_replace(t, '[^\S\n]', '~', 'g'), regexp_replace(t, '[[:punct:]]', '~', 'g'), regexp_replace(t, '[^[:print:]]', '~', 'g'), regexp_replace(t, '[[:upper:][:blank:]]', '~', 'g'), regexp_replace(t, '[^[:alnum:]]', '~', 'gi') FROM samples;
 SELECT t, t ~ '^\w+\s\w+$', t ~ 'st\s', t ~* '^\S+$', t ~ '\yst', t ~ '\ySmith\y', regexp_replace(t, '\y\w', '[\&]', 'g') FROM samples;
 SELECT t, regexp_match(t, '[^x]+', 'n'), regexp_match(t, '(?n)^t.*'), regexp_match(t, '(?i)MRS.'), regexp_match(t, '[^]a]+', 'n'), regexp_match(t, '[]a]+'), regexp_match(t, '[^-e]+', 'n') FROM samples;
-SELECT regexp_match('1.5 kg', '(\d+|\d+\.\d+)(.*)'); -- refused
+SELECT regexp_match('1.5 kg', '(\d+|\d+\.\d+)(.*)'), regexp_match('abc', '(a+|abc|a)(.*)'), regexp_match('ab', '(a?(ab)?)(.*)');
+SELECT regexp_match('abab', '(a|ab|b)*'), regexp_match('ab', '(?:(a)|(b))*'), regexp_match('abcd', '((a)|(ab))(.*)'), regexp_match('aaa', '(a*)+');
+SELECT regexp_match(E'a{b\nc d', '(\x61)({)(b)$(\s)^(\w)\y(.)', 'n'), substring('key=Value' FROM '(?i)KEY=(v\w+)');
+SELECT length((regexp_match(repeat('ab,', 20000), '^(\w+,)*(.*)$'))[1]), length((regexp_match(repeat('ab', 500000), '^(.*)b(.+)$'))[1]);
 SELECT 'é' ~ '\yé'; -- refused
 SELECT 'a' ~ '(a';
 SELECT 'a' ~ 'a)';

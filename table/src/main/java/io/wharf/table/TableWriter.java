@@ -24,7 +24,7 @@ public final class TableWriter implements AutoCloseable {
     public enum RepeatedKeyPolicy {
         /** Error 23505. */
         UNIQUE_VIOLATION,
-        /** Error 21000. */
+        /** Error 21000; 23505 if each new row replaces a deleted one, because then updates of keys have collided. */
         CARDINALITY_VIOLATION,
         /** The later row is skipped, and so is a row whose key the table had before the statement. */
         SKIP
@@ -41,6 +41,8 @@ public final class TableWriter implements AutoCloseable {
     private TableState acceptedRows;
 
     private boolean keysAreVacant;
+    /** The number of appended rows minus the number of deleted rows. */
+    private long rowCountChange;
 
     TableWriter(Workspace workspace, TableState original, RepeatedKeyPolicy policy) {
         this.workspace = workspace;
@@ -62,7 +64,12 @@ public final class TableWriter implements AutoCloseable {
     public BitSet deleteRows(long[] addresses, int count) {
         BitSet repeated = new BitSet();
         for (int index = 0; index < count; index++) {
-            if (addresses[index] >= 0 && !deletes.deleteRow(addresses[index])) {
+            if (addresses[index] < 0) {
+                continue;
+            }
+            if (deletes.deleteRow(addresses[index])) {
+                rowCountChange--;
+            } else {
                 repeated.set(index);
             }
         }
@@ -82,6 +89,7 @@ public final class TableWriter implements AutoCloseable {
             return appendRowsWithNewKeys(rows);
         }
         fileWriter.appendRows(rows);
+        rowCountChange += rows.rowCount();
         return new BitSet();
     }
 
@@ -151,6 +159,10 @@ public final class TableWriter implements AutoCloseable {
                         .addFiles(SegmentRecord.newBuilder().setFile(file)));
     }
 
+    private RepeatedKeyPolicy getErrorPolicy() {
+        return rowCountChange == 0 ? RepeatedKeyPolicy.UNIQUE_VIOLATION : policy;
+    }
+
     private boolean canAppendTo(MemoryChunk chunk) {
         return !chunk.isSealed() && fitsInline(chunk.getRowCount(), chunk.getSizeBytes());
     }
@@ -193,7 +205,7 @@ public final class TableWriter implements AutoCloseable {
         RowBatch keyColumns = ColumnLists.concatenateKeys(original.getDefinition(), fileWriter.getBufferedBatches());
         KeyBatch keys = KeyBatch.encodeKeys(keyColumns);
         BitSet repeated = keys.findRepeatedKeys();
-        if (!repeated.isEmpty() && policy == RepeatedKeyPolicy.CARDINALITY_VIOLATION) {
+        if (!repeated.isEmpty() && getErrorPolicy() == RepeatedKeyPolicy.CARDINALITY_VIOLATION) {
             throw TableErrors.createCardinalityViolation();
         }
         // Without this statement's deletes, the search for an updated key ends at its newest version instead of
@@ -213,7 +225,8 @@ public final class TableWriter implements AutoCloseable {
         for (TableSegment file : newFiles) {
             newTree = newTree.putSegment(file);
         }
-        ConstraintChecks.checkNewKeys(storage, keysAreVacant ? table.withTree(newTree) : table, newFiles, policy);
+        ConstraintChecks.checkNewKeys(
+                storage, keysAreVacant ? table.withTree(newTree) : table, newFiles, getErrorPolicy());
     }
 
     private TableState stageFiles(TableState table) {

@@ -31,7 +31,7 @@ class DifferentialTest {
     private static final String NODE = "ingest-0";
     private static final String SCRIPTS =
             "queries,writes,literal_rows,schema_changes,parameters,types,dialect,guards,analytics,etl,"
-                    + "transactions,copy,constraints,exactness,quotients,migrations,regex";
+                    + "transactions,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";
     private static final int GENERATED_STATEMENT_COUNT = 300;
 
     private static TestCluster cluster;
@@ -69,7 +69,8 @@ class DifferentialTest {
     }
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("wharf.differential.seeds", 1));
+        long firstSeed = Long.getLong("wharf.differential.first_seed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("wharf.differential.seeds", 1));
     }
 
     @ParameterizedTest
@@ -78,13 +79,21 @@ class DifferentialTest {
         compareVariants(StatementGenerator.generateScript(seed, GENERATED_STATEMENT_COUNT));
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void generatedPatternsMatchPostgres(long seed) throws Exception {
+        List<String> lines = StatementGenerator.generateStatements("patterns", seed, GENERATED_STATEMENT_COUNT);
+        assertThat(comparison.findDifferences(Script.parseSteps(lines, Variant.TAIL_LOCAL), Variant.TAIL_LOCAL))
+                .isEmpty();
+    }
+
     @Test
     void jdbcMetadataMatchesPostgres() throws IOException, SQLException {
         List<Step> steps = new ArrayList<>(Script.parseSteps(
                 List.of(
                         "CREATE TABLE t (a int, b text DEFAULT 'x', c numeric(8,2), d varchar(5)[], e timestamptz NOT NULL, PRIMARY KEY (c, a))",
                         "CREATE VIEW v AS SELECT a, c, c * 2 AS doubled FROM t",
-                        "CREATE INDEX ON t (e, b)",
+                        "CREATE INDEX ON t (e DESC, b)",
                         "COMMENT ON TABLE t IS 'table comment'",
                         "COMMENT ON COLUMN v.c IS 'column comment'"),
                 Variant.TAIL_LOCAL));

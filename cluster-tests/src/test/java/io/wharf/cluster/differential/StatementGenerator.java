@@ -11,8 +11,9 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Expands the grammar in {@code statements.grammar} at random, into a script over the tables of {@code fixtures/orders}. */
+/** Expands a grammar of the resource directory {@code differential} at random. */
 final class StatementGenerator {
     private static final Pattern NONTERMINAL = Pattern.compile("<([a-z_]+)>");
     /** From this depth, only the productions marked {@code :=} are chosen, which do not recurse. */
@@ -22,10 +23,10 @@ final class StatementGenerator {
     private final Map<String, List<String>> finalProductions = new HashMap<>();
     private final Random random;
 
-    private StatementGenerator(long seed) throws IOException {
+    private StatementGenerator(String grammarName, long seed) throws IOException {
         random = new Random(seed);
-        for (String line :
-                Resources.readLines(Resources.getResource("differential/statements.grammar"), StandardCharsets.UTF_8)) {
+        for (String line : Resources.readLines(
+                Resources.getResource("differential/" + grammarName + ".grammar"), StandardCharsets.UTF_8)) {
             if (line.isBlank() || line.startsWith("#")) {
                 continue;
             }
@@ -40,12 +41,17 @@ final class StatementGenerator {
         }
     }
 
+    static List<String> generateStatements(String grammarName, long seed, int statementCount) throws IOException {
+        StatementGenerator generator = new StatementGenerator(grammarName, seed);
+        return Stream.generate(() -> generator.expandSymbol("statement", 0))
+                .limit(statementCount)
+                .toList();
+    }
+
+    /** Returns a script of {@code statements.grammar}, over the tables of {@code fixtures/orders}. */
     static List<String> generateScript(long seed, int statementCount) throws IOException {
-        StatementGenerator generator = new StatementGenerator(seed);
         List<String> lines = new ArrayList<>(Script.readLines("fixtures/orders"));
-        for (int count = 0; count < statementCount; count++) {
-            lines.add(generator.expandSymbol("statement", 0));
-        }
+        lines.addAll(generateStatements("statements", seed, statementCount));
         lines.add("SELECT * FROM orders;");
         return lines;
     }

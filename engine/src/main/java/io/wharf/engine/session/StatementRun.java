@@ -82,6 +82,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
         BoundPlan plan = statement.refreshPlan(session.createEnvironment(catalog, getSettingValues()), this);
         pastTables = plan.getBoundStatement().pastTables();
         session.access.checkStatement(plan.getBoundStatement(), catalog);
+        plan.getQueries().checkConstants(context);
         return plan;
     }
 

@@ -1,12 +1,14 @@
 package io.wharf.engine.statement;
 
 import com.google.common.base.Suppliers;
+import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.ConstantChecker;
 import io.wharf.sql.plan.Plan;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +23,7 @@ public final class CommandQueries {
     private final Command command;
     private final Supplier<PreparedQuery> mainQuery;
     private final Supplier<OptionalInt> pointWriteRowCount;
+    private volatile boolean constantsAreChecked;
 
     CommandQueries(Command command, QueryExecutor executor) {
         this.command = command;
@@ -64,6 +67,17 @@ public final class CommandQueries {
                 yield write == null ? null : write.changes();
             }
         };
+    }
+
+    /** Throws the error of a constant expression that fails. A success holds for every session. */
+    public void checkConstants(SessionContext session) {
+        if (!constantsAreChecked) {
+            Plan plan = findMainPlan(command);
+            if (plan != null) {
+                ConstantChecker.checkPlan(plan, session);
+            }
+            constantsAreChecked = true;
+        }
     }
 
     /** Returns the prepared form of {@link #findMainPlan}. */

@@ -120,22 +120,10 @@ final class Lowering {
         for (Object element : elements) {
             if (operand == null || element == null) {
                 hasUnknown = true;
-            } else if (acceptsOrder(comparison.operator(), Values.compareValues(operand, element))
-                    != comparison.all()) {
+            } else if (comparison.operator().acceptsOrder(Values.compareValues(operand, element)) != comparison.all()) {
                 return !comparison.all();
             }
         }
         return hasUnknown ? null : comparison.all();
-    }
-
-    private static boolean acceptsOrder(ComparisonOperator operator, int order) {
-        return switch (operator) {
-            case EQUAL, NOT_DISTINCT -> order == 0;
-            case NOT_EQUAL, DISTINCT -> order != 0;
-            case LESS -> order < 0;
-            case LESS_OR_EQUAL -> order <= 0;
-            case GREATER -> order > 0;
-            case GREATER_OR_EQUAL -> order >= 0;
-        };
     }
 }

@@ -7,6 +7,7 @@ import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.ParsedStatement;
+import io.wharf.sql.plan.Expression;
 import java.util.List;
 import java.util.Set;
 
@@ -71,11 +72,11 @@ public final class Binder {
     /** Binds a query whose rows are sent to the client. */
     static Command.Query bindQuery(BindContext context, QuerySyntax query) {
         BoundQuery bound = QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY);
-        if (!query.orderBy().isEmpty()) {
-            // A name lookup is a subquery, which would not preserve the order.
-            return bound.toCommand(context);
-        }
         CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));
-        return new BoundQuery(bound.input(), bound.names(), calls.convertToNames(bound.outputs())).toCommand(context);
+        // A name lookup is a subquery, which would not preserve the order.
+        List<Expression> outputs = query.orderBy().isEmpty()
+                ? calls.convertToNames(bound.outputs())
+                : bound.outputs().stream().map(calls::formatVector).toList();
+        return new BoundQuery(bound.input(), bound.names(), outputs).toCommand(context);
     }
 }

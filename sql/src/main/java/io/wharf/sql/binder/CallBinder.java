@@ -13,6 +13,7 @@ import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -121,7 +122,8 @@ final class CallBinder {
                 List<Expression> arguments = binder.bindAll(call.arguments());
                 CatalogCalls catalogCalls = new CatalogCalls(binder);
                 Expression result = createFunctionCall(
-                        name, TEXT_FUNCTIONS.contains(name) ? catalogCalls.convertToNames(arguments) : arguments);
+                        CatalogVectors.selectFunction(name, arguments),
+                        TEXT_FUNCTIONS.contains(name) ? catalogCalls.convertToNames(arguments) : arguments);
                 yield catalogCalls.applyAliasType(result, CatalogCalls.getResultAliasName(name));
             }
         };

@@ -12,6 +12,7 @@ import io.wharf.sql.ast.ExpressionSyntax.ObjectIdentifierCast;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.ObjectIdentifiers;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
@@ -63,13 +64,22 @@ final class CatalogCalls {
         return type == null ? oid : context.getCoercions().coerce(oid, type, CastContext.EXPLICIT);
     }
 
-    /** Returns {@code values} with each value of an OID alias type replaced by the name of its object. */
+    /** Returns the text form of {@code value} if it is an {@code int2vector} or {@code oidvector}, otherwise {@code value}. */
+    Expression formatVector(Expression value) {
+        return CatalogVectors.isVector(value.type())
+                ? new CallBinder(binder)
+                        .createFunctionCall(
+                                "array_to_string", List.of(value, new Expression.Constant(SqlType.TEXT, " ")))
+                : value;
+    }
+
+    /** Returns {@code values} with each value of an OID alias type replaced by the name of its object, and each vector by its text. */
     List<Expression> convertToNames(List<Expression> values) {
         return values.stream()
                 .map(value -> {
                     String aliasName = findAliasName(value.type());
                     return aliasName == null
-                            ? value
+                            ? formatVector(value)
                             : new CallBinder(binder).createFunctionCall(aliasName + "out", List.of(value));
                 })
                 .toList();

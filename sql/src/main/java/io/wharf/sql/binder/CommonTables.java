@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
+import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.plan.Expression;

@@ -10,12 +10,14 @@ import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.SystemCatalog;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -227,6 +229,10 @@ final class CreateBinder {
         BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
         Plan plan = query.toPlan(context);
         plan.getOutputTypes().forEach(context.getTextForms()::checkType);
+        if (plan.getOutputTypes().stream().anyMatch(CatalogVectors::isZeroBased)) {
+            throw WharfException.createUnsupported("a table column of type int2vector or oidvector")
+                    .withHint("Cast the value to text.");
+        }
         TableDefinition table = defineColumns(create.relation(), create.columnNames(), query.names(), plan);
         Command.ChangeSchema change =
                 createRelation("CREATE TABLE AS", table, create.relation().ifNotExists());

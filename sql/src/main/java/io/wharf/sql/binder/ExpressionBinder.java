@@ -5,6 +5,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ExpressionSyntax.SubqueryKind;
 import io.wharf.sql.ast.QualifiedName;
@@ -15,6 +16,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.system.CatalogVectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -192,7 +194,7 @@ final class ExpressionBinder {
         Expression operand = bind(cast.operand());
         return coercions.coerce(
                 toText ? new CatalogCalls(this).convertToNames(List.of(operand)).getFirst() : operand,
-                cast.type(),
+                CatalogVectors.keepLowerBound(operand.type(), cast.type()),
                 CastContext.EXPLICIT);
     }
 

@@ -6,6 +6,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.function.FunctionCatalog;

@@ -9,6 +9,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.system.CatalogVectors;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -31,20 +32,25 @@ final class SetReturningCalls {
 
     static Plan createTableFunction(
             BindContext context, String name, List<Expression> arguments, boolean withOrdinality) {
-        SetFunction function = FunctionCatalog.resolveTableFunction(name, Coercions.getTypes(arguments));
+        SetFunction function = resolveFunction(name, arguments);
         List<SqlType> types = Stream.concat(
                         function.columns().stream().map(SetFunction.Column::type),
                         withOrdinality ? Stream.of(SqlType.BIGINT) : Stream.empty())
                 .toList();
         return new Plan.TableFunction(
-                name,
+                function.name(),
                 context.getCoercions().coerceArguments(arguments, function.argumentTypes()),
                 withOrdinality,
                 context.createSymbols(types));
     }
 
+    private static SetFunction resolveFunction(String name, List<Expression> arguments) {
+        return FunctionCatalog.resolveTableFunction(
+                CatalogVectors.selectFunction(name, arguments), Coercions.getTypes(arguments));
+    }
+
     Expression addCall(String name, List<Expression> arguments) {
-        SetFunction function = FunctionCatalog.resolveTableFunction(name, Coercions.getTypes(arguments));
+        SetFunction function = resolveFunction(name, arguments);
         if (function.columns().size() > 1) {
             throw WharfException.createUnsupported("function " + name + " outside FROM");
         }

@@ -14,32 +14,20 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The operators and functions of one-dimensional arrays, whose first subscript is 1. */
+/** The operators and functions of one-dimensional arrays. */
 final class ArrayFunctions {
     private ArrayFunctions() {}
 
     static void defineAll(Registry registry, Registry setColumns) {
-        registry.define("array_subscript(anyarray, int4) -> anyelement")
-                .withSql("CASE WHEN {1} > 0 THEN list_extract({0}, {1}) END")
-                .withJava(call ->
-                        call.getInt(1) >= 1 && call.getInt(1) <= call.getList(0).size()
-                                ? call.getList(0).get(call.getInt(1) - 1)
-                                : null);
-        registry.define("array_slice(anyarray, int4, int4) -> anyarray").withJava(call -> {
-            List<?> elements = call.getList(0);
-            int start = Math.clamp(call.getLong(1) - 1, 0, elements.size());
-            return elements.subList(start, Math.clamp(call.getLong(2), start, elements.size()));
-        });
+        defineSubscripts(registry, "", 1);
+        defineSubscripts(registry, FunctionCatalog.ZERO_BASED_SUFFIX, 0);
         registry.define("cardinality(anyarray) -> int4")
                 .withSql("len({0})")
                 .withJava(call -> call.getList(0).size());
-        registry.define("array_length, array_upper(anyarray, int4) -> int4")
+        registry.define("array_length(anyarray, int4) -> int4")
                 .withSql("CASE WHEN {1} = 1 THEN nullif(len({0}), 0) END")
                 .withJava(call -> hasDimension(call) ? call.getList(0).size() : null);
-        registry.define("array_lower(anyarray, int4) -> int4", "array_ndims(anyarray) -> int4")
-                .withJava(call -> hasDimension(call) ? 1 : null);
-        registry.define("array_dims(anyarray) -> text")
-                .withJava(call -> hasDimension(call) ? "[1:" + call.getList(0).size() + "]" : null);
+        registry.define("array_ndims(anyarray) -> int4").withJava(call -> hasDimension(call) ? 1 : null);
         defineEdits(registry);
         defineSearches(registry);
         registry.define("array_to_string(anyarray, text, text?) -> text")
@@ -89,17 +77,50 @@ final class ArrayFunctions {
                         .toList());
     }
 
+    /** Defines the functions that take or return subscripts, for arrays whose first subscript is {@code lowerBound}. */
+    private static void defineSubscripts(Registry registry, String suffix, int lowerBound) {
+        int shift = 1 - lowerBound;
+        registry.define("array_subscript" + suffix + "(anyarray, int4) -> anyelement")
+                .withSql("CASE WHEN {1} >= %d THEN list_extract({0}, CAST({1} AS BIGINT) + %d) END"
+                        .formatted(lowerBound, shift))
+                .withJava(call -> {
+                    long index = call.getLong(1) - lowerBound;
+                    return index >= 0 && index < call.getList(0).size()
+                            ? call.getList(0).get((int) index)
+                            : null;
+                });
+        registry.define("array_slice" + suffix + "(anyarray, int4, int4) -> anyarray")
+                .withJava(call -> {
+                    List<?> elements = call.getList(0);
+                    int start = Math.clamp(call.getLong(1) - lowerBound, 0, elements.size());
+                    return elements.subList(start, Math.clamp(call.getLong(2) + shift, start, elements.size()));
+                });
+        registry.define("array_lower" + suffix + "(anyarray, int4) -> int4")
+                .withJava(call -> hasDimension(call) ? lowerBound : null);
+        registry.define("array_upper" + suffix + "(anyarray, int4) -> int4")
+                .withSql("CASE WHEN {1} = 1 THEN nullif(len({0}), 0) - " + shift + " END")
+                .withJava(call -> hasDimension(call) ? call.getList(0).size() - shift : null);
+        registry.define("array_dims" + suffix + "(anyarray) -> text")
+                .withJava(call -> hasDimension(call)
+                        ? "[" + lowerBound + ":" + (call.getList(0).size() - shift) + "]"
+                        : null);
+        registry.define("array_position" + suffix + "(anyarray, anyelement) -> int4")
+                .withNullArguments()
+                .withJava(call -> findPositions(call)
+                        .map(position -> position - shift)
+                        .findFirst()
+                        .orElse(null));
+        registry.define("array_positions" + suffix + "(anyarray, anyelement) -> int4[]")
+                .withNullArguments()
+                .withJava(call -> call.findValue(0) == null
+                        ? null
+                        : findPositions(call).map(position -> position - shift).toList());
+    }
+
     private static void defineSearches(Registry registry) {
         defineContainment(registry, "@>", ArrayFunctions::containsAll);
         defineContainment(registry, "<@", (left, right) -> containsAll(right, left));
         defineContainment(registry, "&&", (left, right) -> right.stream().anyMatch(createMembershipTest(left)));
-        registry.define("array_position(anyarray, anyelement) -> int4")
-                .withNullArguments()
-                .withJava(call -> findPositions(call).findFirst().orElse(null));
-        registry.define("array_positions(anyarray, anyelement) -> int4[]")
-                .withNullArguments()
-                .withJava(call ->
-                        call.findValue(0) == null ? null : findPositions(call).toList());
     }
 
     private static void defineContainment(Registry registry, String symbol, BiPredicate<List<?>, List<?>> test) {

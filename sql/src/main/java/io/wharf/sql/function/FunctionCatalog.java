@@ -18,6 +18,9 @@ import java.util.Set;
  * type UNKNOWN, and throw 42883 or 42725. The caller casts each argument to the resolved argument type.
  */
 public final class FunctionCatalog {
+    /** Ends the name of a function's variant for arrays whose first subscript is 0. */
+    public static final String ZERO_BASED_SUFFIX = "_from_zero";
+
     /** Raises error 23514 with its argument as the message. SQL text cannot call it. */
     public static final ScalarFunction CHECK_VIOLATION = new ScalarFunction(
             "check violation",

@@ -72,7 +72,7 @@ final class RegexFunctions {
                 return null;
             }
             // Hexadecimal keeps the user's text apart from the template's own syntax.
-            byte[] translated = compiled.ordered().whole().pattern().getBytes(StandardCharsets.UTF_8);
+            byte[] translated = compiled.whole().pattern().getBytes(StandardCharsets.UTF_8);
             return (expectsMatch ? "" : "NOT ") + "regexp_matches({0}, decode(unhex('"
                     + HexFormat.of().formatHex(translated) + "')))";
         } catch (WharfException reportedByJavaForm) {

@@ -7,17 +7,16 @@ import java.nio.CharBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the successive matches in one text that PostgreSQL would choose. See {@link RegexStructure}. */
+/** Finds the successive matches in one text: the longest, or the shortest if the first quantifier is lazy. */
 final class RegexMatcher {
-    /** {@code groups} has the captures, and may extend one character past {@code end}. */
-    private record Match(Matcher groups, int end) {}
+    private record Match(int start, int end) {}
 
     private final RegularExpressions.Compiled pattern;
     private final String text;
     private final String searchedText;
     private int searchOffset;
     private @Nullable Match match;
-    private @Nullable Match reversedMatch;
+    private @Nullable String @Nullable [] captures;
 
     RegexMatcher(RegularExpressions.Compiled pattern, String text) {
         this.pattern = pattern;
@@ -40,7 +39,7 @@ final class RegexMatcher {
     }
 
     boolean hasMatch() {
-        return pattern.ordered().whole().matcher(searchedText).find();
+        return pattern.whole().matcher(searchedText).find();
     }
 
     void setSearchOffset(int offset) {
@@ -48,8 +47,8 @@ final class RegexMatcher {
     }
 
     boolean findNext() {
-        match = searchOffset > text.length() ? null : findMatch(pattern.ordered(), searchOffset);
-        reversedMatch = null;
+        match = searchOffset > text.length() ? null : findMatch(searchOffset);
+        captures = null;
         if (match != null) {
             int end = match.end;
             searchOffset = end > getStart() ? end : end == text.length() ? end + 1 : text.offsetByCodePoints(end, 1);
@@ -58,7 +57,7 @@ final class RegexMatcher {
     }
 
     int getStart() {
-        return Objects.requireNonNull(match).groups.start();
+        return Objects.requireNonNull(match).start;
     }
 
     int getEnd() {
@@ -66,7 +65,7 @@ final class RegexMatcher {
     }
 
     int getGroupCount() {
-        return pattern.ordered().whole().groupCount();
+        return pattern.whole().groupCount();
     }
 
     /** Returns the text of capture {@code number}, or of the whole match for 0. */
@@ -75,42 +74,31 @@ final class RegexMatcher {
         if (number == 0) {
             return text.substring(getStart(), getEnd());
         }
-        String group = extractGroup(Objects.requireNonNull(match), number);
-        if (pattern.reversed() != null) {
-            reversedMatch = reversedMatch == null ? findMatch(pattern.reversed(), getStart()) : reversedMatch;
-            if (!Objects.equals(group, extractGroup(Objects.requireNonNull(reversedMatch), number))) {
-                throw WharfException.createUnsupported(
-                                "a capture that depends on which of several matching alternatives is chosen")
-                        .withHint("Make the alternatives of the regular expression mutually exclusive.");
-            }
+        if (captures == null) {
+            captures = RegexCaptures.findCaptures(pattern, text, searchedText, getStart(), getEnd());
         }
-        return group;
+        return captures[number];
     }
 
-    private @Nullable String extractGroup(Match source, int number) {
-        int start = source.groups.start(number);
-        return start < 0 ? null : text.substring(start, source.groups.end(number));
-    }
-
-    private @Nullable Match findMatch(RegularExpressions.Forms forms, int offset) {
-        Matcher matcher = forms.whole().matcher(searchedText);
+    private @Nullable Match findMatch(int offset) {
+        Matcher matcher = pattern.whole().matcher(searchedText);
         if (!matcher.find(offset)) {
             return null;
         }
-        Match found = new Match(matcher, matcher.end());
-        return forms.withNextCharacter() == null ? found : shortenMatch(forms.withNextCharacter(), found);
+        Match found = new Match(matcher.start(), matcher.end());
+        return pattern.withNextCharacter() == null ? found : shortenMatch(pattern.withNextCharacter(), found);
     }
 
     /** Searches for the earliest end by bisection. The first probe usually shows that {@code match} has it already. */
     private Match shortenMatch(Pattern withNextCharacter, Match match) {
-        int start = match.groups.start();
+        int start = match.start;
         Match shortest = match;
         int lowerBound = start;
         for (int limit = match.end; lowerBound < shortest.end; limit = (lowerBound + shortest.end + 1) >>> 1) {
             int prefixLength = Character.isHighSurrogate(text.charAt(limit - 1)) ? limit + 1 : limit;
             Matcher probe = withNextCharacter.matcher(CharBuffer.wrap(searchedText, 0, prefixLength));
             if (probe.find(start) && probe.start() == start) {
-                shortest = new Match(probe, text.offsetByCodePoints(probe.end(), -1));
+                shortest = new Match(start, text.offsetByCodePoints(probe.end(), -1));
             } else {
                 lowerBound = limit;
             }

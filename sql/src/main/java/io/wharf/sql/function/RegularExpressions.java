@@ -6,6 +6,9 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +21,16 @@ final class RegularExpressions {
     /**
      * @param withNextCharacter present if the shortest match is required: the pattern followed by any character, which
      *     gives {@code $} and word boundaries their context in a prefix of the text
-     */
-    record Forms(Pattern whole, @Nullable Pattern withNextCharacter) {}
-
-    /**
-     * @param reversed present if it differs from {@code ordered}; see {@link RegexStructure}
+     * @param compileAtom compiles each atom of {@code root} on first use
      * @param allowsMasking whether the pattern treats an underscore like a non-ASCII letter
      */
-    record Compiled(Forms ordered, @Nullable Forms reversed, boolean hasWordBoundary, boolean allowsMasking) {}
+    record Compiled(
+            Pattern whole,
+            @Nullable Pattern withNextCharacter,
+            RegexNode root,
+            Function<RegexNode.Atom, RegexAtom> compileAtom,
+            boolean hasWordBoundary,
+            boolean allowsMasking) {}
 
     private static final java.util.regex.Pattern EMBEDDED_FLAGS = java.util.regex.Pattern.compile("\\(\\?([a-z]+)\\)");
     private static final java.util.regex.Pattern MASK_SENSITIVE =
@@ -58,24 +63,25 @@ final class RegularExpressions {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "regular expression is longer than " + MAX_PATTERN_LENGTH + " characters");
         }
-        RegexStructure structure = RegexStructure.analyzePattern(pattern);
+        RegexNode root = RegexParser.parsePattern(pattern);
         String prefix = translateFlags(flags);
-        boolean isShortest = structure.preference() == RegexStructure.Preference.SHORTEST;
-        boolean orderMatters = structure.hasCaptures() && !structure.reversed().equals(structure.ordered());
+        boolean isShortest = root.traits().prefersShortest();
+        Map<RegexNode.Atom, RegexAtom> atoms = new ConcurrentHashMap<>();
         return new Compiled(
-                compileForms(prefix, structure.ordered(), isShortest),
-                orderMatters ? compileForms(prefix, structure.reversed(), isShortest) : null,
+                compileTranslation(prefix, pattern, isShortest ? 0 : Pattern.LONGEST_MATCH),
+                isShortest ? compileTranslation(prefix, "(?:" + pattern + ")(?s:.)", 0) : null,
+                root,
+                atom -> atoms.computeIfAbsent(
+                        atom, key -> RegexAtom.compileAtom(key, text -> compileTranslation(prefix, text, 0))),
                 pattern.contains("\\y") || pattern.contains("\\Y"),
                 !MASK_SENSITIVE.matcher(pattern).find());
     }
 
-    private static Forms compileForms(String flagPrefix, String pattern, boolean isShortest) {
+    private static Pattern compileTranslation(String flagPrefix, String pattern, int options) {
         String translated = flagPrefix + "(?:"
                 + translatePattern(pattern, flagPrefix.contains("m"), flagPrefix.contains("i")) + ")";
         try {
-            return isShortest
-                    ? new Forms(Pattern.compile(translated), Pattern.compile(translated + "(?s:.)"))
-                    : new Forms(Pattern.compile(translated, Pattern.LONGEST_MATCH), null);
+            return Pattern.compile(translated, options);
         } catch (PatternSyntaxException exception) {
             throw new WharfException(
                     SqlState.INVALID_REGULAR_EXPRESSION,

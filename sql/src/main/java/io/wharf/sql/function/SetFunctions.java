@@ -40,6 +40,8 @@ final class SetFunctions {
                                 : "CASE WHEN {2} = 0 THEN error('22023:step size cannot equal zero') ELSE generate_series({0}, {1}, {2}) END");
         registry.define("generate_subscripts(anyarray, int4) -> int4[]")
                 .withSql("generate_series(1, CASE WHEN {1} = 1 THEN len({0}) END)");
+        registry.define("generate_subscripts" + FunctionCatalog.ZERO_BASED_SUFFIX + "(anyarray, int4) -> int4[]")
+                .withSql("generate_series(0, CASE WHEN {1} = 1 THEN len({0}) - 1 END)");
         registry.define("generate_series(numeric, numeric, numeric?) -> numeric[]")
                 .withJava(SetFunctions::generateNumerics);
         registry.define("generate_series(T, T, interval) -> T[] for T in timestamp, timestamptz")

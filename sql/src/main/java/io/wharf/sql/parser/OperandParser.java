@@ -46,7 +46,7 @@ final class OperandParser {
 
     private ExpressionSyntax parseSubscript(ExpressionSyntax array, int offset) {
         ExpressionSyntax lower =
-                tokens.isAt(":") ? new ExpressionSyntax.IntegerLiteral(1, offset) : expressions.parseExpression();
+                tokens.isAt(":") ? new ExpressionSyntax.IntegerLiteral(0, offset) : expressions.parseExpression();
         if (tokens.accept(":")) {
             ExpressionSyntax upper = tokens.isAt("]")
                     ? new ExpressionSyntax.IntegerLiteral(Integer.MAX_VALUE, offset)

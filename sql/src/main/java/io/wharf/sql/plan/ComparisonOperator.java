@@ -8,5 +8,17 @@ public enum ComparisonOperator {
     GREATER,
     GREATER_OR_EQUAL,
     DISTINCT,
-    NOT_DISTINCT
+    NOT_DISTINCT;
+
+    /** Returns the result for two values that are not NULL, whose comparison yields {@code order}. */
+    public boolean acceptsOrder(int order) {
+        return switch (this) {
+            case EQUAL, NOT_DISTINCT -> order == 0;
+            case NOT_EQUAL, DISTINCT -> order != 0;
+            case LESS -> order < 0;
+            case LESS_OR_EQUAL -> order <= 0;
+            case GREATER -> order > 0;
+            case GREATER_OR_EQUAL -> order >= 0;
+        };
+    }
 }

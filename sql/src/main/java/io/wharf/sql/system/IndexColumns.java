@@ -4,7 +4,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
-import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.parser.Parser;
 import java.util.List;
@@ -25,7 +25,7 @@ public record IndexColumns(TableDefinition table, IndexDefinition index) {
                 table, new IndexDefinition(table.getPrimaryKeyName(), "btree", keys, List.of(), null, columnIds));
     }
 
-    /** Returns the keys, then the included columns. An expression is named after its function, and has the type text. */
+    /** Returns the keys, then the included columns. An expression is named like a result column, and has the type text. */
     public List<ColumnDefinition> listColumns() {
         return Stream.concat(
                         index.keys().stream().map(this::describeKey),
@@ -77,10 +77,8 @@ public record IndexColumns(TableDefinition table, IndexDefinition index) {
         if (key.expressionSql() == null) {
             return getColumn(key.columnId());
         }
-        String name = Parser.parseExpression(key.expressionSql()) instanceof ExpressionSyntax.FunctionCall call
-                ? call.name().getLastPart()
-                : "expr";
-        return new ColumnDefinition(-1, name, SqlType.TEXT, false);
+        String name = ColumnNames.deriveName(Parser.parseExpression(key.expressionSql()));
+        return new ColumnDefinition(-1, name.equals(ColumnNames.UNNAMED) ? "expr" : name, SqlType.TEXT, false);
     }
 
     private String formatValue(IndexDefinition.Key key) {

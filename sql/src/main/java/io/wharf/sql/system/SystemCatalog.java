@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The definitions of {@code pg_catalog} and {@code information_schema}, which SQL resources declare. */
@@ -39,6 +40,7 @@ public final class SystemCatalog {
     /** A function that stands for {@code body}, a query with one output, in which {@code $1} is the first argument. */
     public record Macro(List<SqlType> parameterTypes, QuerySyntax body) {}
 
+    private static final Set<String> VECTOR_COLUMNS = Set.of("indkey", "indcollation", "indclass", "indoption");
     private static final Map<String, RelationDefinition> RELATIONS = new LinkedHashMap<>();
     private static final Map<String, Macro> MACROS = new HashMap<>();
 
@@ -97,7 +99,9 @@ public final class SystemCatalog {
                 : clause.expression() instanceof ExpressionSyntax.UntypedLiteral literal
                         ? literal.value()
                         : clause.sql();
-        return new ColumnDefinition(id, column.name().name(), column.type(), false, null, valueText);
+        String name = column.name().name();
+        SqlType type = VECTOR_COLUMNS.contains(name) ? CatalogVectors.createVector(column.type()) : column.type();
+        return new ColumnDefinition(id, name, type, false, null, valueText);
     }
 
     private static void addRelation(RelationDefinition relation) {

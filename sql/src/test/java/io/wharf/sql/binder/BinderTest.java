@@ -82,7 +82,8 @@ class BinderTest {
             false | UPDATE t SET k = k + 1
             false | DELETE FROM t WHERE v < random()
             false | UPDATE t SET v = (SELECT max(v) FROM t)
-            false | DELETE FROM t WHERE k IN (SELECT k FROM recent)
+            true  | DELETE FROM t WHERE k IN (SELECT k FROM recent)
+            false | DELETE FROM t WHERE k + 1 IN (SELECT k FROM recent)
             false | DELETE FROM t WHERE k IN (SELECT k FROM s LIMIT 1)
             false | MERGE INTO t USING s ON t.v = s.v WHEN MATCHED THEN DELETE
             false | MERGE INTO t USING s ON t.k = s.k WHEN NOT MATCHED THEN INSERT VALUES (s.k + 1)

@@ -1,10 +1,7 @@
-package io.wharf.sql.binder;
+package io.wharf.sql.ast;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.sql.ast.ExpressionSyntax;
-import io.wharf.sql.ast.Identifier;
-import io.wharf.sql.ast.QuerySyntax;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -13,13 +10,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Names the result column of an expression without an alias, as PostgreSQL does. */
-final class ColumnNames {
+public final class ColumnNames {
+    public static final String UNNAMED = "?column?";
+
     private static final Set<String> NAME_PRESERVING_CALLS =
             Set.of("array_subscript", "array_slice", "regclassout", "regtypeout", "regnamespaceout", "regroleout");
 
     private ColumnNames() {}
 
-    static String deriveName(ExpressionSyntax expression) {
+    public static String deriveName(ExpressionSyntax expression) {
         String name = findOwnName(expression);
         if (name != null) {
             return name;
@@ -32,7 +31,7 @@ final class ColumnNames {
             case ExpressionSyntax.ObjectIdentifierCast cast -> cast.typeName();
             case ExpressionSyntax.Collate collate -> deriveName(collate.operand());
             case ExpressionSyntax.Conditional _ -> "case";
-            default -> "?column?";
+            default -> UNNAMED;
         };
     }
 
@@ -69,12 +68,12 @@ final class ColumnNames {
         };
     }
 
-    static String deriveName(QuerySyntax.SelectItem item) {
+    public static String deriveName(QuerySyntax.SelectItem item) {
         return item.alias() != null ? item.alias() : deriveName(item.expression());
     }
 
     /** Returns {@code names} with the first ones replaced by {@code aliases}. {@code owner} is for the error. */
-    static List<String> applyAliases(List<String> names, List<Identifier> aliases, String owner) {
+    public static List<String> applyAliases(List<String> names, List<Identifier> aliases, String owner) {
         if (aliases.size() > names.size()) {
             throw new WharfException(
                     SqlState.INVALID_COLUMN_REFERENCE,
