@@ -85,7 +85,10 @@ public final class BulkWarmup {
         return Binder.bindStatement(
                 Parser.parseStatements(sql).getFirst(),
                 new BindEnvironment(state.getCatalog(), "", List.of("public"), ZoneOffset.UTC),
-                List.of());
+                List.of(),
+                _ -> {
+                    throw new UnsupportedOperationException("cannot open a past version outside a session");
+                });
     }
 
     private Workspace runStatement(DatabaseState state, Command command) {

@@ -7,6 +7,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.DatabaseState;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -48,6 +49,11 @@ final class DetachedScope implements StatementScope {
     public ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
         return new ExecutionContext(
                 snapshot, List.of(), name -> Objects.requireNonNull(inputs.get(name)), session, cancellation);
+    }
+
+    @Override
+    public DatabaseState getPastState(long version) {
+        throw new UnsupportedOperationException("cannot read version " + version + " outside a session");
     }
 
     @Override
