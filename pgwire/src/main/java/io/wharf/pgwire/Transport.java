@@ -26,6 +26,9 @@ final class Transport {
     private boolean authenticated;
     private volatile long deadlineNanos;
 
+    /** The socket's own flag is set only after a blocked read has returned. */
+    private volatile boolean readingStopped;
+
     Transport(Socket socket, ProtocolOptions options) throws IOException {
         this.socket = socket;
         this.options = options;
@@ -75,7 +78,7 @@ final class Transport {
         try {
             int count = input.read(bytes, offset, maxLength);
             if (count < 0) {
-                throw socket.isInputShutdown()
+                throw readingStopped
                         ? new WharfException(
                                 SqlState.ADMIN_SHUTDOWN, "terminating connection because the node is shutting down")
                         : closeAfterFailure(null);
@@ -123,6 +126,7 @@ final class Transport {
 
     /** Makes the current or next read fail with 57P01, while writes still work. May be called from any thread. */
     void stopReading() {
+        readingStopped = true;
         try {
             socket.shutdownInput();
         } catch (IOException exception) {
