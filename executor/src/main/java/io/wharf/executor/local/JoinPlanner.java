@@ -2,9 +2,11 @@ package io.wharf.executor.local;
 
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.executor.local.operator.ExistsStep;
 import io.wharf.executor.local.operator.JoinStep;
 import io.wharf.executor.local.operator.LateralStep;
 import io.wharf.executor.local.operator.Pipeline;
+import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.scan.TableAccess;
@@ -43,12 +45,56 @@ final class JoinPlanner {
         if (isCorrelated(join)) {
             return compileLateralJoin(join);
         }
-        return switch (join.kind()) {
+        return switch (simplifyKind(join)) {
             case LEFT -> compileLeftJoin(join.left(), join.right(), join.condition());
             case RIGHT -> compileLeftJoin(join.right(), join.left(), join.condition());
             case INNER -> compileInnerJoins(join);
             case FULL -> planner.appendFilters(planner.delegateNode(join, List.of()), conditions);
         };
+    }
+
+    /** An outer join is an inner one if a condition above it rejects the rows that it pads with NULLs. */
+    private Plan.JoinKind simplifyKind(Plan.Join join) {
+        boolean isInner = join.kind() == Plan.JoinKind.LEFT
+                && conditions.stream()
+                        .anyMatch(condition ->
+                                rejectsNulls(condition, join.right().outputs()));
+        return isInner ? Plan.JoinKind.INNER : join.kind();
+    }
+
+    private static boolean rejectsNulls(Expression condition, List<Symbol> symbols) {
+        return switch (condition) {
+            case Expression.Column column -> symbols.contains(column.symbol());
+            case Expression.Cast cast -> rejectsNulls(cast.operand(), symbols);
+            case Expression.InList list -> rejectsNulls(list.operand(), symbols);
+            case Expression.Comparison(var operator, var left, var right) ->
+                operator != ComparisonOperator.DISTINCT
+                        && operator != ComparisonOperator.NOT_DISTINCT
+                        && (rejectsNulls(left, symbols) || rejectsNulls(right, symbols));
+            default -> false;
+        };
+    }
+
+    /** Returns the step for a prepared {@code condition}: a join if it is an EXISTS that is correlated by an equality on a table. */
+    Step compileFilter(Expression condition) {
+        Step.Filter filter = new Step.Filter(condition);
+        if (!((condition instanceof Expression.Not not ? not.operand() : condition)
+                instanceof Expression.Exists(Plan query))) {
+            return filter;
+        }
+        if (!(query instanceof Plan.Project(Plan.Filter(Plan.TableScan table, Expression where), var _))
+                || !Expressions.isRepeatable(where)) {
+            return filter;
+        }
+        List<Symbol> outerSymbols = List.copyOf(Plans.getFreeSymbols(query));
+        conditions.addAll(Expressions.splitConjuncts(where));
+        Plan right = addFilter(table, takeConditions(conditions, outerSymbols));
+        return conditions.stream().anyMatch(conjunct -> findJoinKeys(conjunct, outerSymbols, right.outputs()) != null)
+                ? new ExistsStep(
+                        filter,
+                        createJoinStep(outerSymbols, right, planner.compilePlan(right, List.of()), false, conditions),
+                        condition instanceof Expression.Not)
+                : filter;
     }
 
     private static boolean isCorrelated(Plan.Join join) {
@@ -81,7 +127,7 @@ final class JoinPlanner {
     }
 
     private Operator compileInnerJoins(Plan.Join join) {
-        collectInputs(join);
+        collectJoin(join);
         deriveEqualities();
         List<Symbol> unjoinedSymbols = new ArrayList<>(join.outputs());
         inputs.replaceAll(
@@ -103,13 +149,14 @@ final class JoinPlanner {
                     .orElse(inputs.getFirst());
             inputs.remove(next);
             unjoinedSymbols.removeAll(next.outputs());
-            operator = appendJoin(
+            operator = Pipeline.appendStep(
                     operator,
-                    joinedSymbols,
-                    next,
-                    Objects.requireNonNull(operators.get(next)),
-                    false,
-                    takeConditions(conditions, unjoinedSymbols));
+                    createJoinStep(
+                            joinedSymbols,
+                            next,
+                            Objects.requireNonNull(operators.get(next)),
+                            false,
+                            takeConditions(conditions, unjoinedSymbols)));
             joinedSymbols.addAll(next.outputs());
         }
         return operator;
@@ -142,14 +189,18 @@ final class JoinPlanner {
         return new Pipeline(access, pipeline.steps());
     }
 
+    private void collectJoin(Plan.Join join) {
+        collectInputs(join.left());
+        collectInputs(join.right());
+        conditions.addAll(Expressions.splitConjuncts(join.condition()));
+    }
+
     private void collectInputs(Plan plan) {
         if (plan instanceof Plan.Join join
                 && join.kind() == Plan.JoinKind.INNER
                 && !isCorrelated(join)
                 && !Planner.isVolatile(join.condition())) {
-            collectInputs(join.left());
-            collectInputs(join.right());
-            conditions.addAll(Expressions.splitConjuncts(join.condition()));
+            collectJoin(join);
         } else {
             inputs.add(plan);
         }
@@ -217,12 +268,13 @@ final class JoinPlanner {
             Plan right,
             boolean keepsUnmatched,
             List<Expression> joinConditions) {
-        return appendJoin(
-                left, leftSymbols, right, planner.compilePlan(right, List.of()), keepsUnmatched, joinConditions);
+        return Pipeline.appendStep(
+                left,
+                createJoinStep(
+                        leftSymbols, right, planner.compilePlan(right, List.of()), keepsUnmatched, joinConditions));
     }
 
-    private Operator appendJoin(
-            Operator left,
+    private JoinStep createJoinStep(
             List<Symbol> leftSymbols,
             Plan right,
             Operator rightOperator,
@@ -243,15 +295,8 @@ final class JoinPlanner {
                 rightKeys.add(keys.getLast());
             }
         }
-        return Pipeline.appendStep(
-                left,
-                new JoinStep(
-                        rightOperator,
-                        right,
-                        keepsUnmatched,
-                        leftKeys,
-                        rightKeys,
-                        Expressions.combineConjuncts(residual)));
+        return new JoinStep(
+                rightOperator, right, keepsUnmatched, leftKeys, rightKeys, Expressions.combineConjuncts(residual));
     }
 
     /** Returns the left and the right operand if {@code condition} equates an expression over each side, otherwise null. */

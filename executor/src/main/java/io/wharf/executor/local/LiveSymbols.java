@@ -10,11 +10,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** The symbols whose values a query needs. A column that only passes through {@code SELECT *} is not among them. */
 final class LiveSymbols {
     private final Map<Symbol, Expression> definitions = new HashMap<>();
+    private final Map<Integer, List<Symbol>> commonTableOutputs = new HashMap<>();
     private final Set<Symbol> symbols = new HashSet<>();
 
     private LiveSymbols() {}
@@ -47,7 +49,15 @@ final class LiveSymbols {
             required.addAll(Plans.getReferencedSymbols(node));
         }
         if (node instanceof Plan.With with) {
-            with.tables().forEach(table -> required.addAll(table.query().outputs()));
+            with.tables()
+                    .forEach(table ->
+                            commonTableOutputs.put(table.id(), table.query().outputs()));
+        }
+        if (node instanceof Plan.CommonTableScan scan) {
+            List<Symbol> sources = Objects.requireNonNull(commonTableOutputs.get(scan.id()));
+            for (int index = 0; index < sources.size(); index++) {
+                definitions.put(scan.outputs().get(index), new Expression.Column(sources.get(index)));
+            }
         }
         for (Expression expression : Plans.getExpressions(node)) {
             Expressions.forEachNode(expression, part -> {

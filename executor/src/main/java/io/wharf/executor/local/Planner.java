@@ -42,6 +42,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Compiles one plan into local operators, pushing each condition down to its table. A node without a local form is delegated to the general executor. Anything else that is unsupported is a {@link FallbackException}. */
 final class Planner {
@@ -97,7 +98,7 @@ final class Planner {
     Operator appendFilters(Operator input, List<Expression> conditions) {
         Operator operator = input;
         for (Expression condition : conditions) {
-            operator = Pipeline.appendStep(operator, new Step.Filter(prepareExpression(condition)));
+            operator = Pipeline.appendStep(operator, new JoinPlanner(this).compileFilter(prepareExpression(condition)));
         }
         return operator;
     }
@@ -398,8 +399,14 @@ final class Planner {
 
     private Operator compileCommonTableScan(Plan.CommonTableScan scan) {
         CommonTable table = Objects.requireNonNull(commonTables.get(scan.id()));
+        List<Integer> liveIndexes = IntStream.range(0, table.outputs().size())
+                .filter(index -> liveSymbols.contains(table.outputs().get(index)))
+                .boxed()
+                .toList();
+        List<Symbol> sources = liveIndexes.stream().map(table.outputs()::get).toList();
+        List<Symbol> outputs = liveIndexes.stream().map(scan.outputs()::get).toList();
         return execution -> Rows.of(
-                scan.outputs(),
+                outputs,
                 execution
                         .getRoot()
                         .memoize(
@@ -407,6 +414,6 @@ final class Planner {
                                 RowBatch.class,
                                 () -> table.operator()
                                         .execute(execution.getRoot())
-                                        .getColumns(table.outputs())));
+                                        .getColumns(sources)));
     }
 }

@@ -168,7 +168,7 @@ public final class QueryGenerator {
 
     private String generateReportForm() {
         String source = " FROM facts f" + generateSelectiveFilter();
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(12)) {
             case 0 ->
                 "SELECT * FROM (SELECT DISTINCT ON (f.status) f.status, f.id, f.price" + source + " ORDER BY f.status, "
                         + choose(SORT_KEYS) + choose(DIRECTIONS) + ", f.id) d WHERE "
@@ -190,6 +190,20 @@ public final class QueryGenerator {
             case 4 ->
                 "SELECT f.status, f.flag, " + choose(AGGREGATES) + source + " GROUP BY "
                         + choose(List.of("ROLLUP (1, 2)", "1, CUBE (2)")) + " HAVING f.status IS DISTINCT FROM 'open'";
+            case 6 ->
+                "SELECT f.id" + source + " AND " + choose(List.of("", "NOT "))
+                        + "EXISTS (SELECT * FROM facts g WHERE g.id = f.id + f.quantity AND g.flag AND g.price > f.price)";
+            case 7 ->
+                "WITH selected AS (SELECT *" + source
+                        + ") SELECT status, count(*), (SELECT max(price) FROM selected) FROM selected GROUP BY 1";
+            case 8 ->
+                "SELECT f.id, c.name FROM facts f LEFT JOIN customers c ON c.id = f.quantity"
+                        + generateSelectiveFilter() + " AND c.tier "
+                        + choose(List.of("= 1", "IN (1, 2)", "IS NULL", "IS DISTINCT FROM 1"));
+            case 9 ->
+                "SELECT f.id, c.name, l.total FROM facts f LEFT JOIN customers c ON c.id = f.quantity LEFT JOIN LATERAL (SELECT count(*) AS total FROM customers WHERE id = c.tier) l ON true"
+                        + generateSelectiveFilter() + " ORDER BY " + choose(List.of("f.price", "c.name"))
+                        + ", f.id LIMIT 7 OFFSET 2";
             case 5 ->
                 "SELECT k, f.note FROM " + choose(List.of("unnest(ARRAY[5, NULL, 70])", "generate_series(3, 9)"))
                         + " k LEFT JOIN facts f ON f.id = k";

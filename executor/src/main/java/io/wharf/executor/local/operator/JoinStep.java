@@ -13,9 +13,13 @@ import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +28,7 @@ import java.util.stream.Stream;
  */
 public final class JoinStep implements Step {
     private final Operator right;
+    private final List<Symbol> rightSymbols;
     private final List<Object> definition;
     private final boolean keepsUnmatched;
     private final List<Expression> leftKeys;
@@ -42,6 +47,7 @@ public final class JoinStep implements Step {
             List<Expression> rightKeys,
             Expression residual) {
         this.right = right;
+        this.rightSymbols = rightPlan.outputs();
         this.keepsUnmatched = keepsUnmatched;
         this.leftKeys = leftKeys;
         this.rightKeys = rightKeys;
@@ -66,7 +72,21 @@ public final class JoinStep implements Step {
     }
 
     @Override
+    public boolean isRedundantFor(Set<Symbol> symbols) {
+        return keepsUnmatched && Collections.disjoint(symbols, rightSymbols);
+    }
+
+    @Override
     public Rows transformRows(Rows left, Execution execution) {
+        return findPairs(left, execution).joinRows(residual, keepsUnmatched, execution);
+    }
+
+    /** Returns the indexes of the rows of {@code left} that have a match. */
+    BitSet findMatchedRows(Rows left, Execution execution) {
+        return findPairs(left, execution).findMatchedRows(residual, execution);
+    }
+
+    private RowPairs findPairs(Rows left, Execution execution) {
         GroupTable keys = new GroupTable(keyTypes);
         int[] leftGroups =
                 keys.addGroups(Vectors.convertExactly(Evaluator.evaluateVectors(leftKeys, left, execution), keyTypes));
@@ -87,7 +107,7 @@ public final class JoinStep implements Step {
                 rightIndexes.add(rightByGroup.getIndexes()[entry]);
             }
         }
-        return new RowPairs(left, rightRows, leftIndexes, rightIndexes).joinRows(residual, keepsUnmatched, execution);
+        return new RowPairs(left, rightRows, leftIndexes, rightIndexes);
     }
 
     private Rows readRight(GroupTable keys, Execution execution) {

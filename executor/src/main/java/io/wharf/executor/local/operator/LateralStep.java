@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A lateral join: it runs its right side once for each input row.
@@ -36,5 +37,10 @@ public record LateralStep(Plan.Join join, Subquery right, List<Symbol> rightSymb
                 RowBatch.concatenate(rightSymbols.stream().map(Symbol::type).toList(), batches));
         return new RowPairs(left, rightRows, leftIndexes, IntArrayList.wrap(Vectors.createIndexes(leftIndexes.size())))
                 .joinRows(join.condition(), join.kind() == Plan.JoinKind.LEFT, execution);
+    }
+
+    @Override
+    public boolean isRedundantFor(Set<Symbol> symbols) {
+        return join.kind() == Plan.JoinKind.LEFT && Collections.disjoint(symbols, rightSymbols);
     }
 }

@@ -30,7 +30,10 @@ public final class LimitOperator implements Operator {
         this.input = input;
         this.cache = cache;
         // The search passes a row through the steps more than once, which a volatile function would notice.
-        this.searchable = input instanceof Pipeline pipeline && !pipeline.isVolatile() ? pipeline : null;
+        this.searchable = input instanceof Pipeline pipeline && !pipeline.isVolatile()
+                ? pipeline.removeRedundantSteps(
+                        keys.stream().map(SortKey::symbol).toList())
+                : null;
         this.shape = searchable != null && !keys.isEmpty() ? SummaryShape.findShape(searchable, keys, cache) : null;
     }
 
@@ -40,8 +43,10 @@ public final class LimitOperator implements Operator {
         long end = offset + evaluateCount(plan.count(), Integer.MAX_VALUE, execution);
 
         Rows rows = searchable != null && end > 0 && end <= MAX_TOP_ROW_COUNT
-                ? searchable.applySteps(
-                        new TopRowSearch(searchable, keys, (int) end).findRows(execution, cache, shape), execution)
+                ? ((Pipeline) input)
+                        .applySteps(
+                                new TopRowSearch(searchable, keys, (int) end).findRows(execution, cache, shape),
+                                execution)
                 : input.execute(execution);
         int[] indexes = RowOrder.findFirstRows(rows, keys, end);
         int start = (int) Math.min(offset, indexes.length);

@@ -13,8 +13,12 @@ import io.wharf.executor.local.scan.TableRows;
 import io.wharf.executor.local.scan.ZoneScan;
 import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +69,19 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
     /** Returns whether a step calls a volatile function. */
     public boolean isVolatile() {
         return steps.stream().anyMatch(Step::isVolatile);
+    }
+
+    /** Returns this pipeline without the outer joins on which neither {@code symbols} nor a later step depends. */
+    Pipeline removeRedundantSteps(List<Symbol> symbols) {
+        Set<Symbol> needed = new HashSet<>(symbols);
+        List<Step> retained = new ArrayList<>();
+        for (Step step : steps.reversed()) {
+            if (!step.isRedundantFor(needed)) {
+                step.addReferencedSymbols(needed);
+                retained.addFirst(step);
+            }
+        }
+        return new Pipeline(access, retained);
     }
 
     Rows applySteps(Rows tableRows, Execution execution) {

@@ -5,17 +5,30 @@ import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.sql.plan.Expression;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 
 /** The candidate pairs of a join, in the order of the left rows. */
 record RowPairs(Rows left, Rows rightRows, IntArrayList leftIndexes, IntArrayList rightIndexes) {
     /** Returns the pairs for which {@code condition} is TRUE and, if {@code keepsUnmatched}, the left rows that are in none. */
     Rows joinRows(Expression condition, boolean keepsUnmatched, Execution execution) {
-        Rows pairs = Rows.combineColumns(
-                left.selectRows(leftIndexes.elements(), leftIndexes.size()),
-                rightRows.selectRows(rightIndexes.elements(), rightIndexes.size()));
+        Rows pairs = combineRows();
         return keepsUnmatched
                 ? addUnmatched(Evaluator.findMatches(condition, pairs, execution))
                 : Evaluator.filterRows(condition, pairs, execution);
+    }
+
+    /** Returns the indexes of the left rows that are in a pair for which {@code condition} is TRUE. */
+    BitSet findMatchedRows(Expression condition, Execution execution) {
+        BitSet matched = new BitSet(left.getRowCount());
+        Evaluator.findMatches(condition, combineRows(), execution)
+                .forEach(pairIndex -> matched.set(leftIndexes.getInt(pairIndex)));
+        return matched;
+    }
+
+    private Rows combineRows() {
+        return Rows.combineColumns(
+                left.selectRows(leftIndexes.elements(), leftIndexes.size()),
+                rightRows.selectRows(rightIndexes.elements(), rightIndexes.size()));
     }
 
     private Rows addUnmatched(IntArrayList matches) {

@@ -8,17 +8,35 @@ import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Transforms rows one by one: the output for a set of rows is the union of the outputs for each. */
-public sealed interface Step permits Step.Filter, Step.Project, JoinStep, LateralStep {
+public sealed interface Step permits Step.Filter, Step.Project, JoinStep, LateralStep, ExistsStep {
     Rows transformRows(Rows rows, Execution execution);
 
     /** Returns the plan fragments and expressions that determine what the step computes. */
     List<Object> getDefinition();
+
+    /** Returns whether the step removes no row and adds none of {@code symbols}, so that it does not affect their values. */
+    default boolean isRedundantFor(Set<Symbol> symbols) {
+        return false;
+    }
+
+    /** Adds to {@code symbols} what the step reads to compute those. */
+    default void addReferencedSymbols(Set<Symbol> symbols) {
+        for (Object part : getDefinition()) {
+            switch (part) {
+                case Expression expression -> symbols.addAll(Expressions.getReferencedSymbols(expression));
+                case Plan plan -> symbols.addAll(Plans.getFreeSymbols(plan));
+                default -> {}
+            }
+        }
+    }
 
     default boolean isVolatile() {
         return getDefinition().stream()
@@ -62,6 +80,15 @@ public sealed interface Step permits Step.Filter, Step.Project, JoinStep, Latera
             List<Symbol> symbols =
                     assignments.stream().map(Plan.Assignment::symbol).toList();
             return Rows.combineColumns(Rows.of(symbols, projected.getColumns(symbols)), rows);
+        }
+
+        @Override
+        public void addReferencedSymbols(Set<Symbol> symbols) {
+            for (Plan.Assignment assignment : assignments) {
+                if (symbols.contains(assignment.symbol())) {
+                    symbols.addAll(Expressions.getReferencedSymbols(assignment.expression()));
+                }
+            }
         }
 
         @Nullable
