@@ -13,15 +13,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The final comparison of the whole shipments table with the model. */
 public final class Reconciliation {
+    private static final long HOUR_MICROS = 3_600_000_000L;
+    private static final long DAY_MICROS = 24 * HOUR_MICROS;
+
     /** Each sum is weighted by the key, so that values which moved between rows are noticed too. */
     public static final Shape SHAPE = Shape.createAggregate(
             "reconciliation",
             """
-            SELECT date_trunc('hour', created_at), status, service_level, count(*), sum(shipment_id %% 1000003),
+            SELECT date_trunc('day', created_at), status, service_level, count(*), sum(shipment_id %% 1000003),
               sum(customer_id * w), sum(carrier_id * w), sum(origin_id * w), sum(destination_id * w),
-              sum(weight_grams * w), sum(charge * w), sum(CASE WHEN tracking_code = %s THEN 1 ELSE 0 END)
+              sum(weight_grams * w), sum(charge * w), sum(extract(hour FROM created_at)::integer * w),
+              sum(CASE WHEN tracking_code = %s THEN 1 ELSE 0 END)
             FROM (SELECT *, shipment_id %% 1009 + 1 AS w FROM shipments) weighted GROUP BY 1, 2, 3""".formatted(Shipment.TRACKING_CODE_SQL),
-            List.of(Column.CREATED_HOUR, Column.STATUS, Column.SERVICE_LEVEL),
+            List.of(
+                    row -> Column.CREATED_AT.getCode(row) / DAY_MICROS * DAY_MICROS,
+                    Column.STATUS,
+                    Column.SERVICE_LEVEL),
             Column.COUNT,
             row -> row.getShipmentId() % 1_000_003,
             weighByKey(Column.CUSTOMER_ID),
@@ -30,6 +37,7 @@ public final class Reconciliation {
             weighByKey(Shipment::getDestinationId),
             weighByKey(Column.WEIGHT),
             weighByKey(Column.CHARGE),
+            weighByKey(row -> Column.CREATED_AT.getCode(row) % DAY_MICROS / HOUR_MICROS),
             Column.COUNT);
 
     private Reconciliation() {}
