@@ -41,6 +41,12 @@ public final class TableCache {
     /** Loading this much takes about as long as the smallest query on Parquet. */
     private static final long FREE_LOAD_BYTES = 4 << 20;
 
+    /** A scan that uses no index does not wait for a larger load, since the general executor can divide it among nodes. */
+    private static final long MAX_AWAITED_SCAN_BYTES = 1L << 30;
+
+    /** Such a load starts in the background, once the scan has recurred in proportion to its size. */
+    private static final long LOAD_BYTES_PER_REQUEST = 32 << 20;
+
     /** Up to this many rows of cold files are read one by one. More would touch most of the files' pages. */
     private static final int MAX_GATHERED_ROW_COUNT = 1000;
 
@@ -192,6 +198,13 @@ public final class TableCache {
             return;
         }
         int requestCount = getColdRequests(uses).requestCount().incrementAndGet();
+        if (missingBytes > MAX_AWAITED_SCAN_BYTES
+                && uses.stream().allMatch(use -> use.kind() == ColumnUse.Kind.VALUES)) {
+            if (requestCount % (missingBytes / LOAD_BYTES_PER_REQUEST) == 0) {
+                startWarming(Lists.transform(coldFiles, FileStructures::getFile), uses);
+            }
+            throw new FallbackException("the columns of a large scan are not cached");
+        }
         if ((missingBytes > FREE_LOAD_BYTES && requestCount < COLD_REQUESTS_BEFORE_LOAD)
                 || !cache.hasRoom(missingBytes)) {
             throw new FallbackException("the columns are not cached");
