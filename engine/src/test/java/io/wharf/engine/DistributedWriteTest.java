@@ -158,6 +158,18 @@ class DistributedWriteTest extends EngineTestBase {
     }
 
     @Test
+    void readsDroppedColumnOfPastVersion() {
+        local.execute("ALTER TABLE target ADD COLUMN dropped bigint");
+        local.execute("INSERT INTO target VALUES (70000, 1, 'tail', 77)");
+        local.execute("ALTER TABLE target ADD COLUMN unused bigint");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("ALTER TABLE target DROP COLUMN dropped");
+        compareTransactions(List.of(
+                "UPDATE target t SET v = coalesce(s.dropped, 0) FROM target FOR VERSION AS OF %s s WHERE t.id = s.id"
+                        .formatted(version)));
+    }
+
+    @Test
     void repeatsTasksOfFailedWorker() {
         compareDespite(_ -> {
             throw new WharfException(SqlState.DISK_FULL, "injected failure");

@@ -10,14 +10,13 @@ import io.wharf.table.proto.KeyCheck;
 import io.wharf.table.proto.PartTarget;
 import io.wharf.table.proto.WrittenPart;
 import java.io.UncheckedIOException;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -25,6 +24,9 @@ import java.util.function.Supplier;
  * deleted addresses, but none of their rows. The encoding methods are thread-safe; one thread calls the others.
  */
 public final class PartAssembler {
+    /** A table and its past version may share a chunk, and have different columns. */
+    private record ChunkKey(long tableId, SegmentData chunk) {}
+
     private final Workspace workspace;
     private final UploadScope scope;
     private final TableState original;
@@ -33,7 +35,7 @@ public final class PartAssembler {
     private final Map<Integer, List<TableSegment>> segmentsByPartIndex = new HashMap<>();
 
     /** Uploaded copies of in-memory rows, which would otherwise travel in every request that reads them. */
-    private final Map<SegmentData, StoredFile> storedChunks = Collections.synchronizedMap(new IdentityHashMap<>());
+    private final Map<ChunkKey, StoredFile> storedChunks = new ConcurrentHashMap<>();
 
     private TableState masked;
     private TableState staged;
@@ -51,8 +53,9 @@ public final class PartAssembler {
     public void storeMemoryRows(TableDefinition table, List<Segment> segments) {
         List<MemoryChunk> chunks = segments.stream()
                 .map(Segment::data)
-                .filter(data ->
-                        data instanceof MemoryChunk && data.getRowCount() > 0 && !storedChunks.containsKey(data))
+                .filter(data -> data instanceof MemoryChunk
+                        && data.getRowCount() > 0
+                        && !storedChunks.containsKey(new ChunkKey(table.id(), data)))
                 .map(MemoryChunk.class::cast)
                 .toList();
         try (DataFileWriter writer = new DataFileWriter(scope, table)) {
@@ -66,7 +69,7 @@ public final class PartAssembler {
             for (int index = 0; index < chunks.size(); index++) {
                 MemoryChunk chunk = chunks.get(index);
                 storedChunks.put(
-                        chunk,
+                        new ChunkKey(table.id(), chunk),
                         new StoredFile(
                                 scope.storage(),
                                 files.get(index),
@@ -82,7 +85,7 @@ public final class PartAssembler {
                 table,
                 segments.stream()
                         .map(segment -> {
-                            StoredFile file = storedChunks.get(segment.data());
+                            StoredFile file = storedChunks.get(new ChunkKey(table.id(), segment.data()));
                             return file == null ? segment : new Segment(file, segment.deletions());
                         })
                         .toList());
@@ -92,7 +95,8 @@ public final class PartAssembler {
     public ByteString encodeTarget(TableDefinition table, List<Segment> segments) {
         // A part deletes only rows that its query found live, so it needs no masks, and no segment that no query read.
         List<Segment> unmasked = segments.stream()
-                .filter(segment -> segment.data() instanceof DataFile || storedChunks.containsKey(segment.data()))
+                .filter(segment -> segment.data() instanceof DataFile
+                        || storedChunks.containsKey(new ChunkKey(table.id(), segment.data())))
                 .map(segment -> new Segment(segment.data(), PagedMask.EMPTY))
                 .toList();
         return PartTarget.newBuilder()
@@ -131,8 +135,8 @@ public final class PartAssembler {
         if (chunk != null && filesByPartIndex.values().stream().anyMatch(files -> !files.isEmpty())) {
             storeMemoryRows(staged.getDefinition(), List.of(chunk.asSegment()));
             staged = staged.withTree(staged.getTree()
-                    .putSegment(chunk.withRows(Objects.requireNonNull(
-                            storedChunks.get(chunk.asSegment().data())))));
+                    .putSegment(chunk.withRows(Objects.requireNonNull(storedChunks.get(new ChunkKey(
+                            staged.getDefinition().id(), chunk.asSegment().data()))))));
         }
         filesByPartIndex.forEach((partIndex, files) -> {
             long firstAddress = staged.getCounters().nextStagedId();

@@ -1,0 +1,66 @@
+# Distributed writes
+
+## Problem
+
+A `MERGE` of 20 million rows into 200 million took 36 and 38 s on one node of 8 cores. At that rate the nightly 500 million
+would take a quarter of an hour, and adding nodes did nothing. It should use the whole group, and stay one snapshot and one
+commit.
+
+## How to divide a join
+
+| Option | Why not, or why |
+|---|---|
+| Divide the source by files; every node sees the whole target | With unordered or random source keys, every node downloads the whole target |
+| Divide the target by files; every node sees the whole source | A source row is unmatched only if no node matched it, which needs a second round over the source |
+| Hash both inputs into buckets | Always right, but it rewrites both inputs even when their files are already ordered by the key, and the new files would each span all keys |
+| **Key ranges, sorting only an input that needs it** | Chosen. Ordered inputs are read once, and the new files are ordered too, so the next `MERGE` and ingest's key lookups still prune |
+
+These were compared on paper; only the last was built. Range boundaries are quantiles of the files' lower bounds, so no
+sampling is needed: an input whose bounds say nothing is sorted first, and then they do. The test for "clustered" is the
+ordinary file pruner, applied to each candidate range. The sort stage is an ordinary distributed insert into a table that
+no commit mentions, so it needed no shuffle service, and garbage collection removes its files with other abandoned uploads.
+The price is that they are replicated three times.
+
+A source whose rows could differ between two runs (`DISTINCT ON`, `LIMIT`, a window) takes the same path as one task.
+Storing it once is what makes every range, and every repeated part, see the same rows.
+
+## Constraints across parts
+
+A part could check its own keys if the range column were the primary key and every action kept it. That proof has many
+cases, and fails for `INSERT ... SELECT`. A separate stage is always right: each node checks its new files against all
+overlapping segments, with the final masks. For 500 million keys it took 2.6 s, so the proof would gain little. A row that
+two parts delete is found when the coordinator merges their addresses. `ON CONFLICT` and `UPDATE ... FROM` skip or report
+repeats, so they are divided only in ways that keep a key or a target row in one part.
+
+Unflushed rows are uploaded once as temporary files. Sending them in each of about 100 requests, as scans do, would cost
+up to the tail's size each time, and as files they are pruned too.
+
+## Scheduling
+
+Scans give each node one part. Writes have about 12 for each node, handed out as slots free up: that bounds a part's
+memory, loses little when a worker dies, and evens out nodes of different speed. In the first large run, the seven
+workers ran 10 to 14 parts each.
+
+## The delete set
+
+The 400 million deleted ids are one delete file. Several smaller ones were rejected: the owner can check a commit only while
+all its delete files are cached, and the cache caps the weight of each file, not of a commit. The existing merge of a delete
+file with the masks runs at the announcement, outside the commit loop, and was enough.
+
+## Failures and wrong guesses
+
+- **No table with a `CHECK` constraint was divided.** The function that raises the violation had no name in the catalog,
+  so the plan could not be sent, and the statement quietly ran on one node. The tests assert that workers ran.
+- **A second `MERGE` in one transaction reported a false duplicate key**, once parts used the key join. A key lookup skips
+  uncommitted rows unless their counter has advanced, and a worker's table had fresh counters.
+- **Every following node would have downloaded all 500 new files or their key indexes**, which is more than its cache. It
+  now takes 1/16 of its cache, of the files that overlap what it has read.
+- **Upserts failed on a table of a billion rows** with an address in the uncommitted id space. The column cache kept the
+  announced instance of a file, whose row ids are placeholders. Only a table too large to be fully cached reached that path.
+- **Eight cold loads made a node load the whole table's columns**: 4 GB downloaded and 5 cores for a minute on the owner,
+  for files that no upsert touched. On the dashboard node it filled the cache, and p99 after the `MERGE` was 1.1 s. The
+  read-ahead is now proportional to the loads.
+- **One client could not load the data.** Its 4 connections sent 165 MB/s, or 1.6 million rows/s, with idle cores at both
+  ends. With a client on each of the 8 nodes, 1.5 billion rows load in 94 s.
+- **The final reconciliation ran on one node** and took over 2 minutes: its groups exceeded the fixed 64 MiB of partial
+  results. The limit now follows the heap.
