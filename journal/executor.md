@@ -73,9 +73,59 @@ queries moved by up to 40% between runs. These runs did not compare answers; `bi
 | Join, group and top 3 of 25 rows | 4.4 ms | 2.0 ms |
 | The join of a 100,000-row MERGE, 2 threads; Wharf also converts the rows to Java vectors | 85 to 107 ms | 42 to 48 ms |
 
+## Scale factor 10
+
+The first run took 2.8 times DuckDB's time, where the in-process runs above had shown 1.1. They had bypassed the local executor.
+Times are from an 8-core virtual machine. Each change is shown on the queries that only it affects; single queries moved by
+about 15% between runs.
+
+| Change | Query | Before | After | DuckDB |
+|---|---|---|---|---|
+| Keep slow queries from the local executor (`FallbackHistory`) | Total of 22, against the same run with that executor off | 28.0 s against 12.1 s | 10.7 s against 10.4 s | 9.9 to 10.1 s |
+| Products in 64 bits (`DecimalNarrowing`), measured with the next change, which gave 0.12 s of it | 1 | 1.10 s | 0.62 s | 0.62 s |
+| `union_by_name`, measured by itself in DuckDB on Wharf's files | 9, 10, 21 | 1.76, 0.79, 1.48 s | 1.09, 0.58, 1.18 s | 1.17, 0.57, 1.07 s |
+| Native sums of conditionals (`ScaledDecimal`) | Monthly sums of `CASE` | 1.65 s | 0.99 s | 0.61 s |
+| Division and its transfer in 64-bit steps | Sum of 60 million quotients | 3.17 s | 2.39 s | 0.33 s |
+| A table of powers of ten instead of `LongMath.pow`, which was 19% of that profile. DuckDB's time fell too in this run | The same | 2.39 s | 1.41 s | 0.24 s |
+| Unordered streaming of large filters. DuckDB's time also fell, from 1.63 s | 570,000 rows of 15 million | 2.93 s | 0.93 s | 0.73 s |
+| `percentile_disc` picks its element in DuckDB | 15 million rows | 5.8 s | 4.2 to 4.7 s | 0.25 s |
+
+- **The local executor** took a query's third and fourth run to load columns and build summaries: 11 s for query 1, which DuckDB
+  answers in 1 s. That suits a dashboard, but not an analyst who repeats a query. It is a rent-or-buy problem, and the measured
+  ratio gave the 10 runs that a slow query now waits.
+- **Statistics.** Given a list of files, DuckDB estimated 10.1 million rows for a table of 6.0 million and had no column bounds.
+  We guessed that the estimate mattered, but `explicit_cardinality` gained nothing (1.69, 0.91 and 1.36 s). With
+  `union_by_name` it merges the bounds of all files too, and then narrows join and group keys.
+- **`CASE WHEN p THEN price ELSE 0 END`** has no static scale, so each row became a struct. Its sum is now the native sum in the
+  common scale, rounded to the greatest scale of the rows that were summed.
+- **DuckDB's cache of Parquet footers is off.** Each download has a new path, so it only grew: 8,000 files added 279 MB to the
+  process, of which DuckDB counted 88 MB. It saved at most 0.1 ms a file.
+
+## Scans larger than the cache
+
+A scan used to pin all its files, so a table had to fit on the local disk.
+
+| Option | Finding |
+|---|---|
+| A DuckDB file system that reads from the cache | We found no way to register one in the C API |
+| Run the query on a few files at a time | Works only for plans that split into partial and final aggregates |
+| Decode each file to Java vectors, and scan those | Two copies of every value. Not built |
+| A table function that runs one nested query for each file, and passes its chunks on by reference | Chosen |
+
+A worker takes an open file from a shared queue for one chunk, and puts it back. With a file for each worker, a worker that waits
+for room in the cache could wait for one that DuckDB has suspended, which would be a deadlock.
+
+With a cache of 500 MB and storage on the same 8-core machine, queries 6, 1 and 3 at scale factor 10 took 1.0, 1.7 and 2.0 s,
+against 0.2, 0.5 and 0.6 s when cached. The cache directory peaked at 496 MB. `LIMIT 10` on `lineitem` took 31 ms.
+
+The first version counted pending downloads towards the cache's size, but kept them out of the eviction queue. When they alone
+exceeded the capacity, eviction read from an empty queue. A flood of cold reads and the commit simulation both found that.
+
 ## Known costs
 
-- Query 1 pays for 128-bit products (`numerics.md`).
-- With a tail, query 4 takes 2.5 times DuckDB's time: over a union, DuckDB no longer reduces the `EXISTS` to a plain semi
-  join. Printing the semi join directly has not been tried.
-- A scan keeps all its files in the cache until it ends, so the local disk must hold them even above the cache's capacity.
+- A quotient of numerics costs about 180 ns of CPU, mostly for boxing. A kernel on primitive vectors has not been tried.
+- `percentile_disc` sorts a list for each group. DuckDB's `quantile_disc` needs a constant fraction, and we have not shown that it
+  rounds the rank as PostgreSQL does.
+- With 0.8% of `lineitem` and `orders` deleted and a tail, the 22 queries at scale factor 10 took 13.2 s instead of 9.7 s, and
+  query 21 twice as long. Each row then passes the mask callback.
+- A streamed scan downloads whole files, although it may need few of their columns. Ranges would need checksums of their own.

@@ -1,7 +1,7 @@
 # Isolation under floods
 
 `bin/wharf bench overload` floods one group while ingest and dashboards run. The table of the run on an idle machine is in
-[the benchmarks](../docs/benchmarks.md#overload). There, the other groups had no refusal and a worst p99 of 83 ms.
+[the benchmarks](../docs/benchmarks.md#overload).
 
 ## Heap budgets
 
@@ -11,14 +11,29 @@ heap write smaller files. In three runs of all seven floods, one process still r
 1 GB, under 20 concurrent COPY statements. Each COPY that waited for admission held about 10 MB of decoded blocks that no budget
 counted, which is our best explanation. A COPY now reads ahead only once it is past the size at which it must be admitted.
 One run of the scan and COPY floods on that node has since passed, but the other floods had not filled its heap first.
-A session's prepared statements are still limited only by count.
+
+Prepared statements and portals were limited only by count, and unread results not at all: 256 open results of the light lane
+could hold 8 MB each. Both now have a budget. These heap sizes gave the estimate of 4 KB plus 24 bytes a character:
+
+| Prepared statement | Characters | Heap |
+|---|---|---|
+| Key lookup | 34 | 4.5 KB |
+| Join, group and top-N | 176 | 10 KB |
+| `IN` list of 2,000 | 8,933 | 174 KB |
+| Upsert of 2,000 rows, with parameters and with literals | 38,957 and 39,844 | 608 KB and 760 KB |
+
+A session's unnamed statement and the message that it is reading are still not counted.
 
 ## Cold reads
 
-The first idea was a plain aggregate over a table larger than the cache. The local executor would keep the one small column in the
-heap and never read storage again, so the query has a window function, which needs the file. This flood hurt the dashboards most
-(p99 83 ms against 4 ms), presumably because the prefetch of new files shares storage with it. It is never refused: downloads happen
-before admission, and are bounded only by the connections.
+The local executor would cache the one small column that this flood reads, so its sessions turn that executor off. Downloads used
+to happen before admission, bounded only by the connections: the flood was never refused, and raised the dashboards' p99 from 4
+to 83 ms. Cold reads needed no queue of their own. A query whose files the cache cannot reserve is streamed, a streamed query is
+heavy, and the heavy lane refuses. The next run had 630 refusals and a dashboard p99 of 4.6 ms. It is not a like-for-like figure:
+that run's table and cores differed.
+
+In the owner's group, this flood evicted the key indexes, and that group's own ingest p99 rose to 1.1 s. Indexes in use are now
+evicted last. On two shared cores the p99 was still 1.1 s afterwards, so that run does not show a gain.
 
 ## Refusals starved the admitted queries
 
@@ -27,22 +42,39 @@ comes after parsing, planning and up to 5 ms in the local executor, all at norma
 `SCHED_IDLE`. So we think that the refusals took the cores.
 
 A connection's next refusal now waits until the hint of its previous one has elapsed (`RefusalPacer`). That caps this flood at 200
-refusals a second and delays no client that follows the hints. **We could not show that it restores goodput:** one run since
-was on a shared machine, where other processes also starve idle-priority threads, and it finished no scan either (314 and 708
-refusals in 10 s for scans and joins). Another, with unpinned cores, finished 3.4 scans a second. If an idle machine agrees, a full queue should refuse a recurring statement before it is planned.
+refusals a second and delays no client that follows the hints. On an idle machine the flood then kept 4.5 of 5.0 scans a second. The earlier zero
+may also have been an effect of the benchmark, which flooded a cold node for 6 s; it now warms up and measures the capacity first.
 
-## Floods in the owner's group and in the smallest group
+## A burst is not a flood
 
-Both runs were on a machine at a load average near 100, with 5 million rows, a cache of 300 MB and 8 s for each flood.
+A queue of fixed length cannot tell them apart: 16 waiting queries are too few for 2,000 dashboards, and 4,096 are far too many for
+scans. The queue now measures how fast it drains. The first version shed every query that would wait over 10 s, including those
+already waiting. It refused about two thirds of a burst of 2,000 queries on the general executor (722 and 633 were answered).
+Now only new arrivals meet that limit, and a burst may wait for 60 s: all 2,000 were answered in three bursts, the last after 17
+to 20 s. A flood's clients come back, and are refused then.
 
-| Flooding group | Worst dashboard p99 | Worst ingest p99 during a flood | Refusals of others | Leases |
-|---|---|---|---|---|
-| `ingest`, the owner | 89 ms | 6.7 s with cold reads, 4.4 s with tiny commits; it is the flooding group | 0 | Kept |
-| `dev` | 136 ms | 1.1 s with tiny commits, but 4.4 s before any flood | 0 | `dev`'s node ran out of memory (see above), was evicted, and rejoined |
+A result that is being read goes before new queries. Otherwise each 4 MB of an export would wait for the whole queue.
 
-All answers were right. The benchmark has no other writing group while the owner floods, so it does not show their commit latency.
+## Whose debt
+
+The limit on unflushed rows refused the group that had recently written most. That was wrong for a steady writer whose rows were
+all flushed: ingest's history could outweigh the flood that had filled the tail. The owner now tracks each table's unflushed bytes
+by group, and credits a flush in proportion. `TailLimitTest` has the cases. No flood of the benchmark reaches this limit.
+
+## Everything on two cores
+
+All nine processes ran on 2 cores with the memory of a 24 GiB machine, at a quarter of the reference load and 2 million rows, with
+each flood in `science` and in `ingest`. No lease was lost, no process ran out of memory, and together they used 11.5 GB at the end.
+Groups that share cores are not isolated: the worst p99 of another group was 1.4 s, and a flood's own scans, at idle priority, fell
+from 1.8 to 0.6 a second. Two earlier runs there found upserts that failed with a stale row address; it did not recur in the later builds.
+
+## Separate machines
+
+One run had a virtual machine for each group, on shared hosts. Goodput held (7.1 of 6.0
+scans and 0.8 of 1.0 joins a second) and no other group was refused, but commits had a p99 of 171 to 214 ms before any flood, and up
+to 352 ms during one. Dashboards reached 229 ms during `COPIES`. We could not separate the floods from the hosts' noise.
 
 ## Not done
 
 - Flush at 500,000 rows/s has not been measured.
-- A scan pins all its files, so a table larger than the cache overfills it.
+- Floods of commits and connections are not refused at these sizes: they queue within their group, and their throughput rises.

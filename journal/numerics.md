@@ -22,7 +22,7 @@ doubles, which loses cents at 10^15. Wharf must give PostgreSQL's answer or an e
   known when the statement is bound. They are DuckDB decimals. A precision above 38 is capped, and an overflow is 22003.
 - DuckDB multiplies two 64-bit decimals in 64 bits and fails if the product does not fit, so the printer widens one
   operand when the declared precisions allow an overflow. TPC-H query 1, which is mostly such products, took 1.3 and 1.8
-  times DuckDB's time in two runs. Narrowing the operands by file statistics has not been tried.
+  times DuckDB's time in two runs. It now narrows the operands by file statistics: see [the executor](executor.md#scale-factor-10).
 - Any other numeric is `STRUCT(value DECIMAL(38,20), scale UTINYINT)`. Filters, joins, grouping, sorting and sums use
   `value` natively; the filter reaches the Parquet scan. Arithmetic calls Java's `BigDecimal` on batches of rows.
 - `avg` and the variance of exact types are native sums and counts, finished in Java once for each group.
