@@ -19,6 +19,7 @@ import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -34,6 +35,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     /** "Expect: 100-continue" costs a round trip. Without it, the refusal of a large body arrives as a connection reset. */
     private static final long EXPECT_CONTINUE_BYTES = 64 << 10;
+
+    /** With the SDK's 50, a commit waits for a connection while two databases replay their logs. */
+    private static final int MAX_CONNECTION_COUNT = 512;
 
     private final S3Config config;
     private final S3Client client;
@@ -66,6 +70,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
         S3ClientBuilder builder = S3Client.builder()
                 .region(Region.of(config.region()))
+                .httpClientBuilder(Apache5HttpClient.builder().maxConnections(MAX_CONNECTION_COUNT))
                 .serviceConfiguration(service -> service.expectContinueThresholdInBytes(EXPECT_CONTINUE_BYTES));
         if (config.endpoint() != null) {
             // Compatible servers differ in their support of virtual hosts and of trailing checksums.

@@ -20,8 +20,15 @@ class StoreSimulationTest {
     private static final int MAX_PLANTED_BUG_SEED_COUNT = 3000;
 
     /** The search for a bug that few seeds find starts here. Update a seed when a change of the protocol moves it. */
-    private static final Map<PlantedBug, Long> KNOWN_FAILING_SEEDS =
-            Map.of(PlantedBug.NO_FENCE, 1131L, PlantedBug.NO_EXCLUSION_CHECK, 56L);
+    private static final Map<PlantedBug, Long> KNOWN_FAILING_SEEDS = Map.of(
+            PlantedBug.NO_FENCE,
+            1131L,
+            PlantedBug.NO_EXCLUSION_CHECK,
+            56L,
+            PlantedBug.NO_FINAL_COPY,
+            13L,
+            PlantedBug.NO_VERSION_CHECK,
+            47L);
 
     /** Runs the loop on a virtual thread too, which makes switching to its coroutines cheap. */
     private static Summary runSeed(long seed, PlantedBug bug) {
