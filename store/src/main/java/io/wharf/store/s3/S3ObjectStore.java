@@ -33,8 +33,11 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
-    /** "Expect: 100-continue" costs a round trip. Without it, the refusal of a large body arrives as a connection reset. */
-    private static final long EXPECT_CONTINUE_BYTES = 64 << 10;
+    /**
+     * "Expect: 100-continue" costs a round trip, so most log entries go without it. The refusal of a body that exceeds the
+     * socket buffers would then arrive as a connection reset.
+     */
+    private static final long EXPECT_CONTINUE_BYTES = 1 << 20;
 
     /** With the SDK's 50, a commit waits for a connection while two databases replay their logs. */
     private static final int MAX_CONNECTION_COUNT = 512;

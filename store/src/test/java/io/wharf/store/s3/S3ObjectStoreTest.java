@@ -97,8 +97,10 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         }
     }
 
-    @Test
-    void sendsEachRequestOnceAfterRefusals() {
+    @ParameterizedTest
+    @ValueSource(ints = {10, 300_000, 1_000_000, 4_000_000})
+    void sendsEachRequestOnceAfterRefusals(int sizeBytes) {
+        ByteString content = createRandomContent(sizeBytes);
         AtomicInteger transmissionCount = new AtomicInteger();
         try (S3ObjectStore countingStore = createInterceptedStore(new ExecutionInterceptor() {
             @Override
@@ -107,9 +109,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             }
         })) {
             for (int index = 0; index < 10; index++) {
-                assertThat(countingStore.putObjectIfAbsent("refused-" + index, CONTENT))
+                assertThat(countingStore.putObjectIfAbsent("refused-" + sizeBytes + "-" + index, content))
                         .isPresent();
-                assertThat(countingStore.putObjectIfAbsent("refused-" + index, CONTENT))
+                assertThat(countingStore.putObjectIfAbsent("refused-" + sizeBytes + "-" + index, content))
                         .isEmpty();
             }
         }
