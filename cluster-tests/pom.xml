@@ -12,7 +12,7 @@
 
   <properties>
     <!-- The simulation schedules virtual threads itself, and abandons those of crashed nodes to the garbage collector. -->
-    <wharf.extraTestArguments>--add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</wharf.extraTestArguments>
+    <wharf.extraTestArguments>--add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false -Dwharf.version=${project.version}</wharf.extraTestArguments>
   </properties>
 
   <dependencies>

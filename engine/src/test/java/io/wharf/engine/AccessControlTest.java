@@ -43,6 +43,63 @@ class AccessControlTest extends EngineTestBase {
     }
 
     @Test
+    void informationSchemaShowsOnlyAccessibleObjects() {
+        local.execute(
+                "CREATE SCHEMA hidden; CREATE TABLE hidden.secrets (id int PRIMARY KEY); CREATE VIEW ids AS SELECT id FROM accounts");
+        String selectTables =
+                "SELECT DISTINCT table_name FROM information_schema.%s WHERE table_schema IN ('public', 'hidden') ORDER BY 1";
+        for (String viewName : List.of(
+                "tables",
+                "columns",
+                "views",
+                "table_constraints",
+                "key_column_usage",
+                "constraint_column_usage",
+                "table_privileges")) {
+            assertThat(user.query(selectTables.formatted(viewName)))
+                    .as(viewName)
+                    .isEmpty();
+            assertThat(local.query(selectTables.formatted(viewName)))
+                    .as(viewName)
+                    .isNotEmpty();
+        }
+        assertThat(user.query("SELECT schema_name FROM information_schema.schemata"))
+                .contains("public")
+                .doesNotContain("hidden");
+
+        local.execute("GRANT SELECT ON accounts, ids TO " + userName);
+        local.execute("GRANT CREATE ON SCHEMA public TO " + userName);
+        user.execute("BEGIN; CREATE TABLE uncommitted (id int PRIMARY KEY); CREATE TEMP TABLE scratch (id int)");
+
+        assertThat(user.query(selectTables.formatted("columns"))).containsExactly("accounts", "ids", "uncommitted");
+        assertThat(user.query(selectTables.formatted("table_constraints"))).containsExactly("uncommitted");
+        assertThat(user.queryValue("SELECT view_definition FROM information_schema.views WHERE table_name = 'ids'"))
+                .isEqualTo("null");
+        assertThat(user.query("SELECT table_name FROM information_schema.tables WHERE table_type = 'LOCAL TEMPORARY'"))
+                .containsExactly("scratch");
+    }
+
+    @Test
+    void sqlReachesNoFileAndNoOtherDatabase() {
+        for (String sql : List.of(
+                "SELECT * FROM read_csv('rows.csv')",
+                "SELECT * FROM read_parquet('objects/*')",
+                "SELECT * FROM glob('*')",
+                "SELECT pg_read_file('rows.csv')",
+                "SELECT * FROM duckdb_settings()")) {
+            local.expectError(sql, "42883");
+        }
+        local.expectError("SELECT * FROM \"rows.csv\"", "42P01");
+        for (String sql : List.of(
+                "COPY accounts FROM 'rows.csv'",
+                "COPY accounts TO 'rows.csv'",
+                "SELECT * FROM wharf.public.accounts",
+                "CREATE TABLE copy CLONE wharf.public.accounts")) {
+            local.expectError(sql, "0A000");
+        }
+    }
+
+    @Test
     void appliesRevocationToOpenSessionOnAnotherNode() {
         local.execute("CREATE ROLE readers; GRANT SELECT ON accounts TO readers; GRANT readers TO " + userName);
         SqlSession.PreparedStatement select = user.prepare("SELECT * FROM accounts");

@@ -19,6 +19,16 @@ class SystemViewTest extends EngineTestBase {
     }
 
     @Test
+    void showsEachOwnerOfTheDatabase() {
+        local.execute("ALTER DATABASE " + databaseName + " SET owner_group = 'etl'");
+
+        await().untilAsserted(() -> assertThat(
+                        local.query(
+                                "SELECT epoch, owner_group, owner_node, first_version, takeover_time <= now() FROM wharf_ownership_history"))
+                .containsExactly("1|ingest|ingest-0|1|true", "2|etl|etl-0|4|true"));
+    }
+
+    @Test
     void showsAndCancelsRunningStatementOnlyForPermittedUsers() throws Exception {
         local.execute("CREATE USER observer");
         TestSession observer = openSession(0, "observer");

@@ -75,6 +75,16 @@ public final class Programs {
                 Stream.concat(Stream.of(launcher), arguments.stream()).toList(), environment);
     }
 
+    /** Unpacks the release archive of this build into {@code directory}, and returns its launcher. */
+    public static Path unpackRelease(Path directory) {
+        String name = "wharf-" + System.getProperty("wharf.version");
+        Path archive = Path.of(System.getProperty("wharf.home"), "server", "target", name + ".tar.gz");
+        assertThat(archive).as("the archive that the package phase builds").exists();
+        runProgram(List.of("tar", "-xzf", archive.toString(), "-C", directory.toString()), Map.of(), "")
+                .getCheckedOutput();
+        return directory.resolve(name).resolve("bin").resolve("wharf");
+    }
+
     /** Returns a program of the PostgreSQL installation that {@code bin/test} provides. */
     public static String getPostgresProgram(String name) {
         return getToolProgram("WHARF_POSTGRES_BIN", name);

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A local cluster of real processes, controlled through {@code bin/wharf} and signals as an operator would. */
@@ -38,7 +39,10 @@ public final class TestCluster implements AutoCloseable {
     private final ClusterDirectory directory;
     private final PortRange ports = PortRange.reservePorts();
 
-    private TestCluster(Path directory) throws IOException {
+    private final Function<List<String>, Programs.Result> launcher;
+
+    private TestCluster(Path directory, Function<List<String>, Programs.Result> launcher) throws IOException {
+        this.launcher = launcher;
         this.directory = new ClusterDirectory(directory.resolve("cluster"));
     }
 
@@ -55,7 +59,25 @@ public final class TestCluster implements AutoCloseable {
 
     /** Starts the cluster that {@code configurationFile} describes, without the small heaps and the JVM options of tests. */
     public static TestCluster startFromFile(Path directory, Path configurationFile) throws IOException {
-        TestCluster cluster = new TestCluster(directory);
+        return startWithLauncher(directory, configurationFile, Programs::runWharf);
+    }
+
+    /** Starts the default groups from the release archive, which is unpacked into {@code directory} and runs all commands. */
+    public static TestCluster startFromRelease(Path directory) throws IOException {
+        String launcher = Programs.unpackRelease(directory).toString();
+        return startWithLauncher(
+                directory,
+                writeConfiguration(directory, ""),
+                arguments -> Programs.runProgram(
+                        Stream.concat(Stream.of(launcher), arguments.stream()).toList(),
+                        Map.of("JAVA_HOME", System.getProperty("java.home"), "WHARF_CLASSPATH", ""),
+                        ""));
+    }
+
+    private static TestCluster startWithLauncher(
+            Path directory, Path configurationFile, Function<List<String>, Programs.Result> launcher)
+            throws IOException {
+        TestCluster cluster = new TestCluster(directory, launcher);
         cluster.runWharf(
                 "cluster", "start", "--base-port=" + cluster.ports.getBasePort(), "--config=" + configurationFile);
         return cluster;
@@ -93,7 +115,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public Programs.Result tryWharf(String... arguments) {
-        return Programs.runWharf(Stream.concat(Stream.of(arguments), Stream.of("--dir=" + directory.path()))
+        return launcher.apply(Stream.concat(Stream.of(arguments), Stream.of("--dir=" + directory.path()))
                 .toList());
     }
 

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The main job at a small size, on real processes. It checks answers, not latencies. */
+/** The main job at a small size, on real processes from the release archive, so it needs {@code mvn verify}. It checks answers, not latencies. */
 class MixedBenchmarkTest {
     @TempDir
     Path directory;
@@ -18,7 +18,7 @@ class MixedBenchmarkTest {
     @Test
     void completesWithRightAnswersWhileTheMergeUpdatesHotKeys() throws IOException {
         Path reportFile = directory.resolve("report.json");
-        try (TestCluster cluster = TestCluster.start(directory)) {
+        try (TestCluster cluster = TestCluster.startFromRelease(directory)) {
             cluster.runWharf(
                     "bench",
                     "mixed",

@@ -66,6 +66,10 @@ public final class ManifestLog {
         return databasePrefix + "outcomes/";
     }
 
+    public String getTakeoverKey() {
+        return databasePrefix + "takeovers";
+    }
+
     public String getEntryPrefix() {
         return entryPrefix;
     }

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.catalog.Lease;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.StoredEntry;
+import io.wharf.commit.log.Takeovers;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Responses;
 import io.wharf.commit.replica.Replica;
@@ -128,6 +129,7 @@ final class Owner {
             LogHead head = replica.getFollower().appendFence(lease.epoch());
             if (head.epoch() == lease.epoch()) {
                 startLoop(head);
+                executor.execute(() -> recordTakeover(head.getVersion()));
             }
             return true;
         } catch (RuntimeException e) {
@@ -144,6 +146,21 @@ final class Owner {
                 blockedSinceNanos = OptionalLong.empty();
             }
             return false;
+        }
+    }
+
+    private void recordTakeover(long fenceVersion) {
+        try {
+            Takeovers.recordTakeover(
+                    replica.getFollower().getLog(),
+                    new Takeovers.Takeover(
+                            lease.epoch(),
+                            lease.groupName(),
+                            lease.nodeId(),
+                            fenceVersion,
+                            System.currentTimeMillis()));
+        } catch (StoreUnavailableException | WharfException e) {
+            LOG.warn("cannot record epoch {} of database {}: {}", lease.epoch(), replica.getDatabaseId(), e.toString());
         }
     }
 

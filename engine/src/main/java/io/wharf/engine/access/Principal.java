@@ -55,20 +55,27 @@ public final class Principal {
         }
     }
 
-    void requirePrivilege(Securable object, Privilege privilege) {
+    public boolean hasPrivilege(Securable object, Privilege privilege) {
         AccessList accessList = object.getAccessList(policy);
         if (actsAs(accessList.owner())) {
-            return;
+            return true;
         }
         for (Map.Entry<String, Set<Privilege>> grant :
                 accessList.privilegesByGrantee().entrySet()) {
             if (grant.getValue().contains(privilege)
                     && (grant.getKey().equals(AccessList.PUBLIC) || effectiveRoles.contains(grant.getKey()))) {
-                return;
+                return true;
             }
         }
-        throw createDenial("permission denied for %s %s".formatted(object.kind().getDisplayName(), object.name()))
-                .withDetail("Role \"%s\" lacks the %s privilege.".formatted(roleName, privilege));
+        return false;
+    }
+
+    void requirePrivilege(Securable object, Privilege privilege) {
+        if (!hasPrivilege(object, privilege)) {
+            throw createDenial("permission denied for %s %s"
+                            .formatted(object.kind().getDisplayName(), object.name()))
+                    .withDetail("Role \"%s\" lacks the %s privilege.".formatted(roleName, privilege));
+        }
     }
 
     public void requireGroupUsage(String groupName) {

@@ -81,6 +81,13 @@ public final class SessionAccess {
         }
     }
 
+    /** Returns whether the user owns {@code object}, which is the schema {@code schemaName} or a relation in it. */
+    public boolean ownsObject(Securable object, String schemaName) {
+        return isTemporary(schemaName)
+                || isCreatedHere(object)
+                || getPrincipal().isOwner(object);
+    }
+
     /** Returns whether the policy may need {@link #recordOwnership}. */
     public boolean hasSchemaChanges() {
         return !createdObjects.isEmpty() || !droppedKeys.isEmpty();

@@ -6,6 +6,7 @@ import io.wharf.catalog.Topology;
 import io.wharf.commit.DatabaseHistory;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
+import io.wharf.commit.log.Takeovers;
 import io.wharf.data.Interval;
 import io.wharf.data.RelationDefinition;
 import io.wharf.table.Changes;
@@ -32,9 +33,7 @@ final class LogViews {
 
     /** Returns the last versions up to {@code snapshot}, except those that the log no longer holds. */
     static List<Map<String, Object>> listCommits(SessionState session, DatabaseSnapshot snapshot) {
-        ManifestLog log = new ManifestLog(
-                session.services.commitService().getEnvironment().store(),
-                session.database.getDatabase().getId());
+        ManifestLog log = openLog(session);
         Map<Long, String> tableNames = snapshot.getCatalog().getRelations().stream()
                 .collect(Collectors.toMap(RelationDefinition::id, table -> table.schemaName() + "." + table.name()));
         Map<Long, Map<String, Object>> rowsByVersion = LongStream.rangeClosed(
@@ -69,6 +68,22 @@ final class LogViews {
                             TimeUnit.MICROSECONDS.convert(retention.minusDays(retention.toDays()))));
         }
         return row;
+    }
+
+    static List<Map<String, Object>> listTakeovers(SessionState session) {
+        return Takeovers.readTakeovers(openLog(session)).stream()
+                .map(takeover -> Map.<String, Object>of(
+                        "epoch",
+                        takeover.epoch(),
+                        "owner_group",
+                        takeover.groupName(),
+                        "owner_node",
+                        takeover.nodeId(),
+                        "first_version",
+                        takeover.firstVersion(),
+                        "takeover_time",
+                        TimeUnit.MILLISECONDS.toMicros(takeover.epochMillis())))
+                .toList();
     }
 
     static List<Map<String, Object>> listPins(NodeServices services) {
@@ -120,5 +135,11 @@ final class LogViews {
             row.put("commit_time", entry.entry().getCommitMicros());
         }
         return row;
+    }
+
+    private static ManifestLog openLog(SessionState session) {
+        return new ManifestLog(
+                session.services.commitService().getEnvironment().store(),
+                session.database.getDatabase().getId());
     }
 }

@@ -37,6 +37,7 @@ final class OperationalViews {
                 yield LogViews.listCommits(session, snapshot);
             }
             case "wharf_history" -> List.of(LogViews.describeHistory(session, snapshot));
+            case "wharf_ownership_history" -> LogViews.listTakeovers(session);
             case "wharf_pins" -> {
                 viewer.requireSuperuser("read " + tableName);
                 yield LogViews.listPins(session.services);

@@ -9,6 +9,7 @@ import io.wharf.catalog.Role;
 import io.wharf.catalog.Topology;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
 import io.wharf.sql.system.ClusterInformation.Ownership;
 import io.wharf.sql.system.ObjectIdentifiers;
@@ -76,6 +77,38 @@ final class PrivilegeViews {
                     Map.of("object_oid", oids.getRelationOid(relation), "schema_name", relation.schemaName()));
         }
         return rows;
+    }
+
+    /** Returns the rows of {@code wharf_unowned_objects}. */
+    List<Map<String, Object>> listUnownedObjects(SchemaCatalog catalog) {
+        List<Map<String, Object>> rows = new ArrayList<>();
+        Securable database = session.access.getDatabase();
+        for (String name : catalog.getSchemaNames()) {
+            addUnownedRow(rows, database.getSchema(name), name, ObjectIdentifiers.getSchemaOid(name));
+        }
+        ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
+        for (RelationDefinition relation : catalog.getRelations()) {
+            addUnownedRow(rows, database.getRelation(relation), relation.schemaName(), oids.getRelationOid(relation));
+        }
+        return rows;
+    }
+
+    private void addUnownedRow(List<Map<String, Object>> rows, Securable object, String schemaName, long oid) {
+        if (!session.access.ownsObject(object, schemaName)) {
+            Principal user = session.access.getPrincipal();
+            List<Privilege> held = object.kind().getPrivileges().stream()
+                    .filter(privilege -> user.hasPrivilege(object, privilege))
+                    .toList();
+            rows.add(Map.of(
+                    "object_type",
+                    object.kind().getDisplayName(),
+                    "object_oid",
+                    oid,
+                    "has_privilege",
+                    !held.isEmpty(),
+                    "may_write",
+                    held.stream().anyMatch(privilege -> privilege != Privilege.SELECT)));
+        }
     }
 
     /** Returns a row for each role and each of the roles that {@code listRoleNames} yields for it. */

@@ -49,6 +49,7 @@ final class SessionInformation implements ClusterInformation {
             case "pg_cursors" -> session.cursors.describeCursors();
             case "pg_auth_members" -> privileges.listMemberships(Role::parentRoles);
             case "wharf_effective_roles" -> privileges.listMemberships(role -> policy.getEffectiveRoles(role.name()));
+            case "wharf_unowned_objects" -> privileges.listUnownedObjects(snapshot.getCatalog());
             case "wharf_privileges" -> privileges.listPrivileges(snapshot.getCatalog());
             default -> OperationalViews.listRows(tableName, session, snapshot);
         };

@@ -7,6 +7,7 @@ import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.node.CommitEnvironment;
 import java.time.Duration;
+import java.util.List;
 
 /** Deletes a dropped database once no snapshot of it is open. Its root and fences stay, to stop any paused owner. */
 final class DroppedDatabaseCollector implements Collector {
@@ -45,6 +46,7 @@ final class DroppedDatabaseCollector implements Collector {
         deleter.deleteObjects(deleter.listKeys(log.getCheckpointPrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getOutcomePrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCounterPrefix()));
+        deleter.deleteObjects(List.of(log.getTakeoverKey()));
         new Catalog(environment.store()).updateTopology(topology -> topology.removeDatabase(databaseId));
     }
 }

@@ -43,6 +43,25 @@ class CopyCodecTest {
                 createOptions(Format.TEXT, ',', "nil", Header.PRESENT, '"'));
     }
 
+    @ParameterizedTest
+    @MethodSource("listOptions")
+    void corruptInputFailsOnlyWithDataErrors(CopyOptions options) {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int iteration = 0; iteration < 2000; iteration++) {
+            byte[] valid = encodeRows(generateRows(random, 4), options);
+            byte[] corrupt =
+                    Arrays.copyOf(valid, random.nextBoolean() ? valid.length : 1 + random.nextInt(valid.length));
+            corrupt[random.nextInt(corrupt.length)] =
+                    random.nextBoolean() ? (byte) random.nextInt() : valid[random.nextInt(valid.length)];
+            try {
+                assertThat(decodeRows(corrupt, options))
+                        .allSatisfy(row -> assertThat(row).hasSameSizeAs(COLUMNS));
+            } catch (WharfException error) {
+                assertThat(error.getSqlState().getCode()).as(error.getMessage()).matches("22...|54000");
+            }
+        }
+    }
+
     @Test
     void decodesTextEscapes() {
         assertThat(decodeNotes(

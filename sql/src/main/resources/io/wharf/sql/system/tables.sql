@@ -61,6 +61,8 @@ CREATE TABLE pg_auth_members (
     set_option bool DEFAULT false);
 -- The reflexive and transitive closure of pg_auth_members.
 CREATE TABLE wharf_effective_roles (roleid oid, member oid);
+-- The schemas and relations that the current role does not own. information_schema hides those without a privilege.
+CREATE TABLE wharf_unowned_objects (object_type text, object_oid oid, has_privilege bool, may_write bool);
 CREATE TABLE wharf_privileges (
     object_type text, object_oid oid, schema_name name, object_name name, owner_name name, grantee name,
     privilege_type text);
@@ -77,6 +79,8 @@ CREATE TABLE wharf_node_usage (
 CREATE TABLE wharf_commits (
     version bigint, epoch bigint, is_takeover bool, transaction_count int, schema_change_count int, rewrite_count int,
     written_tables text[], size_bytes int, commit_time timestamptz);
+CREATE TABLE wharf_ownership_history (
+    epoch bigint, owner_group text, owner_node text, first_version bigint, takeover_time timestamptz);
 CREATE TABLE wharf_history (retention interval, oldest_version bigint, current_version bigint);
 CREATE TABLE wharf_pins (node_id text, database_name name, standing_version bigint, held_versions bigint[]);
 CREATE TABLE wharf_table_storage (

@@ -54,7 +54,11 @@ SELECT owner_name AS grantor, grantee, current_database() AS table_catalog, sche
        object_name AS table_name, privilege_type::varchar,
        (CASE WHEN grantee = owner_name THEN 'YES' ELSE 'NO' END)::varchar AS is_grantable,
        (CASE privilege_type WHEN 'SELECT' THEN 'YES' ELSE 'NO' END)::varchar AS with_hierarchy
-FROM wharf_privileges WHERE object_type = 'table';
+FROM wharf_privileges
+WHERE object_type = 'table'
+  AND (grantee = 'PUBLIC'
+       OR grantee IN (SELECT rolname FROM pg_roles WHERE pg_has_role(rolname, 'USAGE'))
+       OR object_oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table'));
 
 CREATE VIEW information_schema.role_table_grants AS
 SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC';
@@ -63,7 +67,8 @@ CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner,
        NULL::name AS default_character_set_catalog, NULL::name AS default_character_set_schema,
        NULL::name AS default_character_set_name, NULL::varchar AS sql_path
-FROM pg_namespace;
+FROM pg_namespace
+WHERE oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'schema' AND NOT has_privilege);
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
@@ -74,13 +79,17 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
        NULL::name AS user_defined_type_name,
        (CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END)::varchar AS is_insertable_into, 'NO'::varchar AS is_typed,
        NULL::varchar AS commit_action
-FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v');
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE relkind IN ('r', 'v')
+  AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT has_privilege);
 
 CREATE VIEW information_schema.views AS
-SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
-       definition::varchar AS view_definition, 'NONE'::varchar AS check_option, 'NO'::varchar AS is_updatable,
-       'NO'::varchar AS is_insertable_into
-FROM pg_views;
+SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+       (CASE WHEN object_oid IS NULL THEN pg_get_viewdef(c.oid) END)::varchar AS view_definition,
+       'NONE'::varchar AS check_option, 'NO'::varchar AS is_updatable, 'NO'::varchar AS is_insertable_into
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+LEFT JOIN wharf_unowned_objects ON object_type = 'table' AND object_oid = c.oid
+WHERE relkind = 'v' AND has_privilege IS NOT FALSE;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
@@ -109,7 +118,8 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
 FROM (SELECT *, nullif(atttypmod, -1) - 4 AS modifier FROM pg_attribute) attributes
 JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = atttypid
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE relkind IN ('r', 'v');
+WHERE relkind IN ('r', 'v')
+  AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT has_privilege);
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
@@ -117,7 +127,8 @@ SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, c
        (CASE contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'CHECK' END)::varchar AS constraint_type,
        'NO'::varchar AS is_deferrable, 'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced,
        NULL::varchar AS nulls_distinct
-FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace;
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
+WHERE c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT may_write);
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
@@ -125,14 +136,15 @@ SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, c
        array_position(conkey, attnum) AS ordinal_position, NULL::int AS position_in_unique_constraint
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
 JOIN pg_attribute ON attrelid = conrelid
-WHERE contype = 'p' AND attnum = ANY (conkey);
+WHERE contype = 'p' AND attnum = ANY (conkey)
+  AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT has_privilege);
 
 CREATE VIEW information_schema.constraint_column_usage AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
        current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
 JOIN pg_attribute ON attrelid = conrelid
-WHERE attnum = ANY (conkey);
+WHERE attnum = ANY (conkey) AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table');
 
 CREATE VIEW information_schema.referential_constraints AS
 SELECT constraint_catalog, constraint_schema, constraint_name, constraint_catalog AS unique_constraint_catalog,

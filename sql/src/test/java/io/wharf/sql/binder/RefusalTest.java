@@ -28,6 +28,10 @@ class RefusalTest {
             "INSERT INTO t ( a , b ) VALUES ( 1 , DEFAULT ) ON CONFLICT ( a ) DO UPDATE SET ( b ) = ROW ( excluded . b ) WHERE t . a > 0 RETURNING old . *",
             "MERGE INTO t USING ( VALUES ( 1 ) ) s ( k ) ON a = k WHEN MATCHED AND k > 1 THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES ( k ) RETURNING merge_action ( )",
             "CREATE TABLE u ( a numeric ( 5 , 2 ) DEFAULT 1 NOT NULL , LIKE t INCLUDING ALL , PRIMARY KEY ( a ) )",
+            "CREATE TABLE u CLONE t FOR VERSION AS OF 1 + $1",
+            "SELECT * FROM t FOR SYSTEM_TIME AS OF now ( ) u JOIN t USING ( a )",
+            "RESTORE TABLE t TO VERSION AS OF 1",
+            "INSERT INTO t VALUES ( 1 , 'a'::text ) , ( -2.5 , NULL ) , ( 3 , 'b''c'::text )",
             "ALTER TABLE t ADD COLUMN c date DEFAULT '2020-01-01' , DROP COLUMN b , ALTER a SET DEFAULT 1",
             "COPY t ( a ) FROM STDIN WITH ( FORMAT csv , HEADER , FORCE_NULL ( a ) , DELIMITER ';' )");
 

@@ -34,9 +34,7 @@ final class TestCatalog implements SchemaCatalog {
                 Parser.parseStatements(sql).getFirst(),
                 new BindEnvironment(this, "wharf", List.of("public"), ZoneOffset.UTC),
                 List.of(parameterTypes),
-                _ -> {
-                    throw new AssertionError("unexpected AS OF");
-                });
+                _ -> new SchemaHistory.PastCatalog(1, this));
     }
 
     @Override
