@@ -3,7 +3,6 @@ package io.wharf.executor.local;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.operator.AggregateOperator;
@@ -25,7 +24,6 @@ import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.function.Volatility;
-import io.wharf.sql.plan.ConstantRows;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -46,8 +44,6 @@ import java.util.stream.IntStream;
 
 /** Compiles one plan into local operators, pushing each condition down to its table. A node without a local form is delegated to the general executor. Anything else that is unsupported is a {@link FallbackException}. */
 final class Planner {
-    /** Rows that the caller has already materialized are cheaper to process here than to copy to DuckDB, up to a join or two. */
-    private static final int BUDGET_PER_INPUT_ROW = 2;
 
     private static final Expression ONE_ROW = new Expression.Constant(SqlType.BIGINT, 1L);
     private static final Expression NO_OFFSET = new Expression.Constant(SqlType.BIGINT, 0L);
@@ -84,8 +80,11 @@ final class Planner {
             case Plan.Aggregate aggregate -> compileAggregate(aggregate, conditions);
             case Plan.Sort sort -> compileSort(sort, conditions);
             case Plan.Limit limit -> appendFilters(compileLimit(limit), conditions);
-            case Plan.Values values -> appendFilters(compileValues(values), conditions);
-            case Plan.InputRelation input -> appendFilters(compileInput(input), conditions);
+            case Plan.Values values -> {
+                values.rows().forEach(row -> row.forEach(this::prepareExpression));
+                yield appendFilters(ListOperators.compileValues(values), conditions);
+            }
+            case Plan.InputRelation input -> appendFilters(ListOperators.compileInput(input), conditions);
             case Plan.SetOperation set -> compileSetOperation(set, conditions);
             case Plan.Window window -> compileWindow(window, conditions);
             case Plan.DistinctOn distinct -> compileDistinctOn(distinct, conditions);
@@ -307,39 +306,6 @@ final class Planner {
                 keys,
                 compilePlan(limit.input() instanceof Plan.Sort sort ? sort.input() : limit.input(), List.of()),
                 summaries);
-    }
-
-    private Operator compileValues(Plan.Values values) {
-        if (values.rows() instanceof ConstantRows constants) {
-            return _ -> Rows.of(values.outputs(), constants.getBatch());
-        }
-        values.rows().forEach(row -> row.forEach(this::prepareExpression));
-        return execution -> {
-            List<VectorBuilder> builders = values.outputs().stream()
-                    .map(symbol ->
-                            new VectorBuilder(symbol.type(), values.rows().size()))
-                    .toList();
-            for (List<Expression> row : values.rows()) {
-                for (int columnIndex = 0; columnIndex < builders.size(); columnIndex++) {
-                    builders.get(columnIndex).appendValue(Evaluator.evaluateScalar(row.get(columnIndex), execution));
-                }
-            }
-            return Rows.of(
-                    values.outputs(),
-                    new RowBatch(
-                            builders.stream().map(VectorBuilder::build).toList(),
-                            values.rows().size()));
-        };
-    }
-
-    private static Operator compileInput(Plan.InputRelation input) {
-        List<SqlType> types = input.getOutputTypes();
-        return execution -> {
-            RowBatch rows =
-                    RowBatch.concatenate(types, execution.getContext().inputs().apply(input.name()));
-            execution.extendBudget((long) BUDGET_PER_INPUT_ROW * rows.rowCount());
-            return Rows.of(input.outputs(), rows);
-        };
     }
 
     private Operator compileSetOperation(Plan.SetOperation set, List<Expression> conditions) {
