@@ -107,9 +107,9 @@ public final class Engine implements SqlService, AutoCloseable {
         services.suppliedTables().put(tableName, rowSupplier);
     }
 
-    /** See {@link WriteAdmission#runAtFirstBulkStatement}. */
-    public void runAtFirstBulkStatement(Runnable action) {
-        services.admission().runAtFirstBulkStatement(action);
+    /** See {@link WriteAdmission#runAfterFirstBulkStatement}. */
+    public void runAfterFirstBulkStatement(Runnable action) {
+        services.admission().runAfterFirstBulkStatement(action);
     }
 
     public List<RunningStatement> listRunningStatements() {

@@ -28,8 +28,8 @@ public final class WriteAdmission {
         this.bulkPermits = new Semaphore(limits.maxBulkStatementCount(), true);
     }
 
-    /** Runs {@code action}, which must not block, once a statement has become bulk. */
-    public void runAtFirstBulkStatement(Runnable action) {
+    /** Runs {@code action}, which must not block, once the first bulk statement has written its rows. */
+    public void runAfterFirstBulkStatement(Runnable action) {
         var _ = firstBulkStatement.thenRun(action);
     }
 
@@ -47,7 +47,7 @@ public final class WriteAdmission {
     }
 
     void acquireBulkPermit(Cancellation cancellation) {
-        firstBulkStatement.complete(true);
+
         if (bulkPermits.getQueueLength() < limits.maxBulkStatementCount() * QUEUED_STATEMENTS_PER_PERMIT) {
             long deadlineNanos = System.nanoTime() + limits.bulkQueueTimeout().toNanos();
             do {
@@ -64,5 +64,6 @@ public final class WriteAdmission {
 
     void releaseBulkPermit() {
         bulkPermits.release();
+        firstBulkStatement.complete(true);
     }
 }

@@ -104,7 +104,7 @@ public record ComputeNode(
                 executor,
                 scans.createWriter(localExecutor::canAnswerQuery),
                 EngineOptions.createDefault(address.nodeId(), address.groupName())));
-        engine.runAtFirstBulkStatement(() -> WarmupThread.startWarmup(cacheDirectory.resolve("warmup")));
+        engine.runAfterFirstBulkStatement(() -> WarmupThread.startWarmup(cacheDirectory.resolve("warmup")));
         InetSocketAddress sqlAddress = new InetSocketAddress(listenHost, address.sqlPort());
         ProtocolServer server = runtime.addService(ProtocolServer.start(
                 engine,
