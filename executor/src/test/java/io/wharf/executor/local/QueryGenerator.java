@@ -68,6 +68,8 @@ public final class QueryGenerator {
     private static final List<String> ROW_WINDOW_FUNCTIONS = List.of(
             "row_number()",
             "lag(f.price)",
+            "lag(f.price, 2, 0.005)",
+            "lead(f.status, 1, 'longer than the column')",
             "lead(f.quantity, f.quantity % 3, -1)",
             "first_value(f.note)",
             "last_value(f.status)",

@@ -43,6 +43,7 @@ public final class SetFunctionOperator implements Operator {
                         plan.arguments().stream().map(Expression::type).toList())
                 .columns()
                 .stream()
+                .limit(plan.outputs().size())
                 .map(SetFunction.Column::values)
                 .toList();
         return functions.stream().anyMatch(function -> function.implementation() == null)

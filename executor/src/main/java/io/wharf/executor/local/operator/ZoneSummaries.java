@@ -1,5 +1,7 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.executor.local.operator.SummaryCache.Signature;
 import io.wharf.executor.local.operator.SummaryCache.Version;
@@ -70,15 +72,24 @@ final class ZoneSummaries<S extends Summarizer.Summary> {
                     : zone.estimateCost();
         }
         execution.requireBudget(limitedCost);
-        List<CompletableFuture<Version>> tasks = misses.stream()
-                .map(miss -> startComputation(miss.zone(), miss.key()))
-                .toList();
-        for (int index = 0; index < tasks.size(); index++) {
-            ZoneScan zone = misses.get(index).zone();
-            consumer.accept(
-                    zone,
-                    adjustOrRecompute(
-                            zone, misses.get(index).key(), new AtomicReference<>(awaitVersion(tasks.get(index)))));
+        Cancellation abandonment = new Cancellation();
+        try {
+            List<CompletableFuture<Version>> tasks = misses.stream()
+                    .map(miss -> startComputation(miss.zone(), miss.key(), abandonment))
+                    .toList();
+            for (int index = 0; index < tasks.size(); index++) {
+                ZoneScan zone = misses.get(index).zone();
+                consumer.accept(
+                        zone,
+                        adjustOrRecompute(
+                                zone, misses.get(index).key(), new AtomicReference<>(awaitVersion(tasks.get(index)))));
+            }
+        } catch (RuntimeException failure) {
+            // The tasks read the session's time and settings, which may differ from the signature's once the statement
+            // ends.
+            abandonment.cancel(
+                    new WharfException(SqlState.QUERY_CANCELED, "the query that requested the summary has ended"));
+            throw failure;
         }
         return directZones;
     }
@@ -106,12 +117,14 @@ final class ZoneSummaries<S extends Summarizer.Summary> {
         return version == null ? null : adjustOrRecompute(zone, key, version);
     }
 
-    private CompletableFuture<Version> startComputation(ZoneScan zone, ZoneKey key) {
-        Execution fork = execution.forkExecution();
+    private CompletableFuture<Version> startComputation(ZoneScan zone, ZoneKey key, Cancellation abandonment) {
+        Execution fork = execution.forkExecution(abandonment);
         fork.extendBudget((long) BUDGET_PER_ROW * zone.getCandidateCount());
         Supplier<Version> computation = () -> {
             try {
-                return createVersion(zone, summarizer.summarizeZone(zone, fork));
+                S summary = summarizer.summarizeZone(zone, fork);
+                abandonment.throwIfCancelled();
+                return createVersion(zone, summary);
             } catch (FallbackException e) {
                 key.signature().tooLarge = e.isCostLimit();
                 throw e;

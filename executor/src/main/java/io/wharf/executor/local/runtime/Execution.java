@@ -50,15 +50,11 @@ public final class Execution {
         return context;
     }
 
-    /** Returns an execution with its own budget, for another thread. Cancelling this one does not affect it. */
-    public Execution forkExecution() {
+    /** Returns an execution with its own budget and {@code cancellation}, for another thread. */
+    public Execution forkExecution(Cancellation cancellation) {
         return new Execution(
                 new ExecutionContext(
-                        context.snapshot(),
-                        context.parameters(),
-                        context.inputs(),
-                        context.session(),
-                        new Cancellation()),
+                        context.snapshot(), context.parameters(), context.inputs(), context.session(), cancellation),
                 subqueries);
     }
 
