@@ -41,3 +41,12 @@ If a linked entry is already trimmed, the collector forgets its earlier marks, w
 A review of the caches found one collision. A key index that a node builds itself was cached by file and column ids, and two clones can add
 different columns under one id. The key now includes the types and missing values. The column cache is by table, and a past version is scanned
 under an id of its own, so it cannot displace the live table's list of files.
+
+## Checks
+
+On a local cluster with 40 s of retention, one client upserted 200 rows at a time into 1.5 million, and a second recorded a grouped sum
+with its version 1,406 times. A third picked recorded versions at random for 100 s: 148 reads, 55 clones and 41 restores all gave the recorded
+answer, and the 67 errors were all 72000 for expired versions. `wharf verify` passed afterwards.
+
+With the search for shared files disabled, `GarbageCollectionTest` fails, but 60 seeds of the simulation pass. Its restores apparently commit
+before a collector has marked their files, so it says little about that race.

@@ -98,6 +98,28 @@ class GarbageCollectionTest extends InProcessCluster {
     }
 
     @Test
+    void deletesReplacedCheckpointsBetweenFullListings() {
+        collector = new GarbageCollector(maintenance.service, Duration.ofSeconds(2));
+        collector.collectGarbage();
+        ManifestLog log = openLog(atOwner);
+        for (long value = 1; value <= 3; value++) {
+            rewriteTable(value);
+            long version = atMaintenance.putCounter(0, value);
+            waitUntil(() -> {
+                collector.collectGarbage();
+                return log.readRoot().checkpointVersion() >= version;
+            });
+        }
+
+        waitUntilAsserted(() -> {
+            collector.collectGarbage();
+            assertThat(listKeys(log.getCheckpointPrefix()))
+                    .hasSize(1 + Checkpoints.listChunks(log, log.readRoot()).size());
+        });
+        assertThat(readFromStorage(DATABASE)).containsEntry(0L, 3L);
+    }
+
+    @Test
     void failsAReaderWhosePinHasLapsed() {
         try (PinnedSnapshot snapshot = atEtl.database.acquireSnapshot(0, true)) {
             expirePinsOfEtl();

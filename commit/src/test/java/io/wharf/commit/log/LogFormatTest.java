@@ -8,8 +8,12 @@ import io.wharf.commit.proto.LogEntry;
 import io.wharf.commit.proto.LoggedTransaction;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.WharfException;
+import io.wharf.store.InMemoryObjectStore;
+import io.wharf.store.ObjectStore;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +58,28 @@ class LogFormatTest {
                         .raiseFloor(3, Instant.EPOCH)
                         .floorVersion())
                 .isEqualTo(7);
+    }
+
+    @Test
+    void raisesTheFloorOnlyToCheckpointsOlderThanTheRetention() {
+        LogRoot root = LogRoot.INITIAL.withRetention(Duration.ofMinutes(160));
+        for (int minute = 1; minute <= 1000; minute++) {
+            root = root.withCheckpoint(minute, "key")
+                    .raiseFloor(minute, Instant.EPOCH.plus(Duration.ofMinutes(minute)));
+
+            assertThat(root.floorVersion()).isBetween(Math.max(0L, minute - 170), Math.max(0L, minute - 160));
+            assertThat(Objects.requireNonNull(root.history()).samples()).hasSizeLessThanOrEqualTo(17);
+        }
+    }
+
+    @Test
+    void readsARootWithoutAHistoryRetention() {
+        ObjectStore store = new InMemoryObjectStore();
+        store.putObject("databases/old/root", ByteString.copyFromUtf8("""
+            {"formatVersion": 1, "value":
+              {"checkpointVersion": 9, "checkpointKey": "key", "floorVersion": 7, "trimmedVersion": 5, "dropped": false}}"""));
+
+        assertThat(new ManifestLog(store, "old").readRoot()).isEqualTo(new LogRoot(9, "key", 7, 5, false, null));
     }
 
     @Test

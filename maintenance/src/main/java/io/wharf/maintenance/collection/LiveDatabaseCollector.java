@@ -11,6 +11,7 @@ import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.UploadLeases;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.proto.RevokedUploads;
+import io.wharf.table.proto.ObjectReference;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -40,7 +41,7 @@ final class LiveDatabaseCollector implements Collector {
     /** How often a database without commits or garbage is searched for abandoned uploads. */
     private static final Duration SETTLED_INTERVAL = Duration.ofHours(1);
 
-    /** All data objects are listed once in this many retention periods, to find uploads that outlasted their lease. */
+    /** All objects are listed once in this many retention periods, to find uploads that outlasted their lease. */
     private static final int FULL_LISTING_FACTOR = 30;
 
     /** Once a round lists this many data objects, it revokes their upload leases, so that later rounds skip them. */
@@ -65,6 +66,9 @@ final class LiveDatabaseCollector implements Collector {
     private long firstMarkedVersion;
 
     private long backdatedFloorVersion;
+    // As of the last round, so that a round does not list the checkpoints of the whole history retention.
+    private long listedCheckpointVersion;
+    private Set<String> currentChunkKeys = Set.of();
     private long nextRoundNanos;
     private long nextFullListingNanos;
 
@@ -115,8 +119,14 @@ final class LiveDatabaseCollector implements Collector {
             backdateMarks(root.floorVersion());
         }
         deleteDeadObjects(root.floorVersion(), pins);
-        boolean hasUndecidedUploads = markDeadUploads(pins);
-        markDeadChunks();
+        boolean listsAll = ticker.read() - nextFullListingNanos >= 0;
+        boolean hasUndecidedUploads = markDeadUploads(pins, listsAll);
+        markDeadChunks(listsAll);
+        // The next listing starts at a checkpoint that was complete before this one.
+        listedCheckpointVersion = root.checkpointVersion();
+        if (listsAll) {
+            nextFullListingNanos = ticker.read() + FULL_LISTING_FACTOR * retention.toNanos();
+        }
         if (firstMarkedVersion == 0) {
             firstMarkedVersion = readHead(0, true).getVersion();
         }
@@ -206,9 +216,8 @@ final class LiveDatabaseCollector implements Collector {
     }
 
     /** Returns whether an unreferenced object remains whose upload lease is still valid. */
-    private boolean markDeadUploads(PinSet pins) {
+    private boolean markDeadUploads(PinSet pins, boolean listsAll) {
         RevokedUploads revokedBeforeListing = readHead(0, false).revokedUploads();
-        boolean listsAll = ticker.read() - nextFullListingNanos >= 0;
         Set<String> candidates = listCandidates(log.getDataPrefix(), listsAll ? 0 : firstValidLeaseVersion);
         boolean shortensListing = !listsAll && candidates.size() >= MAX_RELISTED_OBJECT_COUNT;
         List<String> listedKeys = shortensListing ? List.copyOf(candidates) : List.of();
@@ -231,18 +240,19 @@ final class LiveDatabaseCollector implements Collector {
         }
         firstValidLeaseVersion = UploadLeases.getFirstValidVersion(revokedBeforeListing);
         referencedObjects.clearReleasedKeys();
-        if (listsAll) {
-            nextFullListingNanos = ticker.read() + FULL_LISTING_FACTOR * retention.toNanos();
-        }
         return hasUndecidedUploads;
     }
 
     /** A later checkpoint holds only chunks of the current one and chunks with a later version in their key. */
-    private void markDeadChunks() {
-        Set<String> candidates = listCandidates(log.getCheckpointPrefix(), 0);
+    private void markDeadChunks(boolean listsAll) {
+        Set<String> candidates = listCandidates(log.getCheckpointPrefix(), listsAll ? 0 : listedCheckpointVersion);
+        candidates.addAll(currentChunkKeys);
         LogRoot root = log.readRoot();
+        currentChunkKeys = Checkpoints.listChunks(log, root).stream()
+                .map(ObjectReference::getKey)
+                .collect(Collectors.toSet());
         candidates.remove(root.checkpointKey());
-        Checkpoints.listChunks(log, root).forEach(chunk -> candidates.remove(chunk.getKey()));
+        candidates.removeAll(currentChunkKeys);
         candidates.stream()
                 .filter(key -> getKeyVersion(key) <= root.checkpointVersion())
                 .forEach(key -> deadVersionsByKey.put(key, root.checkpointVersion()));
