@@ -97,6 +97,9 @@ class StreamedScanTest {
         try (TestDatabase database = new TestDatabase(directory, 1, settings -> settings)) {
             database.executeStatement("CREATE TABLE t (id int)");
             database.executeStatement("INSERT INTO t SELECT generate_series(1, 50000)");
+            // Files that were uploading together may all have stayed in the cache. A later file evicts them.
+            database.executeStatement("CREATE TABLE other (id int)");
+            database.executeStatement("INSERT INTO other SELECT generate_series(1, 5000)");
             database.deleteStoredObjects();
             assertThatThrownBy(() -> database.runQuery("SELECT sum(id) FROM t")).hasMessage("snapshot too old");
         }
