@@ -50,3 +50,25 @@ answer, and the 67 errors were all 72000 for expired versions. `wharf verify` pa
 
 With the search for shared files disabled, `GarbageCollectionTest` fails, but 60 seeds of the simulation pass. Its restores apparently commit
 before a collector has marked their files, so it says little about that race.
+
+A database that was written before this change opened. One of its old versions was read by number, and a time among them got 72000.
+
+## Times
+
+Milliseconds in psql, the range of three tables of each size, on a local cluster on a shared 32-core machine with a load average of 34. Read
+them as orders of magnitude: they were not repeated on an idle machine. A table has three integer columns and a primary key, and 1% of its
+rows are deleted.
+
+| Operation | 1,000 rows | 20 million rows |
+|---|---|---|
+| `sum` over the current version | 4 to 6 | 79 to 477 |
+| The same at a past version: first read | 53 to 66 | 149 to 204 |
+| Second read | 7 to 15 | 129 to 151 |
+| At a time | 40 to 44 | 168 to 355 |
+| `CLONE` | 16 to 17 | 39 to 79 |
+| `CREATE TABLE AS`, for comparison | 17 to 22 | 2,104 to 2,510 |
+| `RESTORE`, in place or after `DROP` | 21 to 31 | 31 to 47 |
+| Add, rename or drop a column; swap two tables | 13 to 23 | 9 to 18 |
+| Add a primary key | 16 to 17 | 309 to 384 |
+
+The effect on commit latency was not measured.
