@@ -42,7 +42,7 @@ With an object per lease, a failover of 40 databases is 40 conditional writes, a
 which ones its node holds. With nodes, databases and leases in one object, an eviction is one atomic write, and each node
 polls 64 bytes once a second. An idle cluster of 6 nodes and 40 databases makes 54 storage requests a second, none of
 them per database. The cost is that every change rewrites the object, about 200 bytes per node and database, and that
-changes are serial. That suits a thousand databases, not a million.
+changes are serial. That suits a thousand databases, not a million; see [metadata scale](metadata-scale.md).
 
 ### Decide unknown outcomes from the log, not from a table of transaction ids
 
