@@ -33,7 +33,7 @@ heavy, and the heavy lane refuses. The next run had 630 refusals and a dashboard
 that run's table and cores differed.
 
 In the owner's group, this flood evicted the key indexes, and that group's own ingest p99 rose to 1.1 s. Indexes in use are now
-evicted last. On two shared cores the p99 was still 1.1 s afterwards, so that run does not show a gain.
+evicted last. The same command then gave 60 ms, on a build with other changes too. On two shared cores it was still 1.1 s.
 
 ## Refusals starved the admitted queries
 
@@ -74,7 +74,12 @@ One run had a virtual machine for each group, on shared hosts. Goodput held (7.1
 scans and 0.8 of 1.0 joins a second) and no other group was refused, but commits had a p99 of 171 to 214 ms before any flood, and up
 to 352 ms during one. Dashboards reached 229 ms during `COPIES`. We could not separate the floods from the hosts' noise.
 
+With the floods on the owner's 4-core machine, dashboards stayed under 23 ms, but `etl`'s commits went from 73 ms to 696 ms during
+`COPIES`, in which no COPY finished within the 10 s, and to 270 and 235 ms during `JOINS` and `COMMITS`. We did not profile it. Bulk
+writes decode and encode at normal priority and share the owner's network with its commits, which are our two guesses.
+
 ## Not done
 
 - Flush at 500,000 rows/s has not been measured.
 - Floods of commits and connections are not refused at these sizes: they queue within their group, and their throughput rises.
+  Twenty COPY statements are refused only on a node with a small heap: 64 times in 30 s, at 0.83 of 0.93 a second.
