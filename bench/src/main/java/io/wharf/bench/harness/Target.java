@@ -9,6 +9,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -78,13 +80,15 @@ public final class Target {
                 .toList();
     }
 
-    /** Connects to the group's nodes in turn. */
+    /** Connects to the group's nodes in turn, and skips those that cannot be reached. */
     public Connection connect(Group group, String database) throws SQLException {
         List<String> groupAddresses = addresses.getOrDefault(group, List.of());
         if (groupAddresses.isEmpty()) {
             throw new SQLException("the cluster has no node in the group " + group.getName());
         }
-        String address = groupAddresses.get(Math.floorMod(connectionCount.getAndIncrement(), groupAddresses.size()));
+        List<String> rotated = new ArrayList<>(groupAddresses);
+        Collections.rotate(rotated, -connectionCount.getAndIncrement());
+        String address = String.join(",", rotated);
         connectPermits.acquireUninterruptibly();
         try {
             return DriverManager.getConnection("jdbc:postgresql://" + address + "/" + database, properties);
