@@ -58,5 +58,5 @@ and the profiler on: 115 µs in the executor, and 55 µs in socket calls and thr
 about 1,000 rows at 20 ns. Of the executor's time, 17% goes to checking the statistics of 100 files one by one, which an
 interval index would remove.
 
-The cache takes about 50 bytes for each row of the benchmark's 12-column table, indexes included. That is the design's main
-limit: 100 million rows need a heap of 13 GB. Mapping the structures from local disk would lift it, and has not been tried.
+The cache then took about 50 bytes of heap for each row, which was the design's main limit: see [the column cache](column-cache.md).
+Queries on other schemas are in [unseen queries](unseen-queries.md).
