@@ -49,6 +49,10 @@ final class DuckDbErrors {
                     "(?i)^(Out of Range|Conversion) Error.*\\b(date|timestamp|interval)",
                     SqlState.DATETIME_FIELD_OVERFLOW,
                     null),
+            new Rule(
+                    "^[\\w ]+: Overflow in (HUGEINT addition|SUM of DECIMAL)",
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "a sum exceeds 38 digits, or 18 before the point for a numeric of varying scale; cast its operands to a numeric(38, s) with a small scale"),
             new Rule("^(Out of Range|Conversion|Decimal) Error", SqlState.NUMERIC_VALUE_OUT_OF_RANGE, null),
             new Rule("(?i)^[\\w ]+: Max expression depth", SqlState.STATEMENT_TOO_COMPLEX, "statement is too complex"),
             new Rule("^Invalid Input Error", SqlState.INVALID_PARAMETER_VALUE, null));

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DuckDbConnectionTest {
     private static final List<SqlType> BIGINT = List.of(SqlType.BIGINT);
@@ -74,6 +75,15 @@ class DuckDbConnectionTest {
                                 .as(error.getMessage())
                                 .isEqualTo(expectedCode));
         assertThat(queryValue(connection, "SELECT 7::BIGINT / 2")).isEqualTo(3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void sumOverflowNamesTheLimit(int rowCount) {
+        assertThatThrownBy(() -> connection.execute(
+                        "SELECT sum((600000000000000000 + range)::DECIMAL(38,20)) FROM range(" + rowCount + ")"))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.NUMERIC_VALUE_OUT_OF_RANGE)
+                .hasMessageContaining("a sum exceeds 38 digits");
     }
 
     @Test

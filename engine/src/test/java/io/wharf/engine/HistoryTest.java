@@ -249,6 +249,7 @@ class HistoryTest extends EngineTestBase {
         local.expectError("SELECT * FROM accounts FOR VERSION AS OF now()", "42804");
         local.expectError("CREATE TABLE copy CLONE ids", "42809");
         local.expectError("RESTORE TABLE accounts", "42601");
+        local.expectError("SELECT * FROM accounts a" + suffix, "42601");
         local.expectError("BEGIN READ ONLY; RESTORE TABLE accounts" + suffix, "25006");
     }
 }

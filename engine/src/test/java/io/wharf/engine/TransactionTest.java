@@ -134,7 +134,7 @@ class TransactionTest extends EngineTestBase {
 
     @Test
     void createsAndDropsDatabases() {
-        local.execute("CREATE DATABASE other");
+        local.execute("CREATE DATABASE other WITH ENCODING = 'UTF8' TEMPLATE template0");
         remote.expectError("CREATE DATABASE other", "42P04");
         local.expectError("DROP DATABASE " + databaseName, "55006");
         remote.execute("DROP DATABASE other");

@@ -7,13 +7,19 @@ import io.wharf.cluster.harness.TestCluster;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.duckdb.DuckDbConnection;
 import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.server.node.ComputeNode;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -80,5 +86,64 @@ class LoadCommandTest {
         assertThat(result.errors())
                 .contains("bad.csv: line 6, column amount: invalid input syntax for type integer: \"many\"");
         assertThat(cluster.queryLong("etl-0", "SELECT count(*) FROM stock")).isZero();
+    }
+
+    @Test
+    void convertsNestedAndWholeFloatingPointParquetValues() throws Exception {
+        cluster.executeSql(
+                "etl-0",
+                "CREATE TABLE events (amount int, tags text[], photos bytea[], attributes jsonb, counts jsonb)");
+        Path file = directory.resolve("events.parquet");
+        try (DuckDbInstance duckDb = ComputeNode.openFileCodec(directory);
+                DuckDbConnection connection = duckDb.connect()) {
+            connection.execute("""
+        COPY (FROM (VALUES (30::DOUBLE, ['a,"b', NULL, 'NULL'], ['\\x00a'::BLOB], {'k': 'x y'}, MAP {'m': [1]}),
+                           (NULL, [], NULL, NULL, NULL)) t(amount, tags, photos, attributes, counts)) TO %s
+        """.formatted(DuckDbTypes.quoteString(file.toString())));
+        }
+
+        cluster.runWharf("load", "--table=events", file.toString());
+
+        assertThat(cluster.runPsql("etl-0", "SELECT * FROM events ORDER BY amount"))
+                .isEqualTo("""
+        30|{"a,\\"b",NULL,"NULL"}|{"\\\\x0061"}|{"k": "x y"}|{"m": [1]}
+        |{}|||
+        """);
+    }
+
+    @Test
+    void loadsGzippedCsvUnlessItIsTruncated() throws Exception {
+        cluster.executeSql("etl-0", "CREATE TABLE readings (amounts int[])");
+        Path file = directory.resolve("readings.csv.gz");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write(("amounts\n" + "\"{1,2}\"\n".repeat(20_000)).getBytes(StandardCharsets.UTF_8));
+        }
+        byte[] content = Files.readAllBytes(file);
+        Path truncatedFile =
+                Files.write(directory.resolve("truncated.csv.gz"), Arrays.copyOf(content, content.length - 12));
+
+        cluster.runWharf("load", "--table=readings", file.toString());
+
+        assertThat(cluster.tryWharf("load", "--table=readings", truncatedFile.toString())
+                        .errors())
+                .contains("truncated.csv.gz", "Unexpected end", "Nothing was loaded");
+        assertThat(cluster.queryLong("etl-0", "SELECT sum(amounts[2]) FROM readings"))
+                .isEqualTo(40_000);
+    }
+
+    @Test
+    void timeZoneComesFromTheOptionAndNotFromTheMachine() throws Exception {
+        cluster.executeSql("etl-0", "CREATE TABLE visits (visit_time timestamptz)");
+        Path file = Files.writeString(directory.resolve("visits.csv"), "visit_time\n2024-01-01 12:00\n");
+        ProcessBuilder load = Programs.prepareWharf(
+                List.of("load", "--dir=" + cluster.getDirectory(), "--table=visits", file.toString()));
+        load.environment().put("TZ", "America/New_York");
+
+        Programs.Result result = Programs.runProgram(load.command(), load.environment(), "");
+        cluster.runWharf("load", "--table=visits", "--time-zone=Asia/Tokyo", file.toString());
+
+        assertThat(result.exitCode()).isZero();
+        assertThat(cluster.runPsql("etl-0", "SELECT (visit_time AT TIME ZONE 'UTC')::time FROM visits ORDER BY 1"))
+                .isEqualTo("03:00:00\n12:00:00\n");
     }
 }

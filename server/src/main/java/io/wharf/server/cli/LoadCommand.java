@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,15 +74,23 @@ final class LoadCommand implements Callable<Integer> {
             description = "How to read CSV numbers such as 1,234. It also allows thousands separators.")
     private CsvDialect.@Nullable DecimalMark decimalMark;
 
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            description = "The zone of timestamptz values without an offset. Default: ${DEFAULT-VALUE}.")
+    private String timeZone = "UTC";
+
     @Parameters(
             arity = "1..*",
             paramLabel = "FILE",
-            description = "A name that ends with .parquet is Parquet; any other is CSV with a header.")
+            description =
+                    "A name that ends with .parquet is Parquet; any other is CSV with a header, gzipped if it ends with .gz.")
     private List<Path> files = List.of();
 
     @Override
     public Integer call() throws IOException {
         try (Connection connection = openConnection()) {
+            setTimeZone(connection);
             connection.setAutoCommit(false);
             FileLoader loader =
                     new FileLoader(connection, table, skippedColumns, new CsvDialect(encoding, dateOrder, decimalMark));
@@ -99,6 +108,14 @@ final class LoadCommand implements Callable<Integer> {
             return 0;
         } catch (SQLException exception) {
             throw new UsageException(exception.getMessage() + " (SQLSTATE " + exception.getSQLState() + ")", exception);
+        }
+    }
+
+    /** Replaces the zone of this machine, which the driver sends, so that a file loads alike on every machine. */
+    private void setTimeZone(Connection connection) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement("SELECT set_config('TimeZone', ?, false)")) {
+            statement.setString(1, timeZone);
+            statement.execute();
         }
     }
 

@@ -71,8 +71,9 @@ public final class WharfCommand implements StoreProvider {
         return switch (exception) {
             case NoSuchFileException missing -> "the file " + missing.getFile() + " does not exist";
             case AccessDeniedException denied -> "permission denied for " + denied.getFile();
-            case UsageException _, WharfException _, StoreUnavailableException _ ->
-                String.valueOf(exception.getMessage());
+            case StoreUnavailableException _ ->
+                "the storage is unavailable; check that the cluster is running: " + exception.getMessage();
+            case UsageException _, WharfException _ -> String.valueOf(exception.getMessage());
             case IOException _, UncheckedIOException _ -> exception.toString();
             default -> throw exception;
         };

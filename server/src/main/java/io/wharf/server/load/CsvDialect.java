@@ -33,7 +33,7 @@ public record CsvDialect(
     /** Returns {@code field} in PostgreSQL's spelling, or throws if its meaning depends on an option that is missing. */
     @Nullable
     String convertField(String field, SqlType type, char delimiter) {
-        if (type.equals(SqlType.TEXT) || type.equals(SqlType.BYTEA)) {
+        if (type.equals(SqlType.TEXT) || type.equals(SqlType.BYTEA) || type.equals(TargetTable.ARRAY_TYPE)) {
             return field;
         }
         String value = field.strip();

@@ -16,9 +16,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -56,8 +59,10 @@ final class CsvFile implements InputFile {
         this.dialect = dialect;
         sizeBytes = Files.size(path);
         input = new CountingInputStream(Files.newInputStream(path));
-        BufferedReader reader = new BufferedReader(
-                new InputStreamReader(input, dialect.encoding().newDecoder()));
+        boolean compressed = path.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+        BufferedReader reader = new BufferedReader(new InputStreamReader(
+                compressed ? new GZIPInputStream(input) : input,
+                dialect.encoding().newDecoder()));
         try {
             header = readHeader(reader, table);
             columnsByFieldIndex = table.matchColumns(header.names);
@@ -121,10 +126,14 @@ final class CsvFile implements InputFile {
         try {
             return records.hasNext();
         } catch (UncheckedIOException exception) {
-            throw exception.getCause() instanceof CharacterCodingException cause
-                    ? createEncodingError(cause)
-                    : new UsageException(
-                            "line " + lineNumber + ": a quoted field is malformed or never ends", exception);
+            throw switch (exception.getCause()) {
+                case CharacterCodingException cause -> createEncodingError(cause);
+                case CSVException _ ->
+                    new UsageException("line " + lineNumber + ": a quoted field is malformed or never ends", exception);
+                case null, default ->
+                    new UsageException(
+                            "line " + lineNumber + ": the file cannot be read: " + exception.getMessage(), exception);
+            };
         }
     }
 

@@ -7,6 +7,7 @@ import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.pgwire.copy.CopyEncoder;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.CopyOptions;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -20,6 +21,7 @@ import java.util.function.DoubleConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.zip.ZipException;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.util.PSQLException;
@@ -47,7 +49,7 @@ public final class FileLoader {
         boolean parquet = path.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
         try (InputFile file = parquet ? new ParquetFile(path, table) : new CsvFile(path, table, dialect)) {
             return copyRows(file, progressListener);
-        } catch (UsageException | WharfException exception) {
+        } catch (UsageException | WharfException | ZipException | EOFException exception) {
             throw new UsageException(path + ": " + exception.getMessage() + "\nNothing was loaded.", exception);
         }
     }

@@ -11,17 +11,22 @@ import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.sql.command.ResultColumn;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file, which DuckDB reads and converts to text. */
 final class ParquetFile implements InputFile {
+    private static final Pattern FRACTIONAL_TYPE = Pattern.compile("FLOAT|DOUBLE|DECIMAL\\(.*");
+
+    /** A DuckDB expression, whose {@code type} is text or an array of text. */
+    private record Conversion(String sql, SqlType type) {}
+
     private final DuckDbInstance duckDb;
     private final DuckDbConnection connection;
     private final List<ResultColumn> columns;
@@ -44,15 +49,46 @@ final class ParquetFile implements InputFile {
                 " FROM read_parquet(" + DuckDbTypes.quoteString(file.toString().replaceAll("[*?\\[]", "[$0]"))
                         + ", hive_partitioning = false)";
         List<String> names = queryTexts("SELECT column_name FROM (DESCRIBE" + source + ")");
+        List<String> sourceTypes = queryTexts("SELECT column_type FROM (DESCRIBE" + source + ")");
         Map<Integer, ResultColumn> columnsByIndex = table.matchColumns(names);
         columns = List.copyOf(columnsByIndex.values());
         totalRowCount =
                 Long.parseLong(queryTexts("SELECT count(*)::VARCHAR" + source).getFirst());
-        String selectList = columnsByIndex.entrySet().stream()
-                .map(entry -> (entry.getValue().type().equals(SqlType.BYTEA) ? "'\\x' || hex(%s)" : "%s::VARCHAR")
-                        .formatted(DuckDbTypes.quoteIdentifier(names.get(entry.getKey()))))
-                .collect(Collectors.joining(", "));
-        rows = connection.query("SELECT " + selectList + source, Collections.nCopies(columns.size(), SqlType.TEXT));
+        List<Conversion> conversions = columnsByIndex.entrySet().stream()
+                .map(entry -> convertValue(
+                        DuckDbTypes.quoteIdentifier(names.get(entry.getKey())),
+                        sourceTypes.get(entry.getKey()),
+                        entry.getValue().type()))
+                .toList();
+        rows = connection.query(
+                "SELECT " + conversions.stream().map(Conversion::sql).collect(Collectors.joining(", ")) + source,
+                conversions.stream().map(Conversion::type).toList());
+    }
+
+    /** Converts the expression {@code sql}, of the DuckDB type {@code sourceType}, to the input syntax of {@code targetType}. */
+    private static Conversion convertValue(String sql, String sourceType, SqlType targetType) {
+        if (sourceType.endsWith("[]") && targetType.equals(TargetTable.ARRAY_TYPE)) {
+            String elementType = sourceType.substring(0, sourceType.length() - "[]".length());
+            if (!elementType.endsWith("[]")) {
+                Conversion element =
+                        convertValue("element", elementType, elementType.equals("BLOB") ? SqlType.BYTEA : SqlType.TEXT);
+                return new Conversion(
+                        "list_transform(%s, lambda element: %s)".formatted(sql, element.sql()), targetType);
+            }
+        }
+        String template;
+        if (sourceType.endsWith("[]") || sourceType.startsWith("STRUCT(") || sourceType.startsWith("MAP(")) {
+            template = "to_json(%s)::VARCHAR";
+        } else if (targetType.equals(SqlType.BYTEA)) {
+            template = "'\\x' || hex(%s)";
+        } else if (targetType.equals(SqlType.BIGINT)
+                && FRACTIONAL_TYPE.matcher(sourceType).matches()) {
+            // pandas stores an integer column with NULLs as DOUBLE.
+            template = "regexp_replace(%s::VARCHAR, '\\.0+$', '')";
+        } else {
+            template = "%s::VARCHAR";
+        }
+        return new Conversion(template.formatted(sql), SqlType.TEXT);
     }
 
     @Override

@@ -21,10 +21,12 @@ import java.util.regex.Pattern;
  * The table that files are loaded into.
  *
  * @param name SQL text: one or two identifiers, optionally quoted
- * @param columns each with the type that stands for its family: timestamp, bigint, numeric, bytea, or text for all others
+ * @param columns each with the type that stands for its family: timestamp, bigint, numeric, bytea, text[], or text for all others
  * @param skippedFieldNames the columns of files that are not loaded
  */
 record TargetTable(String name, List<ResultColumn> columns, List<String> skippedFieldNames) {
+    static final SqlType ARRAY_TYPE = SqlType.createArray(SqlType.TEXT);
+
     private static final Pattern QUALIFIED_NAME =
             Pattern.compile("#(\\.#)?".replace("#", "([\\p{L}_][\\p{L}\\d_$]*|(\"[^\"]+\")+)"));
 
@@ -43,6 +45,7 @@ record TargetTable(String name, List<ResultColumn> columns, List<String> skipped
                     case Types.SMALLINT, Types.INTEGER, Types.BIGINT -> SqlType.BIGINT;
                     case Types.NUMERIC, Types.REAL, Types.DOUBLE -> SqlType.NUMERIC;
                     case Types.BINARY -> SqlType.BYTEA;
+                    case Types.ARRAY -> ARRAY_TYPE;
                     default -> SqlType.TEXT;
                 };
                 columns.add(new ResultColumn(metadata.getColumnName(number), type));

@@ -109,6 +109,11 @@ final class FromParser {
         }
         TableSyntax table =
                 isAtPastPoint() ? parsePastTable(name, "for", true) : new TableSyntax.NamedTable(name, parseAlias());
+        if (isAtPastPoint()) {
+            throw tokens.createSyntaxError()
+                    .withHint(
+                            "FOR VERSION AS OF or FOR SYSTEM_TIME AS OF must directly follow the table name, before the alias.");
+        }
         tokens.rejectFeature("TABLESAMPLE", "tablesample");
         return table;
     }

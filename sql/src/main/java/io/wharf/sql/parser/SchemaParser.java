@@ -13,6 +13,7 @@ import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.Command;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /** Parses CREATE, DROP, ALTER, COMMENT, RESTORE and TRUNCATE, each after its first keyword. */
@@ -22,6 +23,9 @@ final class SchemaParser {
             function group index language large materialized operator owned policy procedural procedure publication
             recursive role routine rule schema sequence server statistics subscription system tablespace text transform
             trigger trusted type unique user""");
+
+    private static final Map<String, Set<String>> IMPLIED_DATABASE_OPTIONS = Map.of(
+            "encoding", Set.of("utf8", "utf-8", "default"), "template", Set.of("template0", "template1", "default"));
 
     private final TokenStream tokens;
     private final QueryParser queries;
@@ -36,9 +40,7 @@ final class SchemaParser {
     StatementSyntax parseCreate() {
         if (tokens.accept("database")) {
             String name = tokens.parseName();
-            if (!tokens.isAtStatementEnd()) {
-                throw tokens.createUnsupported("an option of CREATE DATABASE");
-            }
+            parseDatabaseOptions();
             return new UtilityStatement(new Command.CreateDatabase(name));
         }
         if (tokens.accept("schema")) {
@@ -63,6 +65,27 @@ final class SchemaParser {
         }
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         return parseTable(new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, ifNotExists));
+    }
+
+    /** Accepts the options that describe every database, and so have no effect. */
+    private void parseDatabaseOptions() {
+        tokens.accept("with");
+        while (!tokens.isAtStatementEnd()) {
+            Set<String> values = IMPLIED_DATABASE_OPTIONS.get(tokens.peek().text());
+            if (values == null) {
+                throw tokens.createUnsupported("an option of CREATE DATABASE other than ENCODING and TEMPLATE");
+            }
+            String option = tokens.next().text().toUpperCase(Locale.ROOT);
+            tokens.accept("=");
+            if (tokens.isAtStatementEnd()) {
+                throw tokens.createSyntaxError();
+            }
+            if (!values.contains(tokens.peek().text().toLowerCase(Locale.ROOT))) {
+                throw tokens.createUnsupported(
+                        "CREATE DATABASE with " + option + " " + tokens.peek().text());
+            }
+            tokens.next();
+        }
     }
 
     private WharfException createUnknownObjectError(String verb) {

@@ -55,6 +55,9 @@ class RefusalTest {
             ALTER TABLE t ADD UNIQUE (b) | UNIQUE
             ALTER TABLE t ALTER b TYPE int | TYPE
             ALTER TABLE t ADD c float8 DEFAULT random() | not a constant
+            CREATE DATABASE d ENCODING 'LATIN1' | ENCODING LATIN1
+            CREATE DATABASE d TEMPLATE wharf | TEMPLATE wharf
+            CREATE DATABASE d OWNER admin | other than ENCODING and TEMPLATE
             LOCK TABLE t | LOCK
             SELECT * FROM t FOR UPDATE | FOR UPDATE
             SELECT * FROM t TABLESAMPLE SYSTEM (1) | TABLESAMPLE
