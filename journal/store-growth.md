@@ -40,7 +40,7 @@ The first 10,000 seeds with moves passed at once, which meant little: a planted 
 
 The older planted bug, counting an excluded node's votes, had been found by luck: after the random sequence changed, 600 seeds missed it. A bad disk aimed at the replica that the clients pair with the excluded node finds it at seed 56. The missing fence is now first found at seed 1,131, so the test starts its search there.
 
-With these faults, 10,002 seeds found no violation: 11.5 million operations, 64,496 bad disks, 135,354 map changes and 113,571 faults during moves.
+With these faults, 10,002 seeds found no violation: 11.5 million operations, 64,496 bad disks, 135,354 map changes and 113,571 faults during moves. Neither did 10,000 further seeds.
 
 Five safeguards were then removed, one at a time, for 3,000 seeds each:
 
@@ -57,3 +57,13 @@ So the last rule rests on the argument above, not on the simulation.
 ## Measurements
 
 [The figures](../docs/shards.md#figures) are single runs. From 3 to 12 nodes, log writes and uploads gain 3.1x of a possible 4x, with the same 144 and 36 closed loops at every size; more loops were not tried. The p99 before the rebalance was higher than during it, so the cost of a paced move is below the noise of these machines. Unpaced moves were not measured. A successor voted 23 to 75 ms after its handover.
+
+The commit path gained a lookup of the shard and a comparison of its version. `StoreBenchmark`, alternating on one 8-core virtual machine, shows no difference beyond its noise. For 32 KiB entries at 200 a second, p50 and p99 in ms:
+
+| Before | After |
+|---|---|
+| 4.4, 9.7 | 3.4, 4.8 |
+| 3.6, 6.9 | 5.5, 12.0 |
+| 6.0, 12.3 | 4.4, 10.1 |
+
+A four-node store written by the previous release was converted, grown, shrunk and moved to other ports, and `wharf verify` found no problem. The test in the suite uses a store that it converts back to format 1.
