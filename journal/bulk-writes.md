@@ -1,7 +1,7 @@
 # Bulk writes: COPY and MERGE
 
 The goals were a COPY twice as fast as PostgreSQL's, a MERGE twice as fast as DuckDB's, and a MERGE under hot upserts within
-1.5 times its time alone. Only the first is met.
+1.5 times its time alone. This entry describes the first version, which met only the first. [key-join.md](key-join.md) continues it.
 
 *Idle* figures come from a 32-core AMD EPYC virtual machine that ran nothing else, with the cluster on 28 cores. *Shared*
 figures come from the same kind of machine at a load average of 25 to 60. Each is a single run on a young JVM. Phase times
@@ -67,8 +67,3 @@ first round with the announcement.
 
 PostgreSQL's MERGE deadlocked with the upserts on every retry for 30 s. The benchmark now retries it under a table lock, which
 completed in 27 s in all, with an ingest p99 of 25 s (2 million rows, shared).
-
-## Known limits
-
-- A source that exceeds the node's budget for small writes is not indexed, so its rounds stay slow and can end in 40001.
-- A statement that cannot be restricted to keys still loses to hot upserts.

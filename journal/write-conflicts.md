@@ -68,7 +68,7 @@ and the last one runs while the owner holds other writers for at most 50 ms.
   clause may satisfy it now, and a key that matched nothing may match.
 - A source that the executor cannot look up by key makes every round as slow as the source, so the last round never fits.
   After one slow round, or at once if 1,000 keys changed ([bulk-writes.md](bulk-writes.md)), the source is evaluated once into memory and indexed by key hash
-  (`SourceIndex`). If it exceeds the node's write memory, the rounds stay slow and the statement can end in 40001.
+  (`SourceIndex`). [key-join.md](key-join.md) extends this to joins, subqueries and sources that exceed the memory.
 - Reserving after a fixed three rounds could hold ingest for 50 ms while the writer was still far behind. It now reserves
   once a round took under 25 ms, or after ten rounds. This was reasoned, not measured.
 - A wrong first guess: "no volatile function and no LIMIT" is neither necessary nor sufficient. `random()` in the new row

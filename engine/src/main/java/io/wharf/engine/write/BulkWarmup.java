@@ -21,7 +21,7 @@ import java.util.Objects;
 /**
  * Runs bulk writes on synthetic rows of a private database, so that the JIT compiler optimizes their code before a user's
  * statement runs it on all cores. Profiling code shares its counters between threads, which makes it several times slower there.
- * See journal/bulk-writes.md.
+ * See journal/key-join.md.
  */
 public final class BulkWarmup {
     private static final String COLUMNS =

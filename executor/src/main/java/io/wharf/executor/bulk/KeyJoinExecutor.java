@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 /**
  * Runs the query of a bulk MERGE, upsert, UPDATE FROM or DELETE USING that joins on the target's primary key. It finds the
  * target rows through the key indexes, and decodes only their pages. Another executor runs the source, the expressions and every
- * other query. See journal/bulk-writes.md.
+ * other query. See journal/key-join.md.
  */
 public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
     /**
