@@ -47,7 +47,7 @@ A window whose keys are spread over the whole target decodes every page. It ther
 within 3% of the heap. The benchmark's source is in the target's order, so **a large shuffled source is not measured**, and costs
 one pass over the target for each window.
 
-The writer had to be ours, because DuckDB's has no setting for small pages with an offset index. On the benchmark's table its
+Our own writer fixes the rows of a page and the few encodings that the reader must know. On the benchmark's table its
 files are 4% larger than DuckDB's (170 against 163 MB). One DuckDB thread needs 8% more CPU time to scan all columns, and 20% more
 for a filtered group-by (least of four runs on a loaded machine). We did not try other page sizes.
 
@@ -60,7 +60,7 @@ for a filtered group-by (least of four runs on a loaded machine). We did not try
 | The Java writer, for COPY on a new JVM, busy | **No gain**: 2.03, 2.21, 2.30 million rows/s before, and 2.11, 2.01, 2.11 after. We infer that compiling it costs what it saves |
 | Warm-up, idle | First MERGE 0.99 s to 0.54 s; second 0.48 s to 0.43 s |
 | Starting the warm-up after the first bulk statement instead of with it | It had cost that COPY 14%: 1.71, 1.86, 1.80 million rows/s against the 2.1 above. The three-run figures in the benchmarks predate this change |
-| No key check against the table if the statement replaces its keys, busy | The check and the upload of the deletes took 135 ms in a second MERGE before, and 33 to 37 ms after |
+| No key check against the table if the statement replaces its keys, busy | The check and the upload of the deletes took 135 ms in a second MERGE before, and 33 to 51 ms after, in runs with other key types and more warm-up |
 | Row groups encoded in parallel, instead of splitting the last file | No gain in time, since one file uploads more slowly than four. Kept, because compaction no longer rewrites the result |
 | Counting sort by page instead of `Arrays.parallelSort` | About 40 ms to 5 ms before the JIT compiler has finished, and no change after |
 | Deletes announced during the last upload, on a loaded machine | The wait for other nodes fell from about 60 ms to 12 ms |
@@ -85,7 +85,7 @@ for a filtered group-by (least of four runs on a loaded machine). We did not try
 `CatchUpTest` runs 12 such statements under constant updates, with and without enough memory. We did not run it on the old code.
 
 The rounds now run while other nodes prefetch, and full files are announced as they are uploaded. A MERGE of 500,000 rows under load
-fell from 1.17 s to 0.70 s with the early announcements and the counting sort, but its time alone fell from 0.55 s to 0.34 s, so
+fell from 1.17 s to 0.70 s over the commits that included the early announcements and the counting sort, but its time alone fell from 0.55 s to 0.34 s, so
 the ratio stayed at 2.1, against a goal of 1.5. In the traced run, the statement took 0.6 s and the wait for other nodes 0.56 s, during
 which the rounds had caught up. Committing without that wait would meet the goal and make the dashboards load the file while they
 wait, so we kept it.
