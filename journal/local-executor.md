@@ -60,3 +60,21 @@ interval index would remove.
 
 The cache then took about 50 bytes of heap for each row, which was the design's main limit: see [the column cache](column-cache.md).
 Queries on other schemas are in [unseen queries](unseen-queries.md).
+
+### A second pass over the CPU time
+
+In a profile at 2x load, the executor has 44% of the dashboards node's CPU time, socket calls 9%, the collector 11%, warming 8%
+and the JIT compiler 8%. No single method of the executor exceeds 5%. The floor is about 55 µs of socket calls and wake-ups, plus
+one cache miss for each column of each row: the mix reads about 500 rows a query, of 3 columns, at 100 to 200 ns a miss with
+perhaps five in flight, or 30 to 60 µs. An idle 32-core machine measured 260 µs a query at 8x before this pass, so the node is at
+about 2.5 times its floor.
+
+| Change | Result |
+|---|---|
+| Gather and range loops without virtual calls, segments by run instead of by row, word-wise equality of short text, lazy tie-breaking keys | Not measured one by one. Three alternating runs against 72a5b8e, which includes all other changes since, gave 366, 459 and 555 µs a query against 405, 540 and 575 |
+| Leaves of 256 rows with a fan-out of 16 | Halved the rows that recent windows read, and gained no time: fixed costs for each zone dominate. Dropped |
+| Default trap limits (see [heap growth](heap-growth.md)) | 7 to 30% less executor time for each shape, in one run on a busy machine. Not adopted, since they bring back the stall at a MERGE |
+
+Those three runs were `bench mixed` on 5 million rows at 2x, with the cluster and the client on one saturated 8-core virtual
+machine. **Their open-loop p99 got worse**: 1.1, 2.9 and 6.1 s against 0.20, 0.52 and 0.13 s. A thread dump showed 96 queries
+blocked on the file cache's monitor, which the warming threads also take at idle priority.
