@@ -69,10 +69,14 @@ final class MembershipMonitor {
         return silentNodes;
     }
 
-    /** The lower of the two remaining nodes leads the exclusion, if neither of them hears the third. */
+    /**
+     * The lower of the two remaining nodes leads the exclusion, if neither of them hears the third. An excluded
+     * {@code partner} must rejoin first: {@code silentNode} may still claim to be complete, which a write without it would make false.
+     */
     private static boolean shouldExclude(Peer self, Peer partner, int silentNode) {
         return self.node() < partner.node()
                 && partner.status().getVoting()
+                && !Records.excludesNode(self.getState(), partner.node())
                 && partner.status().getSilentNodesList().contains(silentNode)
                 && !(self.getState().getComplete() && partner.getState().getComplete());
     }

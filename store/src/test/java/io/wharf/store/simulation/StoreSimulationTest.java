@@ -70,6 +70,12 @@ class StoreSimulationTest {
         assertThat(runSeed(7, PlantedBug.NONE)).isEqualTo(runSeed(7, PlantedBug.NONE));
     }
 
+    /** In this seed, the partner of a complete node can reach only the excluded node, and then gets an old disk. */
+    @Test
+    void keepsAnExclusionWhileTheOtherCompleteNodeIsSilent() {
+        assertThat(runSeed(79_748, PlantedBug.NONE).operationCount()).isPositive();
+    }
+
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void findsPlantedBug(PlantedBug bug) {
