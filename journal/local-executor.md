@@ -76,5 +76,7 @@ about 2.5 times its floor.
 | Default trap limits (see [heap growth](heap-growth.md)) | 7 to 30% less executor time for each shape, in one run on a busy machine. Not adopted, since they bring back the stall at a MERGE |
 
 Those three runs were `bench mixed` on 5 million rows at 2x, with the cluster and the client on one saturated 8-core virtual
-machine. **Their open-loop p99 got worse**: 1.1, 2.9 and 6.1 s against 0.20, 0.52 and 0.13 s. A thread dump showed 96 queries
-blocked on the file cache's monitor, which the warming threads also take at idle priority.
+machine. **Their open-loop p99 got worse**: 1.1, 2.9 and 6.1 s against 0.20, 0.52 and 0.13 s. The cause is not found. Thread dumps showed hundreds of
+queries that waited for a file to download or for its columns, so files probably commit before they are warm, and once 96 queries
+blocked on the file cache's monitor. My guess was priority inversion with the idle-priority warming threads, but neither remedy
+helped: warming without the structure's lock gave p99s of 4.4 and 5.3 s, and warming at normal priority 5.4 and 0.95 s. Neither was kept.
