@@ -15,6 +15,7 @@ import io.wharf.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -173,10 +174,12 @@ public final class CommitSimulation {
     /** Checks that the collector deletes every data object that the last state does not need, and no other. */
     private void checkReclamation(ManifestLog log) {
         SimulatedNode node = nodes.getLast();
-        CommitService service = node.workload.service;
-        GarbageCollector collector = new GarbageCollector(service, Duration.ZERO);
+        // A slow shutdown may still restart the node, and a collector ends with its process.
+        Map<CommitService, GarbageCollector> collectorsByService = new HashMap<>();
         waitUntilSuccessful(node, workload -> {
-            collector.collectGarbage();
+            CommitService service = workload.service;
+            collectorsByService.putIfAbsent(service, new GarbageCollector(service, Duration.ZERO));
+            collectorsByService.get(service).collectGarbage();
             try (PinnedSnapshot snapshot = service.openDatabase(MAIN_DATABASE).acquireSnapshot(0, true)) {
                 List<String> neededKeys = snapshot.getState().listObjects().stream()
                         .map(object -> object.getKey())
