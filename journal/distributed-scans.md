@@ -72,3 +72,16 @@ work divides almost evenly; the gain in elapsed time is lower, and the slowest o
 Moving every database to its rendezvous node would move a new database away just as its creator starts to write. So a
 database moves only when its owner holds two more leases than its rendezvous node, and only after the topology has been
 unchanged for the stability period. It has one destination, so it cannot oscillate.
+
+## On separate machines
+
+Eight virtual machines of 2 cores; [scaling](../docs/scaling.md#from-1-node-to-8) has the curve.
+
+- **The first runs on 8 nodes finished no scan while they were measured.** The workers were idle and the coordinator was
+  downloading. The third scan of the same columns made the local executor load them for the whole table, and wait, before it
+  found the query too costly and passed it on. A scan now never waits for over 1 GiB of columns.
+- **The gain is 5.7x to 5.8x, not 6x.** Files are spread evenly (418 to 436 MB a node), but the same shares cost the nodes 54
+  to 81 s of CPU. Two nodes already reach only 1.5x to 1.7x, which points at unequal machines more than at a fixed cost
+  for each query. Handing out parts as writes do would even that out, at the price of cold files. It was not tried.
+- **Dashboards gain 7.0x**, with no change. The figures rise from run to run as the JVMs warm up, so only neighbouring runs
+  compare: 7.1x, 6.5x and 7.1x. One node was saturated: 256 connections instead of 64 gave 10,900 queries/s.

@@ -64,3 +64,19 @@ file with the masks runs at the announcement, outside the commit loop, and was e
   ends. With a client on each of the 8 nodes, 1.5 billion rows load in 94 s.
 - **The final reconciliation ran on one node** and took over 2 minutes: its groups exceeded the fixed 64 MiB of partial
   results. The limit now follows the heap.
+- **Two correct changes made a slow system.** Announcing each file while a statement still runs shortens a small `MERGE`.
+  But every such announcement is below the prefetch limit, so for 500 files the owner received 24 GB, and ingest's p99 rose
+  from 107 ms to 2.8 s. With no early announcements from parts it was 106 ms again. Only the repeat of the large run found it.
+- **Sorting did not pay for random keys.** For 20 million rows into 60 million, 8 nodes of 2 cores took 56 s: 11 s and 20 s
+  to sort the two inputs, 14 s for the parts and 8 s for the key check. The second `MERGE` took 43 s. One node, which had
+  every file cached and joins through the key index, took 39 s. We did not find out how much of that is the 3 small storage
+  nodes. The next design to try sorts nothing: each node looks up the source's keys in its own files' indexes.
+- **After a kill, the checker gave up on 150 answers.** The client counted a refused connection as a write of unknown
+  outcome. It now tries the next node, which left 14.
+
+## The large runs
+
+[Scaling](../docs/scaling.md#measurements-on-separate-machines) has the figures. The parts of the large `MERGE` read 1.5
+billion rows and wrote 500 million in 42 to 51 s, about 30 million rows read a second on 64 cores. The coordinator then needed
+11 to 15 s to build and upload the delete set, announce it, and catch up with ingest. Its resident memory peaked at 14 GB of 32.
+During the load the 2-core storage nodes were 65% to 95% busy, mostly in the kernel, so they are the next limit.
