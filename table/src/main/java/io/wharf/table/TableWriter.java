@@ -12,6 +12,7 @@ import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.WrittenPart;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The changes of one statement to one table. One thread uses it. Keys are checked at the end of the statement, after all
@@ -19,6 +20,9 @@ import java.util.List;
  */
 public final class TableWriter implements AutoCloseable {
     private static final long INLINE_BYTE_LIMIT = 1 << 20;
+
+    /** Nodes prefetch a small announcement whole, so the files of a very large write must not arrive one by one. */
+    private static final int MAX_EARLY_ANNOUNCEMENT_COUNT = 16;
 
     /** What happens when the statement inserts one key twice. */
     public enum RepeatedKeyPolicy {
@@ -36,6 +40,7 @@ public final class TableWriter implements AutoCloseable {
     private final TableStorage storage;
     private final MaskEdits deletes;
     private final DataFileWriter fileWriter;
+    private final AtomicInteger announcedFileCount = new AtomicInteger();
 
     /** With {@link RepeatedKeyPolicy#SKIP}: a table of the rows that this statement has accepted. */
     private TableState acceptedRows;
@@ -151,7 +156,13 @@ public final class TableWriter implements AutoCloseable {
         fileWriter.close();
     }
 
+    /** A part's workspace has no catalog, and announces nothing: its coordinator announces all files at once. */
     private void announceFile(DataFileDescriptor file) {
+        PersistentCatalog catalog = workspace.getBase().getPersistentCatalog();
+        if (catalog.getDefinitionVersion(original.getDefinition().id()) < 0
+                || announcedFileCount.incrementAndGet() > MAX_EARLY_ANNOUNCEMENT_COUNT) {
+            return;
+        }
         workspace
                 .getUploadScope()
                 .announceUploads(TableWrite.newBuilder()
