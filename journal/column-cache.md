@@ -6,6 +6,9 @@ The local executor kept its columns and indexes in at most 40% of the heap, at a
 million rows an hour, so any node fell off the fast path within the hour, and a small machine never reached it. A query that
 missed the cache also decoded the column on its carrier thread, which stopped the sessions behind it.
 
+A 40-minute run at the reference load, with a 12.8 GB heap, confirmed it: near the end the dashboards node went from 13% to 87% of
+its CPU, the backlog reached 260 s, and 477,000 queries failed. No answer was wrong.
+
 ## Options
 
 | Option | Verdict |

@@ -80,3 +80,7 @@ machine. **Their open-loop p99 got worse**: 1.1, 2.9 and 6.1 s against 0.20, 0.5
 queries that waited for a file to download or for its columns, so files probably commit before they are warm, and once 96 queries
 blocked on the file cache's monitor. My guess was priority inversion with the idle-priority warming threads, but neither remedy
 helped: warming without the structure's lock gave p99s of 4.4 and 5.3 s, and warming at normal priority 5.4 and 0.95 s. Neither was kept.
+
+A further pair of runs, with 500 connections on 8 cores of another machine, overloaded both versions: the dashboard p99 after the
+MERGE was 7.1 s with the old code and 8.8 s with the new, and ingest had a backlog of over 20 s in both. It neither confirms nor
+refutes the regression.
