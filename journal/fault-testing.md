@@ -25,7 +25,7 @@ The price: sums are per table, so an increment applied to the wrong counter woul
 
 ## What it found
 
-No run lost a commit or returned a wrong answer. The defects were at the edges:
+No run on real processes lost a commit or returned a wrong answer. The defects were at the edges:
 
 | Finding | Change |
 |---|---|
@@ -83,9 +83,70 @@ once, shortly before `36ebd69`. After the second review, 216 faults and the run 
 simulation of commits and the last run on separate machines used `57d4285` with the fix of the cache. That last run took 250 s and had no
 54000, but it was shorter than the run that had them.
 
+## Final check
+
+A model-run checker that had written none of the code ran everything again with fresh seeds. The first pass used `9e0217e`, and two of its 20,000 seeds failed.
+
+| Run | On `9e0217e` | On `2c1e356`, which has the fix |
+|---|---|---|
+| Store simulation, seeds from 70,000 | Seed 79748 failed, which ended its range of 5,000 | 30,000 passed |
+| Commit simulation, seeds 70,000 to 79,999 | Seed 78530 failed, which ended its range of 625 | All passed, with the test change of `cf56f89` |
+| Faults on real processes | 264 passed, 48 of them with relays | 240 passed, 24 of them with relays |
+| Storage nodes added, removed and killed under load | Passed | Passed, with a write gap of 5.9 s |
+| Separate machines | Both runs at 20,000 rows/s passed, with no 54000 | The run at 50,000 rows/s passed |
+| The scenario tests, the planted bugs, and the short scan | Passed | Only the store's planted bugs were repeated |
+
+The 30-minute scan, 48 more faults with relays and one more run with shard moves used `9200552`. Later commits, from `1cc3507` on, are not covered.
+
+### Seed 79748: the store lost an acknowledged write
+
+1. A and B exclude C, and both are complete. C still runs and votes, but cannot rejoin, because it reaches only B.
+2. A is cut off from both. B and C exclude A, which overwrites B's exclusion of C. A still claims to be complete.
+3. B and C acknowledge a write.
+4. B's disk is rolled back. It rejoins from A alone, since A votes and is complete. A and B then serve the old value.
+
+Only one disk was bad, so this is inside the fault model. The exclusion checked that the partner had not excluded the leader, but not the
+reverse. It now checks both, and the seed is a test. The price is that B and C serve nothing in step 2, until A returns. No shard moved in
+this seed: the defect predates shard moves, and earlier runs of 10,000 seeds had missed it. One such run is therefore weak evidence for rare interleavings.
+
+### Seed 78530: a defect of the test
+
+A shutdown took over 10 s, and restarted its node during the last check. That check reused the old process's collector, whose monitor a
+dead thread held. Each process now gets its own collector. The assertions, timeouts and faults are unchanged, and a second model-run review found the test as strict.
+
+### Misses
+
+- Commit p99 was 233 ms in the 10 s of a storage node's catch-up. In another run it was 233 and 217 ms around a storage node's partition, but
+  396 ms in the 10 s before, when the nodes had just started. The causes were not isolated.
+- An idle cluster exceeds 100 storage requests a second in some 30 s periods of the first 4 minutes, probably from the collection rounds.
+  `FreshnessTest` runs no collector, so it cannot see that.
+- After the power loss of all nodes, the read gap was 14.8 s, close to the limit of 15 s.
+
+### Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| `prepareThreshold=2` (`97c1d75`) | As strict for the guarantees. Plain statements are now unnamed, so named ones are no longer tested under faults |
+| Keepalive of 2 s with 30 probes | As strict: the probes last as long as the client's timeout |
+| `PinReaderTest` counts from the observed eviction | As strict: it still checks both sides of the timeout, to 1 s. It now requires pins to last longer, which is the safe direction |
+| The clients of `RealNodeLinearizabilityTest` moved to `RegisterLoad` | As strict: the same mix, keys and final read. 50 operations equal the former 100 clock ticks |
+| A client skips a node that it cannot reach (`9a3d5f9`) | The same for a group of one node. Weaker for larger groups: a healthy node that refused new sessions would go unnoticed. Two of the five runs with relays on one machine preceded it |
+
+### Review of new code
+
+Reading the collector's handling of shared files, the shard handover, the relay's confirmations and the assembly of distributed writes found no defect.
+
+`bench faults` has no DELETE, CLONE or RESTORE, so a temporary script compared three databases with an in-memory model after every statement. It ran
+MERGE, UPDATE, DELETE, upserts, TRUNCATE, DROP, clones, restores and reads of past versions, with 2 to 10 s of retention and a group of three writing
+nodes, while nodes were killed and paused. In 300 s on `9e0217e`, with 17 faults, 624 clones and restores and 360 distributed writes, all
+12,993 comparisons agreed, and `verify` passed.
+
 ## Not covered
 
 - The clients are paced, not open loop, so a gap is exact only to about 0.1 s and the latencies are not comparable with `bench mixed`.
-- The workload has no DDL, no DELETE and no `SERIALIZABLE`, and each group has one node.
+- The workload has no DDL, no DELETE and no `SERIALIZABLE`, and none of the reference load's 2,000 dashboard connections.
+- The exit code enforces a gap of 15 s. The targets of 2 s and 5 s, and the promptness of 57P03, must be read from the report.
+- A failed read is excused in the whole group of a faulty node, also on its healthy nodes.
+- The commit simulation never switches threads inside `collectGarbage`, which holds a monitor, except at its storage and network calls.
 - Clocks were stepped, but did not run at different rates.
 - Faults on real processes have not been run against S3, apart from `S3FailoverTest`.
