@@ -51,7 +51,7 @@ been replaced and later files have been collected.
 
 ## Review of the keepalive change
 
-A reviewer who had not written the change checked whether the test is as strict as before. Verdict: yes, on one condition.
+An independent model review checked whether the test is as strict as before. Verdict: yes, on one condition.
 
 - The limits, the workload, the seeds and the checkers are unchanged; the change is one connection property.
 - The failure was the test's. A client that only waits sends nothing, and a restarted host knows nothing of the connection, so no server
