@@ -15,3 +15,9 @@ and that run also had an unexplained dashboard p99 of 590 ms before the MERGE.
 ## Change
 
 One thread of each node syncs new cache files a mebibyte at a time.
+
+## Result
+
+At commit `2c1e356`, three runs on 100 million rows had an ingest p99 from the start of the MERGE of 36, 14 and 17 ms, against 27,
+426 and 1,860 ms before. Many other changes lie between the two, and the phases were 5 s longer, so this does not measure this
+change alone. The first run still had an ingest p99 of 778 ms later, in the closed loop; its cause was not identified.
