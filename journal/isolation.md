@@ -83,3 +83,13 @@ writes decode and encode at normal priority and share the owner's network with i
 - Flush at 500,000 rows/s has not been measured.
 - Floods of commits and connections are not refused at these sizes: they queue within their group, and their throughput rises.
   Twenty COPY statements are refused only on a node with a small heap: 64 times in 30 s, at 0.83 of 0.93 a second.
+
+## A spinning collector thread
+
+Small counts on the one-core `dev` node had a median of 3 ms and a p99 of about 2 s while a scan ran there. The guesses were a
+safepoint that waited for a thread of idle priority, and long work on the only carrier thread. The log showed no long safepoint.
+A profile had 39% of the core in G1's refinement thread, retrying the heap lock. Presumably an idle-priority thread held that lock
+and could not run beside the spinning one.
+
+With `-XX:G1ConcRefinementThreads=0`, in one run each of `bench mixed` on 2 million rows, the counts' p99 fell from 1,827 to 31 ms,
+and the two groups finished 88 scans instead of 58. The G1 nodes of a local cluster now have that option.

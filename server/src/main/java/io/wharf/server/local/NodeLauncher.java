@@ -33,7 +33,8 @@ final class NodeLauncher {
     private static final List<String> LOW_PAUSE_OPTIONS =
             List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
 
-    private static final List<String> THROUGHPUT_OPTIONS = List.of("-XX:+UseG1GC");
+    /** A refinement thread spins on the heap lock, and so starves a holder of idle priority. See journal/isolation.md. */
+    private static final List<String> THROUGHPUT_OPTIONS = List.of("-XX:+UseG1GC", "-XX:G1ConcRefinementThreads=0");
 
     private static final long INITIAL_HEAP_DIVISOR = 3;
     private static final long MAX_INITIAL_HEAP_MB = 5 << 10;
