@@ -38,6 +38,7 @@ public final class DuckDbInstance implements AutoCloseable {
     public static DuckDbInstance open(DuckDbSettings settings) {
         DuckDbInstance instance = new DuckDbInstance(settings);
         try (DuckDbConnection connection = instance.connect()) {
+            OptimizerRules.restrictRules(connection);
             connection.execute(settings.formatSetupSql());
             DuckDbRelation.registerTableFunction(connection.getHandle());
         } catch (RuntimeException exception) {

@@ -1,0 +1,48 @@
+package io.wharf.duckdb;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowBatch;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+
+/**
+ * The allow-list of DuckDB's optimizer rules. Several other rules give wrong answers, and a rule that a new version adds
+ * stays disabled. {@code journal/duckdb-allow-lists.md} has the faults and the cost.
+ */
+final class OptimizerRules {
+    static final Set<String> ENABLED_RULES = Set.of(
+            "build_side_probe_side",
+            "column_lifetime",
+            "cte_filter_pusher",
+            "cte_inlining",
+            "deliminator",
+            "empty_result_pullup",
+            "expression_rewriter",
+            "filter_pushdown",
+            "grouping_sets",
+            "in_clause",
+            "join_filter_pushdown",
+            "join_order",
+            "late_materialization",
+            "top_n",
+            "unused_columns");
+
+    private OptimizerRules() {}
+
+    /** Disables all other rules in the instance of {@code connection}, whose configuration must not be locked yet. */
+    static void restrictRules(DuckDbConnection connection) {
+        StringJoiner disabledRules = new StringJoiner(",");
+        for (RowBatch rules : connection
+                .query("SELECT name FROM duckdb_optimizers()", List.of(SqlType.TEXT))
+                .readAllBatches()) {
+            for (int index = 0; index < rules.rowCount(); index++) {
+                if (rules.getColumn(0).getValue(index) instanceof String name && !ENABLED_RULES.contains(name)) {
+                    disabledRules.add(name);
+                }
+            }
+        }
+        connection.execute("SET GLOBAL delim_join_as_cte = false; SET GLOBAL disabled_optimizers = "
+                + DuckDbTypes.quoteString(disabledRules.toString()));
+    }
+}
