@@ -137,7 +137,7 @@ final class Committer {
         OwnerRequest.Builder request = OwnerRequest.newBuilder()
                 .setReserve(OwnerRequest.Reserve.newBuilder()
                         .setToken(reservationToken)
-                        .addAllTableIds(Changes.listWrittenTableIds(changes)));
+                        .addAllTableIds(Changes.listValidatedTableIds(changes)));
         DatabaseState state = awaitState(ownerClient
                 .sendRequest(request, node.getOptions().responseTimeout())
                 .response()

@@ -1,11 +1,12 @@
 package io.wharf.data;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table column.
  *
- * @param id identifies the column in data files; it survives a rename and is never reused within the table
+ * @param id identifies the column in data files; it survives a rename and is never reused among the committed versions of the table
  * @param defaultSql the text of the DEFAULT expression, or null if there is none
  * @param missingValueText the value, in text format, of rows written before the column was added; null for NULL
  */
@@ -18,5 +19,13 @@ public record ColumnDefinition(
         @Nullable String missingValueText) {
     public ColumnDefinition(int id, String name, SqlType type, boolean notNull) {
         this(id, name, type, notNull, null, null);
+    }
+
+    /**
+     * Returns whether this column and {@code other} read the same values from any one segment. Equal ids do not imply it:
+     * a column's type can change, and transactions that do not both commit can assign one id to different columns.
+     */
+    public boolean hasSameValues(ColumnDefinition other) {
+        return id == other.id && type.equals(other.type) && Objects.equals(missingValueText, other.missingValueText);
     }
 }

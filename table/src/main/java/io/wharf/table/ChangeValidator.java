@@ -53,6 +53,11 @@ final class ChangeValidator {
         return VALID;
     }
 
+    static String describeStaleRead(TableState table) {
+        return "%s: a concurrent transaction changed table \"%s\""
+                .formatted(STALE_READ, table.getDefinition().name());
+    }
+
     static String describeSchemaConflict(WharfException cause) {
         return CONCURRENT_SCHEMA_CHANGE + ": " + cause.getMessage();
     }
@@ -74,7 +79,7 @@ final class ChangeValidator {
         for (TableRead read : changes.getReadsList()) {
             TableState table = state.findTableState(read.getTableId());
             if (table == null || table.getChangeCount() != read.getChangeCount()) {
-                return Optional.of(STALE_READ);
+                return Optional.of(table == null ? STALE_READ : describeStaleRead(table));
             }
         }
         return Optional.empty();

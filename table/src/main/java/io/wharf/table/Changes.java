@@ -4,12 +4,14 @@ import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableRead;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Creates the commits of maintenance, and inspects any commit. */
 public final class Changes {
@@ -83,6 +85,15 @@ public final class Changes {
     /** Returns the tables in which {@code changes} insert, delete or check rows. */
     public static List<Long> listWrittenTableIds(TransactionChanges changes) {
         return changes.getWritesList().stream().map(TableWrite::getTableId).toList();
+    }
+
+    /** Returns the tables in which a concurrent write can invalidate {@code changes}. */
+    public static List<Long> listValidatedTableIds(TransactionChanges changes) {
+        return Stream.concat(
+                        listWrittenTableIds(changes).stream(),
+                        changes.getReadsList().stream().map(TableRead::getTableId))
+                .distinct()
+                .toList();
     }
 
     /** Returns the part of {@code changes} that nodes need in order to prefetch its files. It cannot be applied. */

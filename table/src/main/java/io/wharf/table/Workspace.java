@@ -152,6 +152,26 @@ public final class Workspace {
                 : new Workspace(scope, base, view, schemaChanges, stagedTables, readTableIds.plus(tableId));
     }
 
+    /**
+     * Makes the commit fail with 40001 if it would discard a commit that the transaction has not seen: one to a table that
+     * it drops or truncates or from which it drops a column, or to a table that it read and then replaced by renaming.
+     * Throws 40001 if the base already has such a commit.
+     *
+     * @param firstReadStates by table id, the committed state in which the transaction first read the table
+     * @param includesUnread false exempts the tables that were not read, for a statement whose effect is the same on any snapshot
+     */
+    public Workspace guardDiscardedData(Map<Long, DatabaseState> firstReadStates, boolean includesUnread) {
+        if (schemaChanges.isEmpty()) {
+            return this;
+        }
+        Workspace guarded = this;
+        for (long tableId :
+                new DiscardedData(base, view, schemaChanges).findGuardedTableIds(firstReadStates, includesUnread)) {
+            guarded = guarded.recordRead(tableId);
+        }
+        return guarded;
+    }
+
     public TableWriter openWriter(long tableId, TableWriter.RepeatedKeyPolicy policy) {
         return new TableWriter(this, view.getTableState(tableId), policy);
     }

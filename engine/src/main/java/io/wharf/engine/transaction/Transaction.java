@@ -18,11 +18,9 @@ import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot and the uncommitted changes of one transaction. One thread uses it. */
@@ -46,7 +44,8 @@ public final class Transaction {
     private boolean triedCombining;
     private @Nullable Workspace workspace;
     private @Nullable WriteReservation reservation;
-    private Set<Long> readTableIds = Set.of();
+    /** By table id, the committed state in which the transaction first read the table. */
+    private final Map<Long, DatabaseState> firstReadStates = new HashMap<>(0);
     /** The statements so far, or null once the client has observed more than their outcomes. */
     private @Nullable List<WriteStatement> replayLog = new ArrayList<>(0);
 
@@ -122,11 +121,13 @@ public final class Transaction {
 
     /** Notes that the client learns the result of {@code plan}. */
     public void recordReads(BoundPlan plan) {
-        if (isolationLevel == IsolationLevel.SERIALIZABLE) {
-            Set<Long> tableIds = new HashSet<>(readTableIds);
-            tableIds.addAll(plan.getBoundStatement().readTableIds());
-            readTableIds = tableIds;
+        if (pin != null) {
+            recordReads(plan, pin.getState());
         }
+    }
+
+    private void recordReads(BoundPlan plan, DatabaseState state) {
+        plan.getBoundStatement().readTableIds().forEach(tableId -> firstReadStates.putIfAbsent(tableId, state));
     }
 
     /** Keeps the current snapshot pinned until {@link #releaseStream} or the end of the transaction. */
@@ -178,7 +179,7 @@ public final class Transaction {
             // The statements may have run again, so their outcomes no longer describe the workspace.
             advanceSnapshotAndReplay(replayLog);
         }
-        Rebaser rebaser = replayLog == null ? Workspace::rebase : new ReplayRebaser(replayLog, this::addReads);
+        Rebaser rebaser = replayLog == null ? Workspace::rebase : new ReplayRebaser(replayLog, this::addReplayedReads);
         database.commitWorkspace(addReads(workspace), rebaser);
     }
 
@@ -186,6 +187,7 @@ public final class Transaction {
     void releaseResources() {
         pastPins.values().forEach(PinnedSnapshot::close);
         pastPins.clear();
+        firstReadStates.clear();
         releaseOlderPins();
         if (pin != null) {
             pin.close();
@@ -260,7 +262,7 @@ public final class Transaction {
                 releaseOlderPins();
             }
         } else if (workspace.getBase() != getBase()) {
-            workspace = workspace.rebase(getBase());
+            workspace = workspace.guardDiscardedData(firstReadStates, true).rebase(getBase());
         }
     }
 
@@ -277,10 +279,20 @@ public final class Transaction {
         return workspace != null ? workspace : Workspace.begin(getBase());
     }
 
+    /** A replay supersedes the earlier reads, and its names may resolve to other tables. */
+    private Workspace addReplayedReads(Workspace changes) {
+        firstReadStates.clear();
+        Objects.requireNonNull(replayLog).forEach(statement -> recordReads(statement.getPlan(), changes.getBase()));
+        return addReads(changes);
+    }
+
+    /** Adds the tables that must be unchanged at the commit. An autocommit DROP or TRUNCATE has none, so it cannot starve. */
     private Workspace addReads(Workspace changes) {
-        Workspace result = changes;
-        for (long tableId : readTableIds) {
-            result = result.recordRead(tableId);
+        Workspace result = changes.guardDiscardedData(firstReadStates, replayLog == null || replayLog.size() > 1);
+        if (isolationLevel == IsolationLevel.SERIALIZABLE) {
+            for (long tableId : firstReadStates.keySet()) {
+                result = result.recordRead(tableId);
+            }
         }
         return result;
     }

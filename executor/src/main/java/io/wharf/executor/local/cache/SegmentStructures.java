@@ -4,18 +4,21 @@ import io.wharf.data.ColumnDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ColumnStructures} of one file or tail buffer, by column id. Thread-safe. */
+/** The {@link ColumnStructures} of one file or tail buffer. Thread-safe. */
 abstract class SegmentStructures<C extends ColumnStructures> {
+    /** A linked list of the columns that have one id but not {@link ColumnDefinition#hasSameValues the same values}. */
+    private record Entry<C>(
+            ColumnDefinition column, C structures, @Nullable Entry<C> next) {}
+
     private static final AtomicLong NEXT_CONTENT_ID = new AtomicLong();
 
     private final long contentId = NEXT_CONTENT_ID.incrementAndGet();
 
-    /** Copied on write. */
-    private volatile List<@Nullable C> columns = new ArrayList<>();
+    /** Indexed by column id, and copied on write. */
+    private volatile List<@Nullable Entry<C>> columns = new ArrayList<>();
 
     static SegmentStructures<BufferColumn> createForBuffer() {
         return new SegmentStructures<>() {
@@ -33,17 +36,28 @@ abstract class SegmentStructures<C extends ColumnStructures> {
     }
 
     final C getColumn(ColumnDefinition column) {
-        List<@Nullable C> current = columns;
-        C structures = column.id() < current.size() ? current.get(column.id()) : null;
+        C structures = findColumn(column);
         return structures == null ? addColumn(column) : structures;
     }
 
+    private @Nullable C findColumn(ColumnDefinition column) {
+        List<@Nullable Entry<C>> current = columns;
+        Entry<C> entry = column.id() < current.size() ? current.get(column.id()) : null;
+        while (entry != null && !entry.column().hasSameValues(column)) {
+            entry = entry.next();
+        }
+        return entry == null ? null : entry.structures();
+    }
+
     private synchronized C addColumn(ColumnDefinition column) {
-        List<@Nullable C> extended = new ArrayList<>(columns);
-        extended.addAll(Collections.nCopies(Math.max(0, column.id() + 1 - extended.size()), null));
-        C structures = Objects.requireNonNullElseGet(extended.get(column.id()), () -> createColumn(column));
-        extended.set(column.id(), structures);
-        columns = extended;
+        C structures = findColumn(column);
+        if (structures == null) {
+            structures = createColumn(column);
+            List<@Nullable Entry<C>> extended = new ArrayList<>(columns);
+            extended.addAll(Collections.nCopies(Math.max(0, column.id() + 1 - extended.size()), null));
+            extended.set(column.id(), new Entry<>(column, structures, extended.get(column.id())));
+            columns = extended;
+        }
         return structures;
     }
 }
