@@ -53,13 +53,20 @@ public final class PostgresServer implements AutoCloseable {
     /** Starts a server on the cores of {@code cpuList}, in the syntax of {@code taskset -c}, or on all if it is null. */
     public static PostgresServer start(Path binDirectory, Map<String, String> settings, @Nullable String cpuList)
             throws IOException {
+        return startWithLauncher(
+                binDirectory, settings, cpuList == null ? List.of() : List.of("taskset", "-c", cpuList));
+    }
+
+    /** Starts a server through the command prefix {@code launcher}, such as {@code prlimit} with its options. */
+    public static PostgresServer startWithLauncher(
+            Path binDirectory, Map<String, String> settings, List<String> launcher) throws IOException {
         if (!Files.isExecutable(binDirectory.resolve("initdb"))) {
             throw new IOException(binDirectory + " does not contain PostgreSQL's initdb");
         }
         PostgresServer server = new PostgresServer(binDirectory);
         Runtime.getRuntime().addShutdownHook(server.shutdownHook);
         try {
-            server.startServer(settings, cpuList == null ? List.of() : List.of("taskset", "-c", cpuList));
+            server.startServer(settings, launcher);
         } catch (IOException exception) {
             server.close();
             throw exception;

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -13,20 +12,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs steps in a new database on each of the two servers, and reports where the outcomes differ. */
 final class Comparison {
+    static final String POSTGRES_DATABASE_OPTIONS =
+            "TEMPLATE template0 LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8'";
+
     private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
-    private static final Outcome REFUSAL = new Outcome(List.of("error 0A000"), "documented as refused");
+    private static final Outcome REFUSAL = Outcome.createError("0A000", "documented as refused");
 
     @FunctionalInterface
     interface Server {
         Connection openConnection(String databaseName, Properties properties) throws SQLException;
-    }
-
-    /** {@code errorMessage} is empty after a success. It is reported, but not compared. */
-    private record Outcome(List<String> lines, String errorMessage) {
-        String describeLine(int index) {
-            return (index < lines.size() ? lines.get(index) : "no line") + " " + errorMessage + " (" + lines.size()
-                    + " lines)";
-        }
     }
 
     private final Server postgres;
@@ -42,9 +36,7 @@ final class Comparison {
         try (Connection postgresAdministrator = postgres.openConnection("postgres", new Properties());
                 Connection wharfAdministrator = wharf.openConnection("wharf", new Properties())) {
             TestCluster.executeSql(
-                    postgresAdministrator,
-                    "CREATE DATABASE " + databaseName
-                            + " TEMPLATE template0 LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8'");
+                    postgresAdministrator, "CREATE DATABASE " + databaseName + " " + POSTGRES_DATABASE_OPTIONS);
             TestCluster.executeSql(wharfAdministrator, "CREATE DATABASE " + databaseName);
         }
         Properties properties = new Properties();
@@ -66,29 +58,15 @@ final class Comparison {
     private static Optional<String> compareStep(Step step, Connection postgres, Connection wharf) throws IOException {
         int runCount = step.text().startsWith("SELECT") ? 2 : 1;
         for (int run = 0; run < runCount; run++) {
-            Outcome expected = step.isRefused() ? REFUSAL : observeOutcome(step, postgres);
-            Outcome actual = observeOutcome(step, wharf);
-            int index =
-                    Arrays.mismatch(expected.lines().toArray(), actual.lines().toArray());
-            if (index >= 0) {
-                return Optional.of("%s%n  PostgreSQL, line %d: %s%n       Wharf, line %d: %s"
-                        .formatted(
-                                step.text(), index, expected.describeLine(index), index, actual.describeLine(index)));
+            Outcome expected = step.isRefused() ? REFUSAL : Outcome.observeStep(step, postgres);
+            Outcome actual = Outcome.observeStep(step, wharf);
+            if (!expected.lines().equals(actual.lines())) {
+                return Optional.of(Outcome.describeDifference(step, expected, actual));
             }
-            if (!expected.errorMessage().isEmpty()) {
+            if (expected.isError()) {
                 break;
             }
         }
         return Optional.empty();
-    }
-
-    private static Outcome observeOutcome(Step step, Connection connection) throws IOException {
-        try {
-            return new Outcome(step.probe().observe(connection), "");
-        } catch (SQLException error) {
-            return new Outcome(
-                    List.of("error " + error.getSQLState()),
-                    String.valueOf(error.getMessage()).lines().findFirst().orElse("no message"));
-        }
     }
 }

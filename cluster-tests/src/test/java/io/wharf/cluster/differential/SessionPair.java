@@ -1,0 +1,93 @@
+package io.wharf.cluster.differential;
+
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.regex.Pattern;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
+
+/** Runs each step on both servers, and keeps its effects only if both succeed, so that their states stay equal. */
+record SessionPair(Connection postgres, Connection wharf) {
+    private static final Pattern TRANSACTION_CONTROL = Pattern.compile(
+            "(?i)(begin|start|commit|end|rollback|abort|savepoint|release|(set|prepare)\\s+transaction)\\b");
+
+    /** Statements that act on other sessions, name files or URLs, or change settings that the driver depends on. */
+    private static final Pattern EXCLUDED_SQL = Pattern.compile(
+            "(?i)^((create|alter|drop)\\s+(role|user|group|database|system|subscription)|reassign|drop\\s+owned"
+                    + "|attach|install|load|export|import)\\b|\\w://|\\bread_\\w+\\s*\\(|pg_(terminate|cancel)_backend"
+                    + "|datestyle|client_encoding|standard_conforming_strings|statement_timeout|^(reset|discard)\\s+all");
+
+    /** A missing privilege, a statement that cannot run in a transaction block, a timeout, or a resource limit. */
+    private static final Pattern ORACLE_LIMIT_STATE = Pattern.compile("42501|25001|57014|5[34]...");
+
+    private static final Result SKIPPED = new Result(Verdict.SKIPPED, "");
+
+    record Result(Verdict verdict, String description) {}
+
+    boolean isOpen() throws SQLException {
+        return !postgres.isClosed() && !wharf.isClosed();
+    }
+
+    Result compareStep(Step step) throws SQLException, IOException {
+        if (!isOpen() || EXCLUDED_SQL.matcher(step.text()).find()) {
+            return SKIPPED;
+        }
+        if (TRANSACTION_CONTROL.matcher(step.text()).lookingAt()) {
+            return compareTransactionControl(step);
+        }
+        boolean isInBlock = getTransactionState(postgres) != TransactionState.IDLE;
+        String begin = isInBlock ? "SAVEPOINT suite_step" : "BEGIN";
+        String commit = isInBlock ? "RELEASE suite_step" : "COMMIT";
+        String rollback = isInBlock ? "ROLLBACK TO suite_step; RELEASE suite_step" : "ROLLBACK";
+        executeIfOpen(postgres, begin);
+        Outcome expected = Outcome.observeStep(step, postgres);
+        if (postgres.isClosed()
+                || ORACLE_LIMIT_STATE.matcher(expected.sqlState()).matches()) {
+            executeIfOpen(postgres, rollback);
+            return SKIPPED;
+        }
+        boolean usesAutocommit = !isInBlock && !expected.isError();
+        if (!usesAutocommit) {
+            executeIfOpen(wharf, begin);
+        }
+        Outcome actual = Outcome.observeStep(step, wharf);
+        String end = expected.isError() || actual.isError() ? rollback : commit;
+        executeIfOpen(postgres, end);
+        if (!usesAutocommit) {
+            executeIfOpen(wharf, end);
+        }
+        return createResult(step, expected, actual);
+    }
+
+    private Result compareTransactionControl(Step step) throws SQLException, IOException {
+        Outcome actual = Outcome.observeStep(step, wharf);
+        boolean isRefused = actual.sqlState().equals("0A000");
+        Outcome expected = isRefused ? actual : Outcome.observeStep(step, postgres);
+        if (expected.isError() || actual.isError()) {
+            executeIfOpen(postgres, "ROLLBACK");
+            executeIfOpen(wharf, "ROLLBACK");
+        }
+        return isRefused ? new Result(Verdict.REFUSED, step.text()) : createResult(step, expected, actual);
+    }
+
+    private Result createResult(Step step, Outcome expected, Outcome actual) throws SQLException {
+        Verdict verdict = wharf.isClosed() ? Verdict.CRASH : Verdict.compareOutcomes(step.text(), expected, actual);
+        return new Result(
+                verdict,
+                verdict == Verdict.SAME || verdict == Verdict.SAME_ERROR
+                        ? ""
+                        : Outcome.describeDifference(step, expected, actual));
+    }
+
+    private static TransactionState getTransactionState(Connection connection) throws SQLException {
+        return connection.unwrap(BaseConnection.class).getTransactionState();
+    }
+
+    private static void executeIfOpen(Connection connection, String sql) throws SQLException {
+        if (!connection.isClosed()) {
+            TestCluster.executeSql(connection, sql);
+        }
+    }
+}
