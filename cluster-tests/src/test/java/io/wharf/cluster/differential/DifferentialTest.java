@@ -1,5 +1,6 @@
 package io.wharf.cluster.differential;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -85,6 +86,12 @@ class DifferentialTest {
         List<String> lines = StatementGenerator.generateStatements("patterns", seed, GENERATED_STATEMENT_COUNT);
         assertThat(comparison.findDifferences(Script.parseSteps(lines, Variant.TAIL_LOCAL), Variant.TAIL_LOCAL))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PRIMARY KEY"})
+    void everyCombinationOfMergeClausesMatchesPostgres(String constraint) throws Exception {
+        compareVariants(MergeScript.generateLines(constraint));
     }
 
     @Test

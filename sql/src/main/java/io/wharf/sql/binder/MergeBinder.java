@@ -140,8 +140,8 @@ final class MergeBinder {
                         .map(matchTests::get)
                         .<Expression>map(Expression.Not::new)
                         .toList()));
-        return new Plan.Join(
-                keepsTargetRows ? Plan.JoinKind.FULL : keepsSourceRows ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER,
+        Plan.JoinKind kind = keepsSourceRows ? (keepsTargetRows ? Plan.JoinKind.FULL : Plan.JoinKind.LEFT) : (keepsTargetRows ? Plan.JoinKind.RIGHT : Plan.JoinKind.INNER);
+return new Plan.Join(kind,
                 left,
                 scan,
                 condition,
