@@ -126,6 +126,17 @@ public record Topology(
         return isUp(node) && isUp(watcher) ? putNode(node.withState(newState)).transferVacantLeases(watcher) : this;
     }
 
+    /** Evicts those of {@code evictedNodes} that are still up. Their leases stay vacant until a node registers. */
+    public Topology evictNodes(List<NodeRecord> evictedNodes, Predicate<NodeRecord> hasCrashed) {
+        Topology result = this;
+        for (NodeRecord node : evictedNodes) {
+            if (isUp(node)) {
+                result = result.putNode(node.withState(hasCrashed.test(node) ? NodeRecord.State.CRASHED : NodeRecord.State.EVICTED));
+            }
+        }
+        return result;
+    }
+
     /** Records a graceful shutdown, and gives the node's leases to its first watcher if it has one. */
     public Topology stopNode(NodeRecord node) {
         if (!isUp(node)) {

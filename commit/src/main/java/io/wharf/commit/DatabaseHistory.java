@@ -1,5 +1,8 @@
 package io.wharf.commit;
 
+import io.wharf.commit.node.ClusterClock;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.commit.log.HistoryReader;
@@ -24,6 +27,7 @@ public final class DatabaseHistory {
     private final Database database;
     private final ManifestLog log;
     private final HistoryReader reader;
+private final ClusterClock clock;
     private final Cache<Long, LogHead> rebuiltVersions = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_VERSION_COUNT)
             .softValues()
@@ -32,6 +36,7 @@ public final class DatabaseHistory {
 
     DatabaseHistory(Database database, CommitEnvironment environment) {
         this.database = database;
+this.clock = environment.clock();
         this.log = new ManifestLog(environment.store(), database.getId());
         this.reader = new HistoryReader(log, environment.tableStorage());
     }
@@ -43,12 +48,16 @@ public final class DatabaseHistory {
 
     public Summary readSummary() {
         HistoryRetention history = log.readRoot().history();
-        return new Summary(history == null ? null : history.getDuration(), reader.findOldestVersion(confirmHead()));
+        return new Summary(history == null ? null : history.getDuration(), reader.findOldestVersion(confirmHead(), clock.readMicros()));
     }
 
-    /** Returns the version that was the newest at {@code epochMicros}, by the owner's clock, or throws 72000. */
+    /** Returns the version that was the newest at {@code epochMicros}, by the cluster's clock, or throws 72000 or 22023. */
     public long findVersion(long epochMicros) {
-        return reader.findVersion(epochMicros, confirmHead());
+        long nowMicros = clock.readMicros();
+if (epochMicros > nowMicros) {
+throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "the time of AS OF is in the future").withDetail("The cluster's time is %s.".formatted(Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS)));
+}
+return reader.findVersion(epochMicros, confirmHead(), nowMicros);
     }
 
     /** Pins {@code version}. One that is outside the retention is error 72000, and one that does not exist yet 22023. */
@@ -59,7 +68,7 @@ public final class DatabaseHistory {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "version %d does not exist: the current version is %d".formatted(version, head.getVersion()));
         }
-        reader.checkRetained(version, head);
+        reader.checkRetained(version, head, clock.readMicros());
         return new PinnedSnapshot(
                 database.openReplica(), version == head.getVersion() ? head : rebuildVersion(version));
     }

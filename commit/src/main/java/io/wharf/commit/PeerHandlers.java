@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.log.Messages;
 import io.wharf.commit.node.FailureDetector;
@@ -31,7 +32,7 @@ final class PeerHandlers {
             LeaseTransfers leaseTransfers,
             Executor executor) {
         Owners owners = node.owners();
-        server.registerHandler(PeerMethod.PING.getId(), (connection, request) -> EMPTY_RESPONSE);
+        server.registerHandler(PeerMethod.PING.getId(), (connection, request) -> CompletableFuture.completedFuture(Int64Value.of(node.environment().clock().readLocalMicros()).toByteString()));
         server.registerHandler(
                 PeerMethod.PROBE_NODE.getId(),
                 (connection, request) -> failureDetector.probeNode(request.toStringUtf8()));

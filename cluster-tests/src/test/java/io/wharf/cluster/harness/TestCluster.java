@@ -83,6 +83,24 @@ public final class TestCluster implements AutoCloseable {
         return cluster;
     }
 
+    /** Copies this running cluster's directory as a disk snapshot would, and starts the copy on other ports. */
+    public TestCluster startCopy(Path copyDirectory, String omittedNodeId) throws IOException {
+        TestCluster copy = new TestCluster(copyDirectory, launcher);
+        for (LocalNode node : readLayout().nodes()) {
+            pauseNode(node.id());
+        }
+        Programs.runProgram(List.of("cp", "-a", getDirectory().toString(), copy.getDirectory().toString()), Map.of(), "").getCheckedOutput();
+        for (LocalNode node : readLayout().nodes()) {
+            resumeNode(node.id());
+        }
+Path layoutFile = copy.getDirectory().resolve("cluster.json");
+JsonNode layout = new ObjectMapper().readTree(layoutFile.toFile());
+layout.withArrayProperty("nodes").removeIf(node -> node.get("id").asText().equals(omittedNodeId));
+Files.writeString(layoutFile, layout.toString());
+        copy.runWharf("cluster", "start", "--base-port=" + copy.ports.getBasePort());
+        return copy;
+    }
+
     /** Restarts all nodes with the arguments of {@link #startConfigured}. */
     public void restartConfigured(String extraConfiguration, String... groupNames) throws IOException {
         stopCluster();

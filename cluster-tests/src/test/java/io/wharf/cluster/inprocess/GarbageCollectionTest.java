@@ -371,7 +371,7 @@ class GarbageCollectionTest extends InProcessCluster {
     private void trimLogKeepingFiles(long version) {
         ManifestLog log = openLog(atOwner);
         waitUntil(() -> log.readRoot().checkpointVersion() >= version);
-        log.updateRoot(root -> root.raiseFloor(root.checkpointVersion(), Instant.now()));
+        log.updateRoot(root -> root.raiseFloor(root.checkpointVersion(), Duration.ZERO));
     }
 
     private void restoreTable(PinnedSnapshot past) {

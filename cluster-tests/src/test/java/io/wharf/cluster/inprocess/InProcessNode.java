@@ -1,5 +1,7 @@
 package io.wharf.cluster.inprocess;
 
+import io.wharf.commit.node.ClusterClock;
+import java.time.Instant;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.NodeAddress;
@@ -21,6 +23,7 @@ final class InProcessNode {
 
     private final RpcTransport transport = new RpcTransport("test-rpc", 1, "test secret");
     private final AtomicLong clockOffsetNanos = new AtomicLong();
+    private volatile Duration wallClockOffset = Duration.ZERO;
     private boolean stopped;
 
     /** {@code nodeId} has the form {@code <group>-<index>}. */
@@ -37,12 +40,16 @@ final class InProcessNode {
         this.service = CommitService.start(
                 new NodeAddress(nodeId, nodeId.substring(0, nodeId.indexOf('-')), "127.0.0.1", 0, 0),
                 new CommitEnvironment(
-                        store, tableStorage, transport, options, ticker, cluster.network.createInterceptor(nodeId)));
+                        store, tableStorage, transport, options, ticker, new ClusterClock(() -> Instant.now().plus(wallClockOffset), ticker), cluster.network.createInterceptor(nodeId)));
     }
 
     void advanceClock(Duration duration) {
         clockOffsetNanos.addAndGet(duration.toNanos());
     }
+
+    void setWallClockOffset(Duration offset) {
+ wallClockOffset = offset;
+}
 
     /** Creates a database that holds an empty counter table. */
     @CanIgnoreReturnValue

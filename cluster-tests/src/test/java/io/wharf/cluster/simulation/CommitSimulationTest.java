@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class CommitSimulationTest {
     private static final long FIRST_SEED = Long.getLong("wharf.simulation.firstSeed", 0);
-    private static final long SEED_COUNT = Long.getLong("wharf.simulation.seeds", 20);
+    private static final long SEED_COUNT = Long.getLong("wharf.simulation.seeds", 30);
     private static final int MAX_PLANTED_BUG_SEED_COUNT = 500;
     private static final ClassLoader LOADER = new SimulationClassLoader();
 

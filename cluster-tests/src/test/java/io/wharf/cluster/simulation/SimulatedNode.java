@@ -1,5 +1,7 @@
 package io.wharf.cluster.simulation;
 
+import io.wharf.commit.node.ClusterClock;
+import java.time.Instant;
 import com.google.common.base.Ticker;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.commit.CommitService;
@@ -98,8 +100,7 @@ final class SimulatedNode {
                 new TableStorage(store, null, storageOptions),
                 simulation.network.createTransport(),
                 simulation.options,
-                ticker,
-                PeerInterceptor.NONE);
+                ticker, new ClusterClock(() -> Instant.ofEpochSecond(1_800_000_000, ticker.read()), ticker), PeerInterceptor.NONE);
     }
 
     private void startClients(Workload current) {

@@ -35,7 +35,7 @@ public final class Checkpoints {
                 .setEpoch(head.epoch())
                 .setEntryHash(head.entryHash())
                 .setRevokedUploads(head.revokedUploads())
-                .setCommitMicros(head.commitMicros())
+                .setCommitMicros(head.commitMicros()).addAllClockSteps(head.clockSteps())
                 .setLastSharingVersion(head.lastSharingVersion())
                 .setState(checkpoint.getRoot().toByteString())
                 .build();
@@ -89,7 +89,7 @@ public final class Checkpoints {
                 manifest.getEpoch(),
                 manifest.getEntryHash(),
                 manifest.getRevokedUploads(),
-                manifest.getCommitMicros(),
+                manifest.getCommitMicros(), manifest.getClockStepsList(),
                 manifest.getLastSharingVersion());
     }
 

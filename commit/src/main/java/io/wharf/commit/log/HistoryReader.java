@@ -1,5 +1,7 @@
 package io.wharf.commit.log;
 
+import io.wharf.commit.proto.ClockStep;
+import java.util.concurrent.TimeUnit;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
@@ -30,30 +32,30 @@ public final class HistoryReader {
     }
 
     /** Returns the last version up to {@code head} that was committed at or before {@code epochMicros}. */
-    public long findVersion(long epochMicros, LogHead head) {
+    public long findVersion(long epochMicros, LogHead head, long nowMicros) {
         LogRoot root = log.readRoot();
-        if (epochMicros < getCutoffMicros(root)) {
+        if (epochMicros < getCutoffMicros(root, nowMicros)) {
             throw createExpiredError("the requested time");
         }
-        return searchVersion(epochMicros, head, root).orElseThrow(() -> createExpiredError("the requested time"));
+        return searchVersion(epochMicros, head, root, findFirstCandidate(epochMicros, head, nowMicros)).orElseThrow(() -> createExpiredError("the requested time"));
     }
 
     /** Returns the first version that {@link #checkRetained} accepts. */
-    public long findOldestVersion(LogHead head) {
+    public long findOldestVersion(LogHead head, long nowMicros) {
         LogRoot root = log.readRoot();
         return root.history() == null
                 ? root.floorVersion()
-                : searchVersion(getCutoffMicros(root), head, root).orElse(root.floorVersion());
+                : searchVersion(getCutoffMicros(root, nowMicros), head, root, 0).orElse(root.floorVersion());
     }
 
     /** Throws 72000 unless {@code version}, which is at most that of {@code head}, was the newest one within the retention. */
-    public void checkRetained(long version, LogHead head) {
+    public void checkRetained(long version, LogHead head, long nowMicros) {
         if (version == head.getVersion()) {
             return;
         }
         LogRoot root = log.readRoot();
         if (version < root.floorVersion()
-                || (root.history() != null && readNextCommitMicros(version, head) <= getCutoffMicros(root))) {
+                || (root.history() != null && readNextCommitMicros(version, head) <= getCutoffMicros(root, nowMicros))) {
             throw createExpiredError("version " + version);
         }
     }
@@ -69,11 +71,31 @@ public final class HistoryReader {
         return replayEntries(new LogFollower(log, tableStorage).getHead(), version);
     }
 
-    private OptionalLong searchVersion(long epochMicros, LogHead head, LogRoot root) {
+    /**
+     * Returns a version from which the log passes {@code epochMicros} only once. Where the time went backwards across it,
+     * the earlier times are known to be wrong only while they are still in the future.
+     */
+    private static long findFirstCandidate(long epochMicros, LogHead head, long nowMicros) {
+        long firstVersion = 0;
+        for (ClockStep step : head.clockSteps()) {
+            if (step.getToMicros() <= epochMicros && epochMicros < step.getFromMicros()) {
+                if (step.getFromMicros() <= nowMicros) {
+                    throw new WharfException(SqlState.INVALID_PARAMETER_VALUE,
+                            "the time of AS OF is ambiguous: at version %d, the cluster's clock went back from %s to %s"
+                                    .formatted(step.getVersion(), Instant.EPOCH.plus(step.getFromMicros(), ChronoUnit.MICROS), Instant.EPOCH.plus(step.getToMicros(), ChronoUnit.MICROS)))
+                            .withHint("Use a time outside that range, or VERSION AS OF.");
+                }
+                firstVersion = step.getVersion();
+            }
+        }
+        return firstVersion;
+    }
+
+    private OptionalLong searchVersion(long epochMicros, LogHead head, LogRoot root, long firstVersion) {
         if (epochMicros >= head.commitMicros()) {
             return head.commitMicros() == 0 ? OptionalLong.empty() : OptionalLong.of(head.getVersion());
         }
-        long low = root.floorVersion();
+        long low = Math.max(firstVersion, root.floorVersion());
         long high = head.getVersion();
         while (low < high) {
             long middle = (low + high) >>> 1;
@@ -84,7 +106,7 @@ public final class HistoryReader {
             }
         }
         if (log.readRoot().floorVersion() != root.floorVersion()) {
-            return searchVersion(epochMicros, head, log.readRoot());
+            return searchVersion(epochMicros, head, log.readRoot(), firstVersion);
         }
         return isCommittedBy(low, epochMicros, root) ? OptionalLong.of(low) : OptionalLong.empty();
     }
@@ -175,11 +197,10 @@ public final class HistoryReader {
         return head;
     }
 
-    private static long getCutoffMicros(LogRoot root) {
+    private static long getCutoffMicros(LogRoot root, long nowMicros) {
         return root.history() == null
                 ? Long.MIN_VALUE
-                : ChronoUnit.MICROS.between(
-                        Instant.EPOCH, Instant.now().minus(root.history().getDuration()));
+                : nowMicros - TimeUnit.SECONDS.toMicros(root.history().seconds());
     }
 
     private static WharfException createExpiredError(String subject) {

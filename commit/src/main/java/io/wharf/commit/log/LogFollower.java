@@ -34,8 +34,7 @@ public final class LogFollower {
                 DatabaseState.createEmpty(tableStorage, log.getDatabasePrefix()),
                 0,
                 0,
-                RevokedUploads.getDefaultInstance(),
-                0,
+                RevokedUploads.getDefaultInstance(), 0, List.of(),
                 0);
     }
 
@@ -125,7 +124,7 @@ public final class LogFollower {
             LogRoot root = log.readRoot();
             try {
                 if (root.dropped()) {
-                    installHead(new LogHead(current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads(), 0, 0));
+                    installHead(new LogHead(current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads(), 0, List.of(), 0));
                 } else if (needsCheckpoint(current.getVersion(), root)) {
                     installHead(Checkpoints.readCheckpoint(log, root, tableStorage));
                 } else {

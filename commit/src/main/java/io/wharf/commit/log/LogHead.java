@@ -1,5 +1,8 @@
 package io.wharf.commit.log;
 
+import java.util.List;
+import io.wharf.commit.proto.ClockStep;
+import com.google.common.collect.ImmutableList;
 import io.wharf.commit.proto.LogEntry;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.SqlState;
@@ -12,6 +15,7 @@ import io.wharf.table.proto.TransactionChanges;
  *
  * @param entryHash the hash of the last entry, which the next entry must carry
  * @param commitMicros the time of the last entry that has one, or 0
+ * @param clockSteps the entries at which the time went backwards, in ascending order of version
  * @param lastSharingVersion the last entry that shares files between tables or versions, or 0
  */
 public record LogHead(
@@ -19,7 +23,7 @@ public record LogHead(
         long epoch,
         long entryHash,
         RevokedUploads revokedUploads,
-        long commitMicros,
+        long commitMicros, List<ClockStep> clockSteps,
         long lastSharingVersion) {
     /** The epoch of the fence that DROP DATABASE writes. No owner can follow it. */
     public static final long DROPPED_EPOCH = Long.MAX_VALUE;
@@ -43,12 +47,14 @@ public record LogHead(
     /** Returns the head after {@code next}, whose transactions turn this state into {@code newState}. */
     public LogHead advanceTo(StoredEntry next, DatabaseState newState) {
         LogEntry entry = next.entry();
+long newMicros = entry.getCommitMicros() == 0 ? commitMicros : entry.getCommitMicros();
         return new LogHead(
                 newState.withVersion(entry.getVersion()),
                 entry.getEpoch(),
                 Messages.getHash(next.content()),
                 entry.hasRevokedUploads() ? entry.getRevokedUploads() : revokedUploads,
-                Math.max(commitMicros, entry.getCommitMicros()),
+                newMicros,
+newMicros >= commitMicros ? clockSteps : ImmutableList.<ClockStep>builder().addAll(clockSteps).add(ClockStep.newBuilder().setVersion(entry.getVersion()).setFromMicros(commitMicros).setToMicros(newMicros).build()).build(),
                 entry.hasPreviousSharingVersion() ? entry.getVersion() : lastSharingVersion);
     }
 

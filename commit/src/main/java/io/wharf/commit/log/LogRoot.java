@@ -38,12 +38,16 @@ public record LogRoot(
                 dropped,
                 retention == null
                         ? null
-                        : new HistoryRetention(retention.toSeconds(), history == null ? List.of() : history.samples()));
+                        : new HistoryRetention(retention.toSeconds(), history == null ? 0 : history.clockMillis(), history == null ? List.of() : history.samples()));
     }
 
-    /** Raises the floor toward {@code version}, a checkpoint that the root has named, as far as the retention allows at {@code now}. */
-    public LogRoot raiseFloor(long version, Instant now) {
-        long allowedVersion = history == null ? version : Math.min(version, history.findExpiredVersion(now));
+    /**
+     * Raises the floor toward {@code version}, a checkpoint that the root has named, as far as the retention allows.
+     * {@link #history} has been unchanged for {@code elapsed}.
+     */
+    public LogRoot raiseFloor(long version, Duration elapsed) {
+HistoryRetention aged = history == null ? null : history.advanceClock(elapsed);
+        long allowedVersion = aged == null ? version : Math.min(version, aged.findExpiredVersion());
         long newFloorVersion = Math.clamp(allowedVersion, floorVersion, checkpointVersion);
         return new LogRoot(
                 checkpointVersion,
@@ -51,7 +55,7 @@ public record LogRoot(
                 newFloorVersion,
                 trimmedVersion,
                 dropped,
-                history == null ? null : history.updateSamples(newFloorVersion, checkpointVersion, now));
+                aged == null ? null : aged.updateSamples(newFloorVersion, checkpointVersion));
     }
 
     /** Returns whether the slot of {@code version} may have been deleted and refilled. */

@@ -1,5 +1,7 @@
 package io.wharf.commit.node;
 
+import com.google.protobuf.Int64Value;
+import io.wharf.commit.log.Messages;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -62,6 +64,7 @@ public final class FailureDetector {
     private final Peers peers;
     private final CommitOptions options;
     private final Ticker ticker;
+private final ClusterClock clock;
     private final Map<NodeRecord, Watch> watches = new HashMap<>();
     private Map<NodeRecord, Integer> ranks = Map.of();
     private long rankedRevision;
@@ -72,6 +75,7 @@ public final class FailureDetector {
         this.peers = peers;
         this.options = environment.options();
         this.ticker = environment.ticker();
+this.clock = environment.clock();
     }
 
     /** Serves {@link PeerMethod#PROBE_NODE}. */
@@ -177,6 +181,8 @@ public final class FailureDetector {
     }
 
     private CompletableFuture<ByteString> pingNode(NodeRecord node) {
-        return peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, options.heartbeatInterval());
+        CompletableFuture<ByteString> response = peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, options.heartbeatInterval());
+var _ = response.thenAccept(time -> clock.recordPeerTime(node.getNodeId(), Messages.parseMessage(Int64Value.parser(), time).getValue()));
+return response;
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.commit.owner;
 
+import io.wharf.commit.node.ClusterClock;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
@@ -40,11 +41,13 @@ final class BatchValidator {
     record Decision(@Nullable StoredEntry entry, LogHead head, List<OwnerResponse> responses) {}
 
     private final TailLimit tailLimit;
+private final ClusterClock clock;
 
     /** The start version of each aborted transaction that is still within its version window, by nonce. */
     private final Map<Long, Long> abortedTransactions = new HashMap<>();
 
-    BatchValidator(long maxTailBytes) {
+    BatchValidator(long maxTailBytes, ClusterClock clock) {
+this.clock = clock;
         this.tailLimit = new TailLimit(maxTailBytes);
     }
 
@@ -57,9 +60,9 @@ final class BatchValidator {
         if (batch.entry.getTransactionsCount() == 0 && !batch.entry.hasRevokedUploads()) {
             return new Decision(null, head, responses);
         }
-        Instant now = Instant.now();
-        batch.entry.setCommitMicros(
-                Math.max(head.commitMicros() + 1, now.getEpochSecond() * 1_000_000 + now.getNano() / 1000));
+        long nowMicros = clock.readMicros();
+// A time that is far ahead is not carried forward, or every commit would have a wrong time until it is reached.
+batch.entry.setCommitMicros(head.commitMicros() - nowMicros > 2 * ClusterClock.TOLERANCE_MICROS ? nowMicros : Math.max(head.commitMicros() + 1, nowMicros));
         StoredEntry entry = StoredEntry.encodeEntry(batch.entry.build());
         return new Decision(entry, head.advanceTo(entry, batch.state), responses);
     }

@@ -74,7 +74,7 @@ final class CommitLoop {
         this.executor = executor;
         this.ticker = environment.ticker();
         this.stallTimeoutNanos = environment.options().getStallTimeout().toNanos();
-        this.validator = new BatchValidator(environment.options().maxTailBytes());
+        this.validator = new BatchValidator(environment.options().maxTailBytes(), environment.clock());
         this.reservation = new Reservation(ticker);
         this.storageFullUntilNanos = ticker.read();
     }

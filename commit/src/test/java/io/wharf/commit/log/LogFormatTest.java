@@ -53,9 +53,9 @@ class LogFormatTest {
     @Test
     void raisesTheFloorOnlyUpToTheCheckpoint() {
         LogRoot root = LogRoot.INITIAL.withCheckpoint(10, "key");
-        assertThat(root.raiseFloor(20, Instant.EPOCH).floorVersion()).isEqualTo(10);
-        assertThat(root.raiseFloor(7, Instant.EPOCH)
-                        .raiseFloor(3, Instant.EPOCH)
+        assertThat(root.raiseFloor(20, Duration.ZERO).floorVersion()).isEqualTo(10);
+        assertThat(root.raiseFloor(7, Duration.ZERO)
+                        .raiseFloor(3, Duration.ZERO)
                         .floorVersion())
                 .isEqualTo(7);
     }
@@ -65,7 +65,7 @@ class LogFormatTest {
         LogRoot root = LogRoot.INITIAL.withRetention(Duration.ofMinutes(160));
         for (int minute = 1; minute <= 1000; minute++) {
             root = root.withCheckpoint(minute, "key")
-                    .raiseFloor(minute, Instant.EPOCH.plus(Duration.ofMinutes(minute)));
+                    .raiseFloor(minute, Duration.ofMinutes(1));
 
             assertThat(root.floorVersion()).isBetween(Math.max(0L, minute - 170), Math.max(0L, minute - 160));
             assertThat(Objects.requireNonNull(root.history()).samples()).hasSizeLessThanOrEqualTo(17);
@@ -80,6 +80,19 @@ class LogFormatTest {
               {"checkpointVersion": 9, "checkpointKey": "key", "floorVersion": 7, "trimmedVersion": 5, "dropped": false}}"""));
 
         assertThat(new ManifestLog(store, "old").readRoot()).isEqualTo(new LogRoot(9, "key", 7, 5, false, null));
+    }
+
+    @Test
+    void continuesTheRetentionOfARootWithWallClockSamples() {
+        ObjectStore store = new InMemoryObjectStore();
+        store.putObject("databases/old/root", ByteString.copyFromUtf8("""
+            {"formatVersion": 1, "value":
+              {"checkpointVersion": 9, "checkpointKey": "key", "floorVersion": 2, "trimmedVersion": 2, "dropped": false,
+               "history": {"seconds": 3600, "samples": [{"version": 5, "epochMillis": 1799000000000}]}}}"""));
+        LogRoot root = new ManifestLog(store, "old").readRoot();
+
+        assertThat(root.raiseFloor(9, Duration.ofMinutes(59)).floorVersion()).isEqualTo(2);
+        assertThat(root.raiseFloor(9, Duration.ofMinutes(60)).floorVersion()).isEqualTo(5);
     }
 
     @Test

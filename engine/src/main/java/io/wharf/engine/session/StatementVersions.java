@@ -47,7 +47,7 @@ final class StatementVersions {
             throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "the argument of AS OF must not be null");
         }
         try {
-            long version = point.getOutputTypes().getFirst().kind() == TypeKind.BIGINT ? value : findVersion(value);
+            long version = point.getOutputTypes().getFirst().kind() == TypeKind.BIGINT ? value : session.database.getDatabase().getHistory().findVersion(value);
             DatabaseState state = transaction.pinPastVersion(version);
             statesByVersion.put(version, state);
             return new SchemaHistory.PastCatalog(version, state.getCatalog());
@@ -70,10 +70,5 @@ final class StatementVersions {
         return result;
     }
 
-    private long findVersion(long epochMicros) {
-        if (epochMicros > TransactionManager.readClockMicros()) {
-            throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "the time of AS OF is in the future");
-        }
-        return session.database.getDatabase().getHistory().findVersion(epochMicros);
-    }
+    
 }

@@ -1,5 +1,7 @@
 package io.wharf.maintenance.collection;
 
+import io.wharf.commit.log.HistoryRetention;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
@@ -60,6 +62,8 @@ final class LiveDatabaseCollector implements Collector {
     private final ReferencedObjects referencedObjects = new ReferencedObjects();
     private long horizonVersion;
     private long expiredVersion;
+    private @Nullable HistoryRetention observedHistory;
+    private long observedAtNanos;
     /** The marks of {@link #deadVersionsByKey} reflect the entries up to this version that share files. */
     private long sharingCheckedVersion;
     /** The marks of the first round have this version, however long their objects have been garbage. */
@@ -108,7 +112,7 @@ final class LiveDatabaseCollector implements Collector {
     public void deleteGarbage(PinSet pins) {
         unmarkSharedObjects(readHead(0, false));
         // The floor rises before any entry is deleted, so that a reader can tell a trimmed slot from an empty one.
-        LogRoot root = log.updateRoot(current -> current.raiseFloor(expiredVersion, Instant.now()));
+        LogRoot root = raiseFloor();
         if (root.trimmedVersion() < root.floorVersion()) {
             deleter.deleteEntries(root.trimmedVersion(), root.floorVersion());
             log.updateRoot(current -> current.markTrimmed(root.floorVersion()));
@@ -133,6 +137,16 @@ final class LiveDatabaseCollector implements Collector {
         if (!hasUndecidedUploads && deadVersionsByKey.isEmpty() && root.floorVersion() >= horizonVersion) {
             nextRoundNanos = ticker.read() + SETTLED_INTERVAL.toNanos();
         }
+    }
+
+    /** Time counts toward the history retention only if no other collector has counted it since the last round. */
+    private LogRoot raiseFloor() {
+        LogRoot root = log.updateRoot(current -> current.history() == null || current.history().equals(observedHistory)
+                ? current.raiseFloor(expiredVersion, Duration.ofNanos(ticker.read() - observedAtNanos))
+                : current);
+        observedHistory = root.history();
+        observedAtNanos = ticker.read();
+        return root;
     }
 
     private void deleteDeadObjects(long floorVersion, PinSet pins) {

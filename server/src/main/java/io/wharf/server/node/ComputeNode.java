@@ -1,5 +1,6 @@
 package io.wharf.server.node;
 
+import io.wharf.commit.node.RegistrationCheck;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -88,7 +89,10 @@ public record ComputeNode(
                 CommitEnvironment.createDefault(connection.getStore(), tableStorage, connection.getTransport());
         // A registration can also time out while storage is up, when many nodes start together.
         CommitService commits = runtime.addService(
-                StoreConnection.retryUntilAvailable(() -> CommitService.start(address, environment)));
+                StoreConnection.retryUntilAvailable(() -> {
+RegistrationCheck.evictUnconfirmedNodes(address.nodeId(), environment);
+return CommitService.start(address, environment);
+}));
         commits.setPrefetchListener(executor::warmFiles);
         scans.joinGroup(commits, runtime.getMeterRegistry());
         if (adminPasswordFile != null && catalog.findRole(ADMIN_USER).isEmpty()) {

@@ -1,0 +1,66 @@
+package io.wharf.commit.node;
+
+import com.google.protobuf.ByteString;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.Heartbeat;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.common.rpc.RpcException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node on a copy of a store from calling the original's nodes, which the copied topology lists as up. Before a
+ * node registers, it waits until one listed node writes to this store, and evicts them all if none does. Every node has
+ * done the same, so one such write proves that no record of another cluster is left.
+ */
+public final class RegistrationCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(RegistrationCheck.class);
+    private static final int POLLS_PER_HEARTBEAT = 10;
+
+    private RegistrationCheck() {}
+
+    /** Blocks for at most the failure timeout. The record of {@code nodeId} is left to its registration. */
+    public static void evictUnconfirmedNodes(String nodeId, CommitEnvironment environment) {
+        Catalog catalog = new Catalog(environment.store());
+        Topology topology = catalog.readTopology();
+        List<NodeRecord> nodes = topology.getUpNodes().stream()
+                .filter(node -> !node.getNodeId().equals(nodeId))
+                .toList();
+        if (nodes.isEmpty()) {
+            return;
+        }
+        CommitOptions options = environment.options();
+        Set<NodeRecord> crashedNodes = ConcurrentHashMap.newKeySet();
+        Map<NodeRecord, Optional<Heartbeat>> firstHeartbeats = new HashMap<>();
+        long deadlineNanos = environment.ticker().read() + options.failureTimeout().toNanos();
+        try (Peers peers = new Peers(environment)) {
+            for (NodeRecord node : nodes) {
+                var _ = peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, options.failureTimeout())
+                        .whenComplete((_, failure) -> {
+                            if (failure instanceof RpcException e && e.getReason() == RpcException.Reason.CONNECTION_REFUSED) {
+                                crashedNodes.add(node);
+                            }
+                        });
+            }
+            while (crashedNodes.size() < nodes.size() && environment.ticker().read() - deadlineNanos < 0) {
+                for (NodeRecord node : nodes) {
+                    Optional<Heartbeat> heartbeat = catalog.findHeartbeat(node.getNodeId());
+                    if (!firstHeartbeats.computeIfAbsent(node, _ -> heartbeat).equals(heartbeat)) {
+                        return;
+                    }
+                }
+                LockSupport.parkNanos(options.heartbeatInterval().toNanos() / POLLS_PER_HEARTBEAT);
+            }
+        }
+        LOG.warn("evicting {} registered nodes: none of them renews its leases in this store", nodes.size());
+        catalog.updateTopology(current -> current.evictNodes(nodes, crashedNodes::contains));
+    }
+}
