@@ -131,7 +131,8 @@ public record Topology(
         Topology result = this;
         for (NodeRecord node : evictedNodes) {
             if (isUp(node)) {
-                result = result.putNode(node.withState(hasCrashed.test(node) ? NodeRecord.State.CRASHED : NodeRecord.State.EVICTED));
+                result = result.putNode(
+                        node.withState(hasCrashed.test(node) ? NodeRecord.State.CRASHED : NodeRecord.State.EVICTED));
             }
         }
         return result;

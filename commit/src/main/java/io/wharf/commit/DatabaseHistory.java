@@ -1,18 +1,18 @@
 package io.wharf.commit;
 
-import io.wharf.commit.node.ClusterClock;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.HistoryRetention;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.node.ClusterClock;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ public final class DatabaseHistory {
     private final Database database;
     private final ManifestLog log;
     private final HistoryReader reader;
-private final ClusterClock clock;
+    private final ClusterClock clock;
     private final Cache<Long, LogHead> rebuiltVersions = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_VERSION_COUNT)
             .softValues()
@@ -36,7 +36,7 @@ private final ClusterClock clock;
 
     DatabaseHistory(Database database, CommitEnvironment environment) {
         this.database = database;
-this.clock = environment.clock();
+        this.clock = environment.clock();
         this.log = new ManifestLog(environment.store(), database.getId());
         this.reader = new HistoryReader(log, environment.tableStorage());
     }
@@ -48,16 +48,20 @@ this.clock = environment.clock();
 
     public Summary readSummary() {
         HistoryRetention history = log.readRoot().history();
-        return new Summary(history == null ? null : history.getDuration(), reader.findOldestVersion(confirmHead(), clock.readMicros()));
+        return new Summary(
+                history == null ? null : history.getDuration(),
+                reader.findOldestVersion(confirmHead(), clock.readMicros()));
     }
 
     /** Returns the version that was the newest at {@code epochMicros}, by the cluster's clock, or throws 72000 or 22023. */
     public long findVersion(long epochMicros) {
         long nowMicros = clock.readMicros();
-if (epochMicros > nowMicros) {
-throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "the time of AS OF is in the future").withDetail("The cluster's time is %s.".formatted(Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS)));
-}
-return reader.findVersion(epochMicros, confirmHead(), nowMicros);
+        if (epochMicros > nowMicros) {
+            throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "the time of AS OF is in the future")
+                    .withDetail(
+                            "The cluster's time is %s.".formatted(Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS)));
+        }
+        return reader.findVersion(epochMicros, confirmHead(), nowMicros);
     }
 
     /** Pins {@code version}. One that is outside the retention is error 72000, and one that does not exist yet 22023. */

@@ -1,7 +1,7 @@
 package io.wharf.commit;
 
-import com.google.protobuf.Int64Value;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
 import io.wharf.commit.log.Messages;
 import io.wharf.commit.node.FailureDetector;
 import io.wharf.commit.node.PeerMethod;
@@ -32,7 +32,11 @@ final class PeerHandlers {
             LeaseTransfers leaseTransfers,
             Executor executor) {
         Owners owners = node.owners();
-        server.registerHandler(PeerMethod.PING.getId(), (connection, request) -> CompletableFuture.completedFuture(Int64Value.of(node.environment().clock().readLocalMicros()).toByteString()));
+        server.registerHandler(
+                PeerMethod.PING.getId(),
+                (connection, request) -> CompletableFuture.completedFuture(
+                        Int64Value.of(node.environment().clock().readLocalMicros())
+                                .toByteString()));
         server.registerHandler(
                 PeerMethod.PROBE_NODE.getId(),
                 (connection, request) -> failureDetector.probeNode(request.toStringUtf8()));

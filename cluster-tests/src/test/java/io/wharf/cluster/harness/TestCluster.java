@@ -89,14 +89,23 @@ public final class TestCluster implements AutoCloseable {
         for (LocalNode node : readLayout().nodes()) {
             pauseNode(node.id());
         }
-        Programs.runProgram(List.of("cp", "-a", getDirectory().toString(), copy.getDirectory().toString()), Map.of(), "").getCheckedOutput();
+        Programs.runProgram(
+                        List.of(
+                                "cp",
+                                "-a",
+                                getDirectory().toString(),
+                                copy.getDirectory().toString()),
+                        Map.of(),
+                        "")
+                .getCheckedOutput();
         for (LocalNode node : readLayout().nodes()) {
             resumeNode(node.id());
         }
-Path layoutFile = copy.getDirectory().resolve("cluster.json");
-JsonNode layout = new ObjectMapper().readTree(layoutFile.toFile());
-layout.withArrayProperty("nodes").removeIf(node -> node.get("id").asText().equals(omittedNodeId));
-Files.writeString(layoutFile, layout.toString());
+        Path layoutFile = copy.getDirectory().resolve("cluster.json");
+        JsonNode layout = new ObjectMapper().readTree(layoutFile.toFile());
+        layout.withArrayProperty("nodes")
+                .removeIf(node -> node.get("id").asText().equals(omittedNodeId));
+        Files.writeString(layoutFile, layout.toString());
         copy.runWharf("cluster", "start", "--base-port=" + copy.ports.getBasePort());
         return copy;
     }

@@ -1,17 +1,17 @@
 package io.wharf.cluster.inprocess;
 
-import io.wharf.commit.node.ClusterClock;
-import java.time.Instant;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
+import io.wharf.commit.node.ClusterClock;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.table.TableStorage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The production commit service of one compute node, with its own cache, sockets, clock and view of the store. */
@@ -40,7 +40,13 @@ final class InProcessNode {
         this.service = CommitService.start(
                 new NodeAddress(nodeId, nodeId.substring(0, nodeId.indexOf('-')), "127.0.0.1", 0, 0),
                 new CommitEnvironment(
-                        store, tableStorage, transport, options, ticker, new ClusterClock(() -> Instant.now().plus(wallClockOffset), ticker), cluster.network.createInterceptor(nodeId)));
+                        store,
+                        tableStorage,
+                        transport,
+                        options,
+                        ticker,
+                        new ClusterClock(() -> Instant.now().plus(wallClockOffset), ticker),
+                        cluster.network.createInterceptor(nodeId)));
     }
 
     void advanceClock(Duration duration) {
@@ -48,8 +54,8 @@ final class InProcessNode {
     }
 
     void setWallClockOffset(Duration offset) {
- wallClockOffset = offset;
-}
+        wallClockOffset = offset;
+    }
 
     /** Creates a database that holds an empty counter table. */
     @CanIgnoreReturnValue

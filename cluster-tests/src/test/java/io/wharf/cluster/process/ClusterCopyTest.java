@@ -19,7 +19,8 @@ class ClusterCopyTest {
                 original.executeSql("etl-0", "INSERT INTO t VALUES (2)");
                 copy.executeSql("etl-0", "CREATE TABLE t AS SELECT 10 AS id");
 
-                assertThat(original.queryLong("ingest-0", "SELECT sum(id) FROM t")).isEqualTo(3);
+                assertThat(original.queryLong("ingest-0", "SELECT sum(id) FROM t"))
+                        .isEqualTo(3);
                 assertThat(copy.queryLong("etl-0", "SELECT sum(id) FROM t")).isEqualTo(10);
             }
         }

@@ -1,16 +1,16 @@
 package io.wharf.cluster.simulation;
 
-import io.wharf.commit.node.ClusterClock;
-import java.time.Instant;
 import com.google.common.base.Ticker;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.commit.CommitService;
+import io.wharf.commit.node.ClusterClock;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.PeerInterceptor;
 import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.TableStorage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Random;
 import java.util.function.Consumer;
 
@@ -100,7 +100,9 @@ final class SimulatedNode {
                 new TableStorage(store, null, storageOptions),
                 simulation.network.createTransport(),
                 simulation.options,
-                ticker, new ClusterClock(() -> Instant.ofEpochSecond(1_800_000_000, ticker.read()), ticker), PeerInterceptor.NONE);
+                ticker,
+                new ClusterClock(() -> Instant.ofEpochSecond(1_800_000_000, ticker.read()), ticker),
+                PeerInterceptor.NONE);
     }
 
     private void startClients(Workload current) {

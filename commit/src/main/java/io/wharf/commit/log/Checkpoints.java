@@ -35,7 +35,8 @@ public final class Checkpoints {
                 .setEpoch(head.epoch())
                 .setEntryHash(head.entryHash())
                 .setRevokedUploads(head.revokedUploads())
-                .setCommitMicros(head.commitMicros()).addAllClockSteps(head.clockSteps())
+                .setCommitMicros(head.commitMicros())
+                .addAllClockSteps(head.clockSteps())
                 .setLastSharingVersion(head.lastSharingVersion())
                 .setState(checkpoint.getRoot().toByteString())
                 .build();
@@ -89,7 +90,8 @@ public final class Checkpoints {
                 manifest.getEpoch(),
                 manifest.getEntryHash(),
                 manifest.getRevokedUploads(),
-                manifest.getCommitMicros(), manifest.getClockStepsList(),
+                manifest.getCommitMicros(),
+                manifest.getClockStepsList(),
                 manifest.getLastSharingVersion());
     }
 

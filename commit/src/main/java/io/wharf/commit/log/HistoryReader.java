@@ -1,7 +1,6 @@
 package io.wharf.commit.log;
 
 import io.wharf.commit.proto.ClockStep;
-import java.util.concurrent.TimeUnit;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Finds and rebuilds past versions of one database from its checkpoints and log entries. The floor is the version of a
@@ -37,7 +37,8 @@ public final class HistoryReader {
         if (epochMicros < getCutoffMicros(root, nowMicros)) {
             throw createExpiredError("the requested time");
         }
-        return searchVersion(epochMicros, head, root, findFirstCandidate(epochMicros, head, nowMicros)).orElseThrow(() -> createExpiredError("the requested time"));
+        return searchVersion(epochMicros, head, root, findFirstCandidate(epochMicros, head, nowMicros))
+                .orElseThrow(() -> createExpiredError("the requested time"));
     }
 
     /** Returns the first version that {@link #checkRetained} accepts. */
@@ -55,7 +56,8 @@ public final class HistoryReader {
         }
         LogRoot root = log.readRoot();
         if (version < root.floorVersion()
-                || (root.history() != null && readNextCommitMicros(version, head) <= getCutoffMicros(root, nowMicros))) {
+                || (root.history() != null
+                        && readNextCommitMicros(version, head) <= getCutoffMicros(root, nowMicros))) {
             throw createExpiredError("version " + version);
         }
     }
@@ -80,9 +82,13 @@ public final class HistoryReader {
         for (ClockStep step : head.clockSteps()) {
             if (step.getToMicros() <= epochMicros && epochMicros < step.getFromMicros()) {
                 if (step.getFromMicros() <= nowMicros) {
-                    throw new WharfException(SqlState.INVALID_PARAMETER_VALUE,
-                            "the time of AS OF is ambiguous: at version %d, the cluster's clock went back from %s to %s"
-                                    .formatted(step.getVersion(), Instant.EPOCH.plus(step.getFromMicros(), ChronoUnit.MICROS), Instant.EPOCH.plus(step.getToMicros(), ChronoUnit.MICROS)))
+                    throw new WharfException(
+                                    SqlState.INVALID_PARAMETER_VALUE,
+                                    "the time of AS OF is ambiguous: at version %d, the cluster's clock went back from %s to %s"
+                                            .formatted(
+                                                    step.getVersion(),
+                                                    Instant.EPOCH.plus(step.getFromMicros(), ChronoUnit.MICROS),
+                                                    Instant.EPOCH.plus(step.getToMicros(), ChronoUnit.MICROS)))
                             .withHint("Use a time outside that range, or VERSION AS OF.");
                 }
                 firstVersion = step.getVersion();

@@ -21,7 +21,9 @@ public record HistoryRetention(long seconds, long clockMillis, List<Sample> samp
 
     /** A root without {@code clockMillis} has samples of a wall clock, from the last of which the clock continues. */
     public HistoryRetention {
-        clockMillis = samples.isEmpty() ? clockMillis : Math.max(clockMillis, samples.getLast().epochMillis());
+        clockMillis = samples.isEmpty()
+                ? clockMillis
+                : Math.max(clockMillis, samples.getLast().epochMillis());
     }
 
     public Duration getDuration() {
@@ -49,7 +51,8 @@ public record HistoryRetention(long seconds, long clockMillis, List<Sample> samp
         boolean isDue = updated.isEmpty()
                 ? checkpointVersion > floorVersion
                 : checkpointVersion > updated.getLast().version()
-                        && clockMillis - updated.getLast().epochMillis() >= getDuration().toMillis() / SAMPLE_COUNT;
+                        && clockMillis - updated.getLast().epochMillis()
+                                >= getDuration().toMillis() / SAMPLE_COUNT;
         if (isDue) {
             updated.add(new Sample(checkpointVersion, clockMillis));
         }

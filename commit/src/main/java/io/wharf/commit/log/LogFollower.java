@@ -34,7 +34,9 @@ public final class LogFollower {
                 DatabaseState.createEmpty(tableStorage, log.getDatabasePrefix()),
                 0,
                 0,
-                RevokedUploads.getDefaultInstance(), 0, List.of(),
+                RevokedUploads.getDefaultInstance(),
+                0,
+                List.of(),
                 0);
     }
 
@@ -124,7 +126,8 @@ public final class LogFollower {
             LogRoot root = log.readRoot();
             try {
                 if (root.dropped()) {
-                    installHead(new LogHead(current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads(), 0, List.of(), 0));
+                    installHead(new LogHead(
+                            current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads(), 0, List.of(), 0));
                 } else if (needsCheckpoint(current.getVersion(), root)) {
                     installHead(Checkpoints.readCheckpoint(log, root, tableStorage));
                 } else {

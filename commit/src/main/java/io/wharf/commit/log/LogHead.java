@@ -1,14 +1,14 @@
 package io.wharf.commit.log;
 
-import java.util.List;
-import io.wharf.commit.proto.ClockStep;
 import com.google.common.collect.ImmutableList;
+import io.wharf.commit.proto.ClockStep;
 import io.wharf.commit.proto.LogEntry;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.proto.TransactionChanges;
+import java.util.List;
 
 /**
  * The result of replaying a log up to one version. Immutable.
@@ -23,7 +23,8 @@ public record LogHead(
         long epoch,
         long entryHash,
         RevokedUploads revokedUploads,
-        long commitMicros, List<ClockStep> clockSteps,
+        long commitMicros,
+        List<ClockStep> clockSteps,
         long lastSharingVersion) {
     /** The epoch of the fence that DROP DATABASE writes. No owner can follow it. */
     public static final long DROPPED_EPOCH = Long.MAX_VALUE;
@@ -47,14 +48,23 @@ public record LogHead(
     /** Returns the head after {@code next}, whose transactions turn this state into {@code newState}. */
     public LogHead advanceTo(StoredEntry next, DatabaseState newState) {
         LogEntry entry = next.entry();
-long newMicros = entry.getCommitMicros() == 0 ? commitMicros : entry.getCommitMicros();
+        long newMicros = entry.getCommitMicros() == 0 ? commitMicros : entry.getCommitMicros();
         return new LogHead(
                 newState.withVersion(entry.getVersion()),
                 entry.getEpoch(),
                 Messages.getHash(next.content()),
                 entry.hasRevokedUploads() ? entry.getRevokedUploads() : revokedUploads,
                 newMicros,
-newMicros >= commitMicros ? clockSteps : ImmutableList.<ClockStep>builder().addAll(clockSteps).add(ClockStep.newBuilder().setVersion(entry.getVersion()).setFromMicros(commitMicros).setToMicros(newMicros).build()).build(),
+                newMicros >= commitMicros
+                        ? clockSteps
+                        : ImmutableList.<ClockStep>builder()
+                                .addAll(clockSteps)
+                                .add(ClockStep.newBuilder()
+                                        .setVersion(entry.getVersion())
+                                        .setFromMicros(commitMicros)
+                                        .setToMicros(newMicros)
+                                        .build())
+                                .build(),
                 entry.hasPreviousSharingVersion() ? entry.getVersion() : lastSharingVersion);
     }
 

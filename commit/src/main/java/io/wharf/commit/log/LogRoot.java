@@ -1,7 +1,6 @@
 package io.wharf.commit.log;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,10 @@ public record LogRoot(
                 dropped,
                 retention == null
                         ? null
-                        : new HistoryRetention(retention.toSeconds(), history == null ? 0 : history.clockMillis(), history == null ? List.of() : history.samples()));
+                        : new HistoryRetention(
+                                retention.toSeconds(),
+                                history == null ? 0 : history.clockMillis(),
+                                history == null ? List.of() : history.samples()));
     }
 
     /**
@@ -46,7 +48,7 @@ public record LogRoot(
      * {@link #history} has been unchanged for {@code elapsed}.
      */
     public LogRoot raiseFloor(long version, Duration elapsed) {
-HistoryRetention aged = history == null ? null : history.advanceClock(elapsed);
+        HistoryRetention aged = history == null ? null : history.advanceClock(elapsed);
         long allowedVersion = aged == null ? version : Math.min(version, aged.findExpiredVersion());
         long newFloorVersion = Math.clamp(allowedVersion, floorVersion, checkpointVersion);
         return new LogRoot(

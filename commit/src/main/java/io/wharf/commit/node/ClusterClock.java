@@ -38,7 +38,8 @@ public final class ClusterClock {
         long[] times = LongStream.concat(
                         LongStream.of(localMicros),
                         samplesByNode.values().stream()
-                                .mapToLong(sample -> sample.epochMicros() + (nowNanos - sample.receivedAtNanos()) / 1000))
+                                .mapToLong(
+                                        sample -> sample.epochMicros() + (nowNanos - sample.receivedAtNanos()) / 1000))
                 .sorted()
                 .toArray();
         long medianMicros = Math.clamp(localMicros, times[(times.length - 1) / 2], times[times.length / 2]);

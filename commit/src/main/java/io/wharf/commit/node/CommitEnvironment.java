@@ -1,10 +1,10 @@
 package io.wharf.commit.node;
 
-import java.time.InstantSource;
 import com.google.common.base.Ticker;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
+import java.time.InstantSource;
 
 /**
  * Everything outside itself that a node's commit service uses.
@@ -16,11 +16,18 @@ public record CommitEnvironment(
         TableStorage tableStorage,
         RpcTransport transport,
         CommitOptions options,
-        Ticker ticker, ClusterClock clock,
+        Ticker ticker,
+        ClusterClock clock,
         PeerInterceptor interceptor) {
     public static CommitEnvironment createDefault(
             ObjectStore store, TableStorage tableStorage, RpcTransport transport) {
         return new CommitEnvironment(
-                store, tableStorage, transport, CommitOptions.DEFAULT, Ticker.systemTicker(), new ClusterClock(InstantSource.system(), Ticker.systemTicker()), PeerInterceptor.NONE);
+                store,
+                tableStorage,
+                transport,
+                CommitOptions.DEFAULT,
+                Ticker.systemTicker(),
+                new ClusterClock(InstantSource.system(), Ticker.systemTicker()),
+                PeerInterceptor.NONE);
     }
 }

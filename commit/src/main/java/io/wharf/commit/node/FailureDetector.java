@@ -1,13 +1,13 @@
 package io.wharf.commit.node;
 
-import com.google.protobuf.Int64Value;
-import io.wharf.commit.log.Messages;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
+import io.wharf.commit.log.Messages;
 import io.wharf.common.rpc.RpcException;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +64,7 @@ public final class FailureDetector {
     private final Peers peers;
     private final CommitOptions options;
     private final Ticker ticker;
-private final ClusterClock clock;
+    private final ClusterClock clock;
     private final Map<NodeRecord, Watch> watches = new HashMap<>();
     private Map<NodeRecord, Integer> ranks = Map.of();
     private long rankedRevision;
@@ -75,7 +75,7 @@ private final ClusterClock clock;
         this.peers = peers;
         this.options = environment.options();
         this.ticker = environment.ticker();
-this.clock = environment.clock();
+        this.clock = environment.clock();
     }
 
     /** Serves {@link PeerMethod#PROBE_NODE}. */
@@ -181,8 +181,11 @@ this.clock = environment.clock();
     }
 
     private CompletableFuture<ByteString> pingNode(NodeRecord node) {
-        CompletableFuture<ByteString> response = peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, options.heartbeatInterval());
-var _ = response.thenAccept(time -> clock.recordPeerTime(node.getNodeId(), Messages.parseMessage(Int64Value.parser(), time).getValue()));
-return response;
+        CompletableFuture<ByteString> response =
+                peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, options.heartbeatInterval());
+        var _ = response.thenAccept(time -> clock.recordPeerTime(
+                node.getNodeId(),
+                Messages.parseMessage(Int64Value.parser(), time).getValue()));
+        return response;
     }
 }

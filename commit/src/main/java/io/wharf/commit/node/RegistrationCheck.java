@@ -40,12 +40,14 @@ public final class RegistrationCheck {
         CommitOptions options = environment.options();
         Set<NodeRecord> crashedNodes = ConcurrentHashMap.newKeySet();
         Map<NodeRecord, Optional<Heartbeat>> firstHeartbeats = new HashMap<>();
-        long deadlineNanos = environment.ticker().read() + options.failureTimeout().toNanos();
+        long deadlineNanos =
+                environment.ticker().read() + options.failureTimeout().toNanos();
         try (Peers peers = new Peers(environment)) {
             for (NodeRecord node : nodes) {
                 var _ = peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, options.failureTimeout())
                         .whenComplete((_, failure) -> {
-                            if (failure instanceof RpcException e && e.getReason() == RpcException.Reason.CONNECTION_REFUSED) {
+                            if (failure instanceof RpcException e
+                                    && e.getReason() == RpcException.Reason.CONNECTION_REFUSED) {
                                 crashedNodes.add(node);
                             }
                         });

@@ -1,11 +1,11 @@
 package io.wharf.commit.owner;
 
-import io.wharf.commit.node.ClusterClock;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.log.TransactionId;
 import io.wharf.commit.log.UploadLeases;
+import io.wharf.commit.node.ClusterClock;
 import io.wharf.commit.node.Responses;
 import io.wharf.commit.proto.LogEntry;
 import io.wharf.commit.proto.LoggedTransaction;
@@ -17,7 +17,6 @@ import io.wharf.table.ChangeCheck;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TableWrite;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,13 +40,13 @@ final class BatchValidator {
     record Decision(@Nullable StoredEntry entry, LogHead head, List<OwnerResponse> responses) {}
 
     private final TailLimit tailLimit;
-private final ClusterClock clock;
+    private final ClusterClock clock;
 
     /** The start version of each aborted transaction that is still within its version window, by nonce. */
     private final Map<Long, Long> abortedTransactions = new HashMap<>();
 
     BatchValidator(long maxTailBytes, ClusterClock clock) {
-this.clock = clock;
+        this.clock = clock;
         this.tailLimit = new TailLimit(maxTailBytes);
     }
 
@@ -61,8 +60,11 @@ this.clock = clock;
             return new Decision(null, head, responses);
         }
         long nowMicros = clock.readMicros();
-// A time that is far ahead is not carried forward, or every commit would have a wrong time until it is reached.
-batch.entry.setCommitMicros(head.commitMicros() - nowMicros > 2 * ClusterClock.TOLERANCE_MICROS ? nowMicros : Math.max(head.commitMicros() + 1, nowMicros));
+        // A time that is far ahead is not carried forward, or every commit would have a wrong time until it is reached.
+        batch.entry.setCommitMicros(
+                head.commitMicros() - nowMicros > 2 * ClusterClock.TOLERANCE_MICROS
+                        ? nowMicros
+                        : Math.max(head.commitMicros() + 1, nowMicros));
         StoredEntry entry = StoredEntry.encodeEntry(batch.entry.build());
         return new Decision(entry, head.advanceTo(entry, batch.state), responses);
     }

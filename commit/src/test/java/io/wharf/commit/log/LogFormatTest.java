@@ -11,7 +11,6 @@ import io.wharf.common.WharfException;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -64,8 +63,7 @@ class LogFormatTest {
     void raisesTheFloorOnlyToCheckpointsOlderThanTheRetention() {
         LogRoot root = LogRoot.INITIAL.withRetention(Duration.ofMinutes(160));
         for (int minute = 1; minute <= 1000; minute++) {
-            root = root.withCheckpoint(minute, "key")
-                    .raiseFloor(minute, Duration.ofMinutes(1));
+            root = root.withCheckpoint(minute, "key").raiseFloor(minute, Duration.ofMinutes(1));
 
             assertThat(root.floorVersion()).isBetween(Math.max(0L, minute - 170), Math.max(0L, minute - 160));
             assertThat(Objects.requireNonNull(root.history()).samples()).hasSizeLessThanOrEqualTo(17);

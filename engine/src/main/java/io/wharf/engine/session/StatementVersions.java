@@ -7,7 +7,6 @@ import io.wharf.data.TypeKind;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.transaction.Transaction;
-import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.plan.Plan;
@@ -47,7 +46,9 @@ final class StatementVersions {
             throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "the argument of AS OF must not be null");
         }
         try {
-            long version = point.getOutputTypes().getFirst().kind() == TypeKind.BIGINT ? value : session.database.getDatabase().getHistory().findVersion(value);
+            long version = point.getOutputTypes().getFirst().kind() == TypeKind.BIGINT
+                    ? value
+                    : session.database.getDatabase().getHistory().findVersion(value);
             DatabaseState state = transaction.pinPastVersion(version);
             statesByVersion.put(version, state);
             return new SchemaHistory.PastCatalog(version, state.getCatalog());
@@ -69,6 +70,4 @@ final class StatementVersions {
         }
         return result;
     }
-
-    
 }

@@ -86,10 +86,10 @@ public final class GarbageCollector {
             return true;
         } catch (StoreUnavailableException | WharfException e) {
             LOG.warn("garbage collection of database {} failed: {}", database.name(), e.getMessage());
-return false;
-} catch (RuntimeException e) {
-LOG.error("garbage collection of database {} failed", database.name(), e);
-return false;
-}
+            return false;
+        } catch (RuntimeException e) {
+            LOG.error("garbage collection of database {} failed", database.name(), e);
+            return false;
+        }
     }
 }

@@ -1,12 +1,11 @@
 package io.wharf.maintenance.collection;
 
-import io.wharf.commit.log.HistoryRetention;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.HistoryReader;
+import io.wharf.commit.log.HistoryRetention;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
@@ -15,7 +14,6 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.table.proto.ObjectReference;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Trims one database's log and deletes the objects that no retained or pinned snapshot needs.
@@ -141,9 +140,10 @@ final class LiveDatabaseCollector implements Collector {
 
     /** Time counts toward the history retention only if no other collector has counted it since the last round. */
     private LogRoot raiseFloor() {
-        LogRoot root = log.updateRoot(current -> current.history() == null || current.history().equals(observedHistory)
-                ? current.raiseFloor(expiredVersion, Duration.ofNanos(ticker.read() - observedAtNanos))
-                : current);
+        LogRoot root = log.updateRoot(
+                current -> current.history() == null || current.history().equals(observedHistory)
+                        ? current.raiseFloor(expiredVersion, Duration.ofNanos(ticker.read() - observedAtNanos))
+                        : current);
         observedHistory = root.history();
         observedAtNanos = ticker.read();
         return root;

@@ -1,6 +1,5 @@
 package io.wharf.server.node;
 
-import io.wharf.commit.node.RegistrationCheck;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,6 +12,7 @@ import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.RegistrationCheck;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.Engine;
@@ -88,11 +88,10 @@ public record ComputeNode(
         CommitEnvironment environment =
                 CommitEnvironment.createDefault(connection.getStore(), tableStorage, connection.getTransport());
         // A registration can also time out while storage is up, when many nodes start together.
-        CommitService commits = runtime.addService(
-                StoreConnection.retryUntilAvailable(() -> {
-RegistrationCheck.evictUnconfirmedNodes(address.nodeId(), environment);
-return CommitService.start(address, environment);
-}));
+        CommitService commits = runtime.addService(StoreConnection.retryUntilAvailable(() -> {
+            RegistrationCheck.evictUnconfirmedNodes(address.nodeId(), environment);
+            return CommitService.start(address, environment);
+        }));
         commits.setPrefetchListener(executor::warmFiles);
         scans.joinGroup(commits, runtime.getMeterRegistry());
         if (adminPasswordFile != null && catalog.findRole(ADMIN_USER).isEmpty()) {

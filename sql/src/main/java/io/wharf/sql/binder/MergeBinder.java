@@ -140,12 +140,10 @@ final class MergeBinder {
                         .map(matchTests::get)
                         .<Expression>map(Expression.Not::new)
                         .toList()));
-        Plan.JoinKind kind = keepsSourceRows ? (keepsTargetRows ? Plan.JoinKind.FULL : Plan.JoinKind.LEFT) : (keepsTargetRows ? Plan.JoinKind.RIGHT : Plan.JoinKind.INNER);
-return new Plan.Join(kind,
-                left,
-                scan,
-                condition,
-                false);
+        Plan.JoinKind kind = keepsSourceRows
+                ? (keepsTargetRows ? Plan.JoinKind.FULL : Plan.JoinKind.LEFT)
+                : (keepsTargetRows ? Plan.JoinKind.RIGHT : Plan.JoinKind.INNER);
+        return new Plan.Join(kind, left, scan, condition, false);
     }
 
     private List<Expression> bindClauseConditions(Map<MatchKind, Expression> matchTests) {

@@ -4,6 +4,7 @@ import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,11 @@ public interface Environment {
 
     /** Makes {@code node} reachable at {@code address}, a {@code host:port}, unless its address is known already. */
     default void registerNode(int node, String address) {}
+
+    /** Returns the {@code host:port} that this process's configuration has for {@code node}. */
+    default Optional<String> findConfiguredAddress(int node) {
+        return Optional.empty();
+    }
 
     /** Returns monotonic time. Only liveness depends on it. */
     long getTimeNanos();

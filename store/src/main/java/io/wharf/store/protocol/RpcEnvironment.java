@@ -37,6 +37,7 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
 
     private record Connections(RpcClient votes, RpcClient bulk, AtomicLong reconnectTimeNanos) {}
 
+    private final Map<Integer, InetSocketAddress> configuredAddresses;
     private final RpcTransport voteTransport;
     private final RpcTransport bulkTransport;
     private final Map<Integer, Connections> connectionsByNode = new ConcurrentHashMap<>();
@@ -45,6 +46,7 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
 
     /** Uses only the credentials of {@code transport}. */
     public RpcEnvironment(Map<Integer, InetSocketAddress> nodeAddresses, RpcTransport transport) {
+        configuredAddresses = Map.copyOf(nodeAddresses);
         voteTransport = transport.createSibling("store-client", 1);
         bulkTransport = transport.createSibling("store-client-bulk", 2);
         nodeAddresses.forEach((node, address) -> connectionsByNode.put(node, createConnections(address)));
@@ -61,6 +63,13 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
         HostAndPort parsed = HostAndPort.fromString(address);
         connectionsByNode.computeIfAbsent(
                 node, _ -> createConnections(InetSocketAddress.createUnresolved(parsed.getHost(), parsed.getPort())));
+    }
+
+    @Override
+    public Optional<String> findConfiguredAddress(int node) {
+        return Optional.ofNullable(configuredAddresses.get(node))
+                .map(address -> HostAndPort.fromParts(address.getHostString(), address.getPort())
+                        .toString());
     }
 
     @Override

@@ -16,12 +16,15 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A process's copy of the shard map. When a node refuses a request because their maps differ, the one with the older map
  * receives the newer. A stale map costs only retries, since replicas check the version of every request. Thread-safe.
  */
 public final class ShardRouter {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardRouter.class);
     private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long FIRST_MAP_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -99,9 +102,7 @@ public final class ShardRouter {
         if (previous != null && !previous.layout().isSupersededBy(map)) {
             return;
         }
-        map.getNodesList().stream()
-                .filter(node -> !node.getAddress().isEmpty())
-                .forEach(node -> environment.registerNode(node.getIndex(), node.getAddress()));
+        registerNodes(map);
         List<ShardClient> shardsBySlot = new ArrayList<>();
         for (MapShard shard : map.getShardsList()) {
             long epoch = previous == null
@@ -110,6 +111,28 @@ public final class ShardRouter {
             shardsBySlot.addAll(Collections.nCopies(shard.getSlotCount(), new ShardClient(this, shard, epoch)));
         }
         routes = new Routes(new ShardLayout(map), shardsBySlot);
+    }
+
+    /** A map that has other addresses for all configured nodes was copied, and its addresses are the original cluster's. */
+    private void registerNodes(ShardMap map) {
+        List<MapNode> nodes = map.getNodesList().stream()
+                .filter(node -> !node.getAddress().isEmpty())
+                .toList();
+        List<Boolean> matches = nodes.stream()
+                .flatMap(node ->
+                        environment.findConfiguredAddress(node.getIndex()).map(node.getAddress()::equals).stream())
+                .toList();
+        for (MapNode node : nodes) {
+            if (matches.isEmpty() || matches.contains(true)) {
+                environment.registerNode(node.getIndex(), node.getAddress());
+            } else if (node.getState() != MapNode.State.REMOVED
+                    && environment.findConfiguredAddress(node.getIndex()).isEmpty()) {
+                LOG.error(
+                        "storage node {} at {} is not used, because the configured nodes have moved; add its address to storage.nodes",
+                        node.getIndex(),
+                        node.getAddress());
+            }
+        }
     }
 
     /** Sends the current map to {@code nodes}, without waiting. */

@@ -95,6 +95,13 @@ public final class StoreMembership {
             Map<Integer, MapNode> nodes = new TreeMap<>();
             layout.getMap().getNodesList().forEach(other -> nodes.put(other.getIndex(), other));
             nodes.put(index, node);
+            if (layout.findNode(index).isEmpty()) {
+                nodes.replaceAll((otherIndex, other) -> other.toBuilder()
+                        .setAddress(router.getEnvironment()
+                                .findConfiguredAddress(otherIndex)
+                                .orElse(other.getAddress()))
+                        .build());
+            }
             long clusterId = layout.getMap().getClusterId();
             if (register.tryWriteMap(layout.getMap().toBuilder()
                     .setClusterId(

@@ -2,6 +2,7 @@ package io.wharf.store.node;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.store.PortRange;
 import io.wharf.store.ReplicatedObjectStore;
@@ -80,6 +81,18 @@ public final class LocalStorageCluster implements AutoCloseable {
     public void addNode(int node) {
         startNodeAndAwaitUp(node);
         getMembership().addNode(node, formatAddress(node));
+    }
+
+    /** Returns a client that reaches the initial nodes under addresses that the cluster has never seen. */
+    ReplicatedObjectStore createRelocatedClient() throws IOException {
+        InetAddress host = InetAddress.getByAddress(
+                "relocated", InetAddress.getLoopbackAddress().getAddress());
+        clients.add(new ReplicatedObjectStore(
+                Maps.transformValues(initialAddresses, address -> new InetSocketAddress(host, address.getPort())),
+                transport,
+                "test",
+                Duration.ofSeconds(30)));
+        return clients.getLast();
     }
 
     public StoreMembership getMembership() {
