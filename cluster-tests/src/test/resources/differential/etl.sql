@@ -77,9 +77,9 @@ SELECT * FROM orders WHERE id < 20;
 SELECT count(note), sum(total) FROM orders;
 ALTER TABLE orders ALTER COLUMN note SET NOT NULL;
 ALTER TABLE orders ADD COLUMN required int NOT NULL;
-ALTER TABLE customers ALTER COLUMN region TYPE varchar(30); -- refused
-ALTER TABLE customers ALTER COLUMN region TYPE text; -- refused
-ALTER TABLE staging ALTER COLUMN customer_id TYPE bigint; -- refused
+ALTER TABLE customers ALTER COLUMN region TYPE varchar(30);
+ALTER TABLE customers ALTER COLUMN region TYPE text;
+ALTER TABLE staging ALTER COLUMN customer_id TYPE bigint;
 ALTER TABLE staging ADD PRIMARY KEY (id, note);
 ALTER TABLE staging ADD PRIMARY KEY (ordered_on);
 ALTER TABLE staging ADD PRIMARY KEY (id);

@@ -1,5 +1,7 @@
 package io.wharf.data;
 
+import io.wharf.data.format.TextFormat;
+import java.time.ZoneOffset;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,5 +29,10 @@ public record ColumnDefinition(
      */
     public boolean hasSameValues(ColumnDefinition other) {
         return id == other.id && type.equals(other.type) && Objects.equals(missingValueText, other.missingValueText);
+    }
+
+    /** Returns the boxed value of rows written before the column was added. */
+    public @Nullable Object parseMissingValue() {
+        return missingValueText == null ? null : TextFormat.parseValue(missingValueText, type, ZoneOffset.UTC);
     }
 }

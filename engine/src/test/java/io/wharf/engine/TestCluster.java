@@ -7,8 +7,12 @@ import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.common.rpc.RpcTransport;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.TableDefinition;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.admission.SessionMemory;
@@ -23,6 +27,8 @@ import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.Changes;
+import io.wharf.table.Segment;
 import io.wharf.table.TableStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +38,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Two compute nodes in this process on one in-memory store. Node 0, of group ingest, owns the databases. */
@@ -77,6 +84,29 @@ final class TestCluster implements AutoCloseable {
 
     void setStorageAvailable(boolean available) {
         storageAvailable = available;
+    }
+
+    /** Rewrites the inline rows of each table into new files, and then its bulk rows, as maintenance would. */
+    void compactTables(String databaseName) {
+        Database database = commitServices.getFirst().openDatabase(databaseName);
+        try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
+            for (RelationDefinition relation : pin.getState().getCatalog().getRelations()) {
+                if (relation instanceof TableDefinition) {
+                    compactTable(database, relation.id());
+                }
+            }
+        }
+    }
+
+    private static void compactTable(Database database, long tableId) {
+        long version = database.commitMaintenance(Changes.createSealTail(tableId));
+        try (PinnedSnapshot pin = database.acquireSnapshot(version, true)) {
+            for (List<Segment> segments : pin.getState().getTable(tableId).getSegments().stream()
+                    .collect(Collectors.groupingBy(Changes::isBulkSegment))
+                    .values()) {
+                database.commitMaintenance(Changes.rewriteSegments(pin.getState(), tableId, segments));
+            }
+        }
     }
 
     void createDatabase(String name) {

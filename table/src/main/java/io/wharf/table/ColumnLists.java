@@ -5,6 +5,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Projections of lists of columns. */
 final class ColumnLists {
@@ -32,5 +33,13 @@ final class ColumnLists {
 
     static List<SqlType> listColumnTypes(List<ColumnDefinition> columns) {
         return columns.stream().map(ColumnDefinition::type).toList();
+    }
+
+    /** Returns whether a key index that was built for the key columns {@code first} serves {@code second} too. */
+    static boolean haveSameKeyEncoding(List<ColumnDefinition> first, List<ColumnDefinition> second) {
+        return listColumnIds(first).equals(listColumnIds(second))
+                && IntStream.range(0, first.size())
+                        .allMatch(index -> first.get(index).type().getVectorKind()
+                                == second.get(index).type().getVectorKind());
     }
 }

@@ -1,24 +1,28 @@
 package io.wharf.table;
 
 import com.google.common.math.IntMath;
+import io.wharf.data.SqlType;
 import io.wharf.data.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds on the non-NULL values of one column of a file or of several, deleted rows included. A bound is a boxed value, or null if it
  * is unknown.
+ *
+ * @param storedType the type with which a file was written; the column may have been widened since. UNKNOWN for several files
  */
 public record ColumnStatistics(
-        @Nullable Object lowerBound, @Nullable Object upperBound, int nullCount) {
+        @Nullable Object lowerBound, @Nullable Object upperBound, int nullCount, SqlType storedType) {
     /** Describes any values. */
-    static final ColumnStatistics UNKNOWN = new ColumnStatistics(null, null, Integer.MAX_VALUE);
+    static final ColumnStatistics UNKNOWN = new ColumnStatistics(null, null, Integer.MAX_VALUE, SqlType.UNKNOWN);
 
     /** Returns statistics that cover the values of both. {@code nullCount} saturates. */
     ColumnStatistics union(ColumnStatistics other) {
         return new ColumnStatistics(
                 chooseBound(lowerBound, other.lowerBound, -1),
                 chooseBound(upperBound, other.upperBound, 1),
-                IntMath.saturatedAdd(nullCount, other.nullCount));
+                IntMath.saturatedAdd(nullCount, other.nullCount),
+                SqlType.UNKNOWN);
     }
 
     private static @Nullable Object chooseBound(@Nullable Object first, @Nullable Object second, int direction) {

@@ -125,7 +125,7 @@ public final class DatabaseState implements DatabaseSnapshot {
         return objects;
     }
 
-    /** Returns the files that {@code changes} add to the tables that this state has. */
+    /** Returns the files that {@code changes} add to the tables that this state has, unless they store other column types. */
     public List<NewFiles> listNewFiles(TransactionChanges changes) {
         List<NewFiles> newFiles = new ArrayList<>();
         for (TableWrite write : changes.getWritesList()) {
@@ -172,7 +172,10 @@ public final class DatabaseState implements DatabaseSnapshot {
 
     private void addNewFiles(long tableId, List<SegmentRecord> records, List<NewFiles> newFiles) {
         TableState table = tables.get(tableId);
-        if (table != null && !records.isEmpty()) {
+        if (table != null
+                && !records.isEmpty()
+                && records.stream()
+                        .allMatch(segment -> StoredFile.isReadableAs(segment.getFile(), table.getDefinition()))) {
             List<DataFile> files = new ArrayList<>();
             for (SegmentRecord segment : records) {
                 RowIdSet rowIds = RowIdSet.createRange(

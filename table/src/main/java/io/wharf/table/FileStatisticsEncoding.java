@@ -86,6 +86,6 @@ final class FileStatisticsEncoding {
         SqlType type = DefinitionEncoding.decodeType(column.getType());
         ColumnVector bounds =
                 RowBatchEncoding.decodeRows(column.getBounds(), List.of(type)).getColumn(0);
-        return new ColumnStatistics(bounds.getValue(0), bounds.getValue(1), column.getNullCount());
+        return new ColumnStatistics(bounds.getValue(0), bounds.getValue(1), column.getNullCount(), type);
     }
 }

@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TypeWidening;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -100,7 +101,9 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
     @Override
     public ColumnVector getColumn(ColumnDefinition column) {
         int columnIndex = buffer.columnIndexesById.get(column.id());
-        return columnIndex < 0 ? MissingValues.createVector(column, rows.rowCount()) : rows.getColumn(columnIndex);
+        return columnIndex < 0
+                ? MissingValues.createVector(column, rows.rowCount())
+                : TypeWidening.widenVector(rows.getColumn(columnIndex), column.type());
     }
 
     @Override

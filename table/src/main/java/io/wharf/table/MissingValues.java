@@ -1,9 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
-import java.time.ZoneOffset;
 import java.util.Collections;
 
 /** The values of a column in rows that were written before it was added. */
@@ -11,8 +9,7 @@ final class MissingValues {
     private MissingValues() {}
 
     static ColumnVector createVector(ColumnDefinition column, int size) {
-        String text = column.missingValueText();
-        Object value = text == null ? null : TextFormat.parseValue(text, column.type(), ZoneOffset.UTC);
+        Object value = column.parseMissingValue();
         return ColumnVector.of(column.type(), Collections.singletonList(value)).gather(new int[size], size);
     }
 }

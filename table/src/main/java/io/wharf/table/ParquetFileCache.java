@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TypeWidening;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads data files from a node's object cache. */
@@ -54,7 +56,7 @@ final class ParquetFileCache implements DataFileCache {
         List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
         if (storedColumns.isEmpty()) {
             return RowStream.of(
-                    List.of(addMissingColumns(new RowBatch(List.of(), file.getRowCount()), storedColumns, columns)));
+                    List.of(convertStoredRows(new RowBatch(List.of(), file.getRowCount()), storedColumns, columns)));
         }
         if (file.isPaged()) {
             return streamPages(file, columns);
@@ -75,7 +77,7 @@ final class ParquetFileCache implements DataFileCache {
             @Override
             public @Nullable RowBatch readBatch() {
                 RowBatch batch = source.readBatch();
-                return batch == null ? null : addMissingColumns(batch, storedColumns, columns);
+                return batch == null ? null : convertStoredRows(batch, storedColumns, columns);
             }
 
             @Override
@@ -130,25 +132,29 @@ final class ParquetFileCache implements DataFileCache {
 
     private static RowBatch readPages(DataFile file, PagedFile pages, List<ColumnDefinition> columns, int[] positions) {
         List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
-        return addMissingColumns(pages.readRows(storedColumns, positions), storedColumns, columns);
+        return convertStoredRows(pages.readRows(storedColumns, positions), storedColumns, columns);
     }
 
+    /** Returns those of {@code columns} that {@code file} has, with the types with which it stores them. */
     private static List<ColumnDefinition> listStoredColumns(DataFile file, List<ColumnDefinition> columns) {
         return columns.stream()
-                .filter(column -> file.findStatistics(column.id()) != null)
+                .flatMap(column -> Stream.ofNullable(file.findStatistics(column.id()))
+                        .map(statistics ->
+                                new ColumnDefinition(column.id(), column.name(), statistics.storedType(), false)))
                 .distinct()
                 .toList();
     }
 
-    private static RowBatch addMissingColumns(
+    private static RowBatch convertStoredRows(
             RowBatch batch, List<ColumnDefinition> storedColumns, List<ColumnDefinition> columns) {
         List<ColumnVector> vectors = new ArrayList<>(columns.size());
+        List<Integer> storedIds = ColumnLists.listColumnIds(storedColumns);
         for (ColumnDefinition column : columns) {
-            int storedIndex = storedColumns.indexOf(column);
+            int storedIndex = storedIds.indexOf(column.id());
             vectors.add(
                     storedIndex < 0
                             ? MissingValues.createVector(column, batch.rowCount())
-                            : batch.getColumn(storedIndex));
+                            : TypeWidening.widenVector(batch.getColumn(storedIndex), column.type()));
         }
         return new RowBatch(vectors, batch.rowCount());
     }

@@ -2,7 +2,6 @@ package io.wharf.table;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -137,14 +136,6 @@ final class PersistentCatalog implements SchemaCatalog {
     }
 
     private PersistentCatalog replaceRelation(RelationDefinition relation) {
-        for (ColumnDefinition previous : getRelation(relation.id()).columns()) {
-            if (relation instanceof TableDefinition
-                    && relation.columns().stream()
-                            .anyMatch(column -> column.id() == previous.id()
-                                    && !column.type().equals(previous.type()))) {
-                throw WharfException.createUnsupported("changing the type of column \"" + previous.name() + "\"");
-            }
-        }
         return removeRelation(relation.id()).addRelation(relation, getDefinitionVersion(relation.id()) + 1);
     }
 

@@ -1,6 +1,9 @@
 package io.wharf.table;
 
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeWidening;
+import io.wharf.data.VectorKind;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.encoding.RowIdSet;
@@ -46,10 +49,32 @@ final class StoredFile implements DataFile, SegmentRows {
         return new KeyRange(index.getLowerHigh(), index.getLowerLow(), index.getUpperHigh(), index.getUpperLow());
     }
 
-    /** Returns false if the primary key was added after the file was written. Each node then builds the index itself. */
+    /**
+     * Returns false if the primary key was added, or widened to another encoding, after the file was written. Each node then
+     * builds the index itself.
+     */
     private static boolean hasStoredKeyIndex(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
         return descriptor.hasKeyIndex()
-                && descriptor.getKeyIndex().getColumnIdsList().equals(ColumnLists.listColumnIds(keyColumns));
+                && descriptor.getKeyIndex().getColumnIdsList().equals(ColumnLists.listColumnIds(keyColumns))
+                && keyColumns.stream().noneMatch(column -> isWidenedFromLong(descriptor, column));
+    }
+
+    private static boolean isWidenedFromLong(DataFileDescriptor descriptor, ColumnDefinition column) {
+        return column.type().getVectorKind() == VectorKind.OBJECT
+                && FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics(), id -> id == column.id())
+                        .values()
+                        .stream()
+                        .anyMatch(statistics -> statistics.storedType().getVectorKind() == VectorKind.LONG);
+    }
+
+    /** Returns false if the file was written after a change of a column's type that {@code table} lacks. */
+    static boolean isReadableAs(DataFileDescriptor descriptor, TableDefinition table) {
+        Map<Integer, ColumnStatistics> statisticsById =
+                FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics());
+        return table.columns().stream().allMatch(column -> {
+            ColumnStatistics statistics = statisticsById.get(column.id());
+            return statistics == null || TypeWidening.isWidening(statistics.storedType(), column.type());
+        });
     }
 
     static void addObjects(DataFileDescriptor descriptor, List<ObjectReference> objects) {

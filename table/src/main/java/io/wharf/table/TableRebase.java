@@ -51,8 +51,7 @@ final class TableRebase {
                 tree = tree.removeSegment(own);
             }
         }
-        boolean hasOtherKey = !ColumnLists.listColumnIds(view.getKeyColumns())
-                .equals(ColumnLists.listColumnIds(newer.getKeyColumns()));
+        boolean hasOtherKey = !ColumnLists.haveSameKeyEncoding(view.getKeyColumns(), newer.getKeyColumns());
         for (TableSegment committed : newer.getTree().subtractTree(older.getTree())) {
             TableSegment own = tree.findSegment(committed.getFirstRowId());
             SegmentRows rows =

@@ -1,8 +1,10 @@
 package io.wharf.table;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeWidening;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.KeyBatch;
@@ -284,13 +286,27 @@ final class TableState implements TableSnapshot {
 
     /** Replaces the definition. No row is rewritten: columns are matched by id when they are read. */
     TableState alterDefinition(TableDefinition definition) {
+        if (segments.size() > 0) {
+            checkTypesWiden(definition);
+        }
         Schema altered = new Schema(definition);
         SegmentTree tree = sealChunk(RowIdSpace.INLINE).sealChunk(RowIdSpace.STAGED).segments;
-        if (!ColumnLists.listColumnIds(altered.keyColumns).equals(ColumnLists.listColumnIds(schema.keyColumns))) {
+        if (!ColumnLists.haveSameKeyEncoding(altered.keyColumns, schema.keyColumns)) {
             List<TableSegment> reindexed = tree.listSegments();
             reindexed.replaceAll(segment -> segment.withRows(segment.getRows().withKeyColumns(altered.keyColumns)));
             tree = tree.replaceSegments(reindexed);
         }
         return new TableState(altered, tree, counters, changeCount + 1);
+    }
+
+    private void checkTypesWiden(TableDefinition altered) {
+        for (ColumnDefinition previous : getDefinition().columns()) {
+            if (altered.columns().stream()
+                    .anyMatch(column ->
+                            column.id() == previous.id() && !TypeWidening.isWidening(previous.type(), column.type()))) {
+                throw WharfException.createUnsupported(
+                        "changing the type of column \"" + previous.name() + "\" without a rewrite");
+            }
+        }
     }
 }

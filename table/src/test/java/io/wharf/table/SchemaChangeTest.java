@@ -152,7 +152,7 @@ class SchemaChangeTest {
     }
 
     @Test
-    void columnTypeCannotChange() {
+    void columnWithRowsCanOnlyWiden() {
         assertFails(
                 SqlState.FEATURE_NOT_SUPPORTED,
                 () -> commitSchemaChange(

@@ -253,10 +253,10 @@ class StoredObjectsTest {
         assertThat(FileStatisticsEncoding.decodeStatistics(
                         FileStatisticsEncoding.computeStatistics(columns, List.of(first, second))))
                 .isEqualTo(Map.of(
-                        0, new ColumnStatistics(5L, 9L, 1),
-                        1, new ColumnStatistics(-1.0, Double.NaN, 1),
-                        2, new ColumnStatistics("b", null, 1),
-                        3, new ColumnStatistics(new BigDecimal("-2"), new BigDecimal("1.50"), 1),
-                        4, new ColumnStatistics(null, null, 3)));
+                        0, new ColumnStatistics(5L, 9L, 1, types.get(0)),
+                        1, new ColumnStatistics(-1.0, Double.NaN, 1, types.get(1)),
+                        2, new ColumnStatistics("b", null, 1, types.get(2)),
+                        3, new ColumnStatistics(new BigDecimal("-2"), new BigDecimal("1.50"), 1, types.get(3)),
+                        4, new ColumnStatistics(null, null, 3, types.get(4))));
     }
 }

@@ -262,6 +262,7 @@ final class CommandExecutor {
             case Command.ChangeSchema change -> change.commandTag();
             case Command.Explain explain -> getCommandName(explain.command());
             case Command.CloneTable clone -> clone.change().commandTag();
+            case Command.RewriteTable rewrite -> rewrite.change().commandTag();
             case Command.CopyFrom _ -> "COPY FROM";
             default -> "CREATE TABLE AS";
         };

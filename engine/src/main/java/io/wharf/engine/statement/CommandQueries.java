@@ -38,6 +38,7 @@ public final class CommandQueries {
             case Write write -> write;
             case Command.CreateTableAs create -> create.insert();
             case Command.CopyFrom copy -> copy.insert();
+            case Command.RewriteTable rewrite -> rewrite.insert();
             case Command.Explain explain -> findWrite(explain.command());
             default -> null;
         };
@@ -49,6 +50,7 @@ public final class CommandQueries {
             case Command.ChangeSchema change -> change;
             case Command.CreateTableAs create -> create.create();
             case Command.CloneTable clone -> clone.change();
+            case Command.RewriteTable rewrite -> rewrite.change();
             case Command.Explain explain -> findSchemaChange(explain.command());
             default -> null;
         };

@@ -10,6 +10,13 @@ import org.jspecify.annotations.Nullable;
 /** What a client learns from a statement that writes. */
 public record WriteOutcome(String commandTag, long rowCount, List<RowBatch> returnedRows, List<String> notices) {
     static WriteOutcome createForRows(Command command, Write write, long rowCount, List<RowBatch> returnedRows) {
+        if (command instanceof Command.RewriteTable rewrite) {
+            return new WriteOutcome(
+                    rewrite.change().commandTag(),
+                    rowCount,
+                    returnedRows,
+                    rewrite.change().notices());
+        }
         String tagPrefix = switch (command) {
             case Command.CopyFrom _ -> "COPY ";
             case Command.CreateTableAs _ -> "SELECT ";

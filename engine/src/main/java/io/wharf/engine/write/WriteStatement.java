@@ -111,14 +111,15 @@ public final class WriteStatement {
                     ? cloneRows(clone, changed)
                     : changed;
         }
+        DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
         Optional<WriteSplitter.SplitWrite> split = copyInput != null || isSmall()
                 ? Optional.empty()
-                : splitter.splitWrite(write, scope.createContext(changed.getSnapshot(), Map.of()));
+                : splitter.splitWrite(write, scope.createContext(source, Map.of()));
         if (split.isPresent()) {
             return runSplitWrite(command, write, split.get(), changed);
         }
         try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
-            applyChanges(command, applier, changed.getSnapshot());
+            applyChanges(command, applier, source);
             Workspace written = applier.finishChanges();
             setOutcome(WriteOutcome.createForRows(command, write, applier.getRowCount(), applier.getReturnedRows()));
             return written;

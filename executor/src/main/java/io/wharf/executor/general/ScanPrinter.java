@@ -3,7 +3,6 @@ package io.wharf.executor.general;
 import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
-import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
@@ -13,17 +12,18 @@ import io.wharf.duckdb.ParquetFiles;
 import io.wharf.executor.printer.ConstantPrinter;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.DeletionMask;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import java.nio.file.Path;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 /** Prints the live rows of some segments of a table as a union of Parquet scans and a scan of Java vectors. */
 final class ScanPrinter {
     /** Files that one {@code read_parquet} call can scan with one projection and one filter. */
-    private record FileGroup(Set<Integer> missingColumnIds, boolean hasDeletions, int layoutVersion) {}
+    private record FileGroup(Map<Integer, SqlType> storedTypesByColumnId, boolean hasDeletions, int layoutVersion) {}
 
     private static final int MAX_PLANNED_FILE_COUNT = 1000;
     private static final String FILE_INDEX = "CAST(file_index AS BIGINT)";
@@ -96,11 +96,15 @@ final class ScanPrinter {
     }
 
     private FileGroup getFileGroup(Segment segment) {
-        Set<Integer> missingIds = columns.stream()
-                .map(ColumnDefinition::id)
-                .filter(id -> ((DataFile) segment.data()).findStatistics(id) == null)
-                .collect(Collectors.toSet());
-        return new FileGroup(missingIds, hasDeletions(segment), ((DataFile) segment.data()).getLayoutVersion());
+        DataFile file = (DataFile) segment.data();
+        Map<Integer, SqlType> storedTypes = new HashMap<>();
+        for (ColumnDefinition column : columns) {
+            ColumnStatistics statistics = file.findStatistics(column.id());
+            if (statistics != null) {
+                storedTypes.put(column.id(), statistics.storedType());
+            }
+        }
+        return new FileGroup(storedTypes, hasDeletions(segment), file.getLayoutVersion());
     }
 
     /** Prints {@code segments}, which are of one {@link FileGroup}, for the query that has {@code fileResources}. */
@@ -109,10 +113,7 @@ final class ScanPrinter {
         FileGroup group = getFileGroup(segments.getFirst());
         List<String> items = new ArrayList<>();
         for (ColumnDefinition column : columns) {
-            items.add(
-                    group.missingColumnIds.contains(column.id())
-                            ? printMissingValue(column)
-                            : ParquetFiles.formatDecodedColumn("c" + column.id(), column.type(), group.layoutVersion));
+            items.add(printColumn(column, group));
         }
         if (needsAddress) {
             items.add("CAST("
@@ -161,10 +162,15 @@ final class ScanPrinter {
         return new LongVector(SqlType.BOOLEAN, flags.length, null, flags);
     }
 
-    private static String printMissingValue(ColumnDefinition column) {
-        String text = column.missingValueText();
-        return ConstantPrinter.printConstant(
-                column.type(), text == null ? null : TextFormat.parseValue(text, column.type(), ZoneOffset.UTC));
+    private static String printColumn(ColumnDefinition column, FileGroup group) {
+        SqlType storedType = group.storedTypesByColumnId.get(column.id());
+        if (storedType == null) {
+            return ConstantPrinter.printConstant(column.type(), column.parseMissingValue());
+        }
+        String sql = ParquetFiles.formatDecodedColumn("c" + column.id(), storedType, group.layoutVersion);
+        return storedType.equals(column.type())
+                ? sql
+                : "CAST(" + sql + " AS " + DuckDbTypes.formatType(column.type()) + ")";
     }
 
     /** Scans the vectors in place. If needed, an extra column holds each row's address, or -1 for a deleted row. */

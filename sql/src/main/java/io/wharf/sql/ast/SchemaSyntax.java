@@ -117,6 +117,9 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     /** DROP DEFAULT if {@code defaultClause} is null. */
     record SetDefault(String columnName, @Nullable SourceExpression defaultClause) implements Alteration {}
 
+    record SetType(
+            String columnName, SqlType type, @Nullable ExpressionSyntax using) implements Alteration {}
+
     record SetNotNull(String columnName, boolean notNull) implements Alteration {}
 
     /** RESTART of an identity column, at its start value if {@code value} is null. */

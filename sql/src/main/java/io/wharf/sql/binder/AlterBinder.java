@@ -13,20 +13,22 @@ import io.wharf.data.format.TextFormat;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.SchemaSyntax.ObjectKind;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Binds ALTER TABLE and ALTER VIEW. No action rewrites data. */
+/** Binds ALTER TABLE and ALTER VIEW. */
 final class AlterBinder {
     private final BindContext context;
     private final SchemaCatalog catalog;
     private final List<SchemaChange> changes = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
+    private @Nullable Write rewrite;
 
     AlterBinder(BindContext context) {
         this.context = context;
@@ -48,8 +50,9 @@ final class AlterBinder {
                         default -> alterColumns(relation, alter.alterations());
                     }));
         }
-        return new Command.ChangeSchema(
+        Command.ChangeSchema change = new Command.ChangeSchema(
                 "ALTER " + alter.kind(), changes.stream().distinct().toList(), notices);
+        return rewrite == null ? change : new Command.RewriteTable(change, rewrite);
     }
 
     private RelationDefinition moveToSchema(RelationDefinition relation, String schemaName) {
@@ -83,8 +86,15 @@ final class AlterBinder {
             throw WharfException.createUnsupported("altering the columns of a view");
         }
         TableBuilder builder = new TableBuilder(context, table);
-        for (SchemaSyntax.Alteration alteration : alterations) {
+        TypeChanges typeChanges = new TypeChanges(context, table);
+        for (SchemaSyntax.Alteration alteration : alterations.stream()
+                .sorted(Comparator.comparingInt(AlterBinder::getPassNumber))
+                .toList()) {
             switch (alteration) {
+                case SchemaSyntax.SetType set -> {
+                    typeChanges.changeType(builder, set);
+                    rejectDependentViews(table, builder.getColumn(set.columnName()));
+                }
                 case SchemaSyntax.AddColumn add -> addColumn(builder, add);
                 case SchemaSyntax.DropColumn drop -> dropColumn(table, builder, drop);
                 case SchemaSyntax.RenameColumn rename -> builder.renameColumn(rename.columnName(), rename.newName());
@@ -100,7 +110,33 @@ final class AlterBinder {
                     throw new IllegalArgumentException(alteration + " cannot follow another action");
             }
         }
-        return builder.build();
+        TableDefinition altered = builder.build();
+        rewrite = typeChanges.findRewrite(altered);
+        if (rewrite != null) {
+            changes.add(new SchemaChange.TruncateTable(table.id()));
+        }
+        return altered;
+    }
+
+    /** As in PostgreSQL, drops come first and changes of types second, wherever they stand in the statement. */
+    private static int getPassNumber(SchemaSyntax.Alteration alteration) {
+        return switch (alteration) {
+            case SchemaSyntax.DropColumn _, SchemaSyntax.DropConstraint _ -> 0;
+            case SchemaSyntax.SetDefault set when set.defaultClause() == null -> 0;
+            case SchemaSyntax.SetNotNull set when !set.notNull() -> 0;
+            case SchemaSyntax.SetType _ -> 1;
+            default -> 2;
+        };
+    }
+
+    private void rejectDependentViews(TableDefinition table, ColumnDefinition column) {
+        List<RelationDefinition> views = listViewsUsingColumn(table, column.id());
+        if (!views.isEmpty()) {
+            throw new WharfException(
+                            SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule")
+                    .withDetail("View %s depends on column \"%s\"."
+                            .formatted(views.getFirst().name(), column.name()));
+        }
     }
 
     private void addColumn(TableBuilder builder, SchemaSyntax.AddColumn add) {
@@ -147,28 +183,24 @@ final class AlterBinder {
             notices.add(builder.describeColumn(name) + " does not exist, skipping");
             return;
         }
-        int columnId = builder.getColumn(name).id();
-        dropViews(
+        List<RelationDefinition> views =
+                listViewsUsingColumn(table, builder.getColumn(name).id());
+        changes.addAll(DropBinder.dropDependents(
                 "column " + name + " of " + DropBinder.describeRelation(table),
-                table,
-                column -> column.id() == columnId && column.used(),
-                drop.cascade());
+                DropBinder.addDependentViews(catalog, views),
+                drop.cascade(),
+                notices));
         builder.dropColumn(name);
     }
 
-    private void dropViews(
-            String subject,
-            TableDefinition table,
-            Predicate<ViewDefinition.DependencyColumn> isAffected,
-            boolean cascade) {
-        List<RelationDefinition> views = catalog.getRelations().stream()
+    private List<RelationDefinition> listViewsUsingColumn(TableDefinition table, int columnId) {
+        return catalog.getRelations().stream()
                 .filter(relation -> relation instanceof ViewDefinition view
                         && view.dependencies().stream()
                                 .anyMatch(dependency -> dependency.relationId() == table.id()
-                                        && dependency.columns().stream().anyMatch(isAffected)))
+                                        && dependency.columns().stream()
+                                                .anyMatch(column -> column.id() == columnId && column.used())))
                 .toList();
-        changes.addAll(
-                DropBinder.dropDependents(subject, DropBinder.addDependentViews(catalog, views), cascade, notices));
     }
 
     private void dropConstraint(TableDefinition table, TableBuilder builder, SchemaSyntax.DropConstraint drop) {

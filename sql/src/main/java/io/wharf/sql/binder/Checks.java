@@ -63,6 +63,12 @@ final class Checks {
         return new CheckConstraint(check.name(), sql, check.columnIds());
     }
 
+    /** Throws if a constraint of {@code table} is not valid for the types of its columns. */
+    static void checkConditions(BindContext context, TableDefinition table) {
+        List<Expression> row = Field.referenceSymbols(context.createSymbols(table.getColumnTypes()));
+        table.checks().forEach(check -> bindText(context, table, check.sql(), row));
+    }
+
     private static Expression bindText(BindContext context, TableDefinition table, String sql, List<Expression> row) {
         return context.bindStoredText(() -> bindCondition(context, table, Parser.parseExpression(sql), row));
     }

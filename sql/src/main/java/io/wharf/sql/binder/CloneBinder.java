@@ -48,7 +48,7 @@ final class CloneBinder {
         RelationDefinition current =
                 catalog.findRelation(past.schemaName(), past.name()).orElse(null);
         if (current instanceof TableDefinition table && table.id() == past.id()) {
-            checkViews(past);
+            checkViews(past, table);
             List<SchemaChange> changes = List.of(
                     new SchemaChange.TruncateTable(table.id()),
                     new SchemaChange.AlterRelation(copyDefinition(past, table)));
@@ -104,10 +104,14 @@ final class CloneBinder {
         return builder.build();
     }
 
-    /** Throws 2BP01 if a view uses a column that {@code past} does not have. */
-    private void checkViews(TableDefinition past) {
-        Set<Integer> columnIds =
-                past.columns().stream().map(ColumnDefinition::id).collect(Collectors.toSet());
+    /** Throws 2BP01 if a view uses a column that {@code past} does not have with its {@code current} type. */
+    private void checkViews(TableDefinition past, TableDefinition current) {
+        Set<Integer> columnIds = past.columns().stream()
+                .filter(column -> current.columns().stream()
+                        .anyMatch(other ->
+                                other.id() == column.id() && other.type().equals(column.type())))
+                .map(ColumnDefinition::id)
+                .collect(Collectors.toSet());
         for (RelationDefinition relation : catalog.getRelations()) {
             if (relation instanceof ViewDefinition view) {
                 view.dependencies().stream()

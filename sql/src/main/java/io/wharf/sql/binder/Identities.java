@@ -28,10 +28,6 @@ final class Identities {
     private Identities() {}
 
     static Identity createIdentity(ColumnDefinition column, SchemaSyntax.IdentityClause clause) {
-        if (!MAX_VALUES.containsKey(column.type().kind())) {
-            throw new WharfException(
-                    SqlState.INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
-        }
         if (clause.increment() <= 0) {
             throw WharfException.createUnsupported("an identity column with INCREMENT " + clause.increment());
         }
@@ -43,11 +39,7 @@ final class Identities {
 
     /** Returns {@code identity} with a new counter, so that its next value is {@code value}. */
     static Identity restartIdentity(ColumnDefinition column, Identity identity, long value) {
-        if (value < 1 || value > getMaxValue(column)) {
-            throw new WharfException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "START or RESTART value (" + value + ") must be between 1 and " + getMaxValue(column));
-        }
+        checkRange(column, value);
         return new Identity(
                 column.id(),
                 identity.kind(),
@@ -55,6 +47,19 @@ final class Identities {
                 identity.start(),
                 value,
                 identity.increment());
+    }
+
+    /** Throws 22023 unless a generator of {@code column} can start at {@code value}. */
+    static void checkRange(ColumnDefinition column, long value) {
+        if (!MAX_VALUES.containsKey(column.type().kind())) {
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
+        }
+        if (value < 1 || value > getMaxValue(column)) {
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "START or RESTART value (" + value + ") must be between 1 and " + getMaxValue(column));
+        }
     }
 
     /** Returns the volatile call that yields the column's next value. SQL cannot name this function. */

@@ -109,11 +109,34 @@ final class TableBuilder {
         columns.add(new ColumnDefinition(nextColumnId++, name, type, notNull, defaultSql, null));
     }
 
-    void addColumn(SchemaSyntax.ColumnElement element) {
-        if (TextForms.isUnboundedChar(element.type())) {
+    private static void checkColumnType(SqlType type) {
+        if (TextForms.isUnboundedChar(type)) {
             throw WharfException.createUnsupported("a column of type bpchar without a length")
                     .withHint("Use text or char(n).");
         }
+    }
+
+    private static void checkKeyType(SqlType type) {
+        if (Set.of(TypeKind.JSON, TypeKind.JSONB, TypeKind.ARRAY, TypeKind.INTERVAL)
+                .contains(type.kind())) {
+            throw WharfException.createUnsupported("a primary key column of type " + type);
+        }
+    }
+
+    /** Replaces the column that has the name of {@code column}. Its key, generator and CHECK constraints must accept the new type. */
+    void changeType(ColumnDefinition column) {
+        checkColumnType(column.type());
+        if (keyColumnIds.contains(column.id())) {
+            checkKeyType(column.type());
+        }
+        replaceColumn(column.name(), _ -> column);
+        TableDefinition altered = build();
+        altered.findIdentity(column).ifPresent(identity -> Identities.checkRange(column, identity.restart()));
+        Checks.checkConditions(context, altered);
+    }
+
+    void addColumn(SchemaSyntax.ColumnElement element) {
+        checkColumnType(element.type());
 
         addColumn(element.name().name(), element.type(), element.notNull(), null);
         setDefault(element.name().name(), element.defaultClause());
@@ -285,10 +308,7 @@ final class TableBuilder {
                         "column \"" + name.name() + "\" appears twice in primary key constraint",
                         offset);
             }
-            if (Set.of(TypeKind.JSON, TypeKind.JSONB, TypeKind.ARRAY, TypeKind.INTERVAL)
-                    .contains(column.type().kind())) {
-                throw WharfException.createUnsupported("a primary key column of type " + column.type());
-            }
+            checkKeyType(column.type());
             columnIds.add(column.id());
             setNotNull(name.name(), true);
         }

@@ -13,6 +13,7 @@ public sealed interface Command
                 Command.ChangeSchema,
                 Command.CreateTableAs,
                 Command.CloneTable,
+                Command.RewriteTable,
                 Command.CopyFrom,
                 Command.CopyTo,
                 Command.Explain,
@@ -33,6 +34,9 @@ public sealed interface Command
      * {@code sourceId}, which is a table's id or the scan id of a {@link PastTable}.
      */
     record CloneTable(ChangeSchema change, long sourceId, long targetId) implements Command {}
+
+    /** ALTER COLUMN TYPE. {@code change} empties and alters the table; {@code insert} reads the snapshot from before it. */
+    record RewriteTable(ChangeSchema change, Write insert) implements Command {}
 
     /** COPY FROM STDIN. {@code insert} reads the decoded {@code columns} from the input relation {@link #INPUT_NAME}. */
     record CopyFrom(List<ResultColumn> columns, CopyOptions options, Write insert) implements Command {

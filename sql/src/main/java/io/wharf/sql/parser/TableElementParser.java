@@ -210,6 +210,13 @@ final class TableElementParser {
         String columnName = tokens.parseName();
         if (tokens.accept("restart")) {
             return new SchemaSyntax.RestartIdentity(columnName, new IdentityParser(tokens).parseRestartValue());
+        } else if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
+            SqlType type = new TypeParser(tokens).parseType();
+            if (tokens.accept("collate")) {
+                Collations.checkCollation(tokens.parseQualifiedName().getLastPart());
+            }
+            return new SchemaSyntax.SetType(
+                    columnName, type, tokens.accept("using") ? expressions.parseExpression() : null);
         } else if (tokens.accept("set", "default")) {
             return new SchemaSyntax.SetDefault(columnName, parseDefault());
         } else if (tokens.accept("drop", "default")) {

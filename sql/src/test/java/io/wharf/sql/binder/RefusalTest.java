@@ -53,7 +53,6 @@ class RefusalTest {
             CREATE UNIQUE INDEX ON t (b) | CREATE UNIQUE INDEX
             CREATE MATERIALIZED VIEW m AS SELECT 1 | MATERIALIZED VIEW
             ALTER TABLE t ADD UNIQUE (b) | UNIQUE
-            ALTER TABLE t ALTER b TYPE int | TYPE
             ALTER TABLE t ADD c float8 DEFAULT random() | not a constant
             CREATE DATABASE d ENCODING 'LATIN1' | ENCODING LATIN1
             CREATE DATABASE d TEMPLATE wharf | TEMPLATE wharf

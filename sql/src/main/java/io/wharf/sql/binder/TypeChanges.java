@@ -1,0 +1,143 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.CastContext;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
+import io.wharf.data.TypeWidening;
+import io.wharf.data.format.TextFormat;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The ALTER COLUMN TYPE actions of one statement. Unless all of them widen, the statement rewrites the table. */
+final class TypeChanges {
+    private final BindContext context;
+    private final TableDefinition table;
+    private final Plan.TableScan scan;
+    private final List<Expression> oldRow;
+
+    /** By column id, the value after the statement as an expression over {@code oldRow}. */
+    private final Map<Integer, Expression> newValues = new HashMap<>();
+
+    private boolean requiresRewrite;
+
+    TypeChanges(BindContext context, TableDefinition table) {
+        this.context = context;
+        this.table = table;
+        this.scan = new Plan.TableScan(table, context.createSymbols(table.getColumnTypes()), null);
+        this.oldRow = Field.referenceSymbols(scan.columns());
+        for (int index = 0; index < oldRow.size(); index++) {
+            newValues.put(table.columns().get(index).id(), oldRow.get(index));
+        }
+    }
+
+    void changeType(TableBuilder builder, SchemaSyntax.SetType action) {
+        ColumnDefinition original = new TableBuilder(context, table).getColumn(action.columnName());
+        ColumnDefinition column = builder.getColumn(action.columnName());
+        if (column.id() != original.id() || !column.type().equals(original.type())) {
+            throw new WharfException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of column \"" + column.name() + "\" twice");
+        }
+        SqlType type = action.type();
+        Expression oldValue = oldRow.get(table.columns().indexOf(original));
+        Expression value = action.using() == null ? oldValue : bindUsing(action.using());
+        Expression converted = findConversion(value, type);
+        if (converted == null) {
+            throw action.using() == null
+                    ? createCastError("", column, type)
+                            .withHint("You might need to specify \"USING %s::%s\".".formatted(column.name(), type))
+                    : createCastError("result of USING clause for ", column, type)
+                            .withHint("You might need to add an explicit cast.");
+        }
+        newValues.put(column.id(), converted);
+        boolean widens = isWideningOf(converted, oldValue);
+        requiresRewrite |= !widens;
+        builder.changeType(new ColumnDefinition(
+                column.id(),
+                column.name(),
+                type,
+                column.notNull(),
+                convertDefault(column, type),
+                widens ? widenMissingValue(column, type) : null));
+    }
+
+    /** Returns the insert of all rows of the table into {@code altered}, or null if the stored rows stay valid. */
+    @Nullable
+    Write findRewrite(TableDefinition altered) {
+        if (!requiresRewrite) {
+            return null;
+        }
+        context.getScannedTableIds().add(table.id());
+        List<Expression> newRow = altered.columns().stream()
+                .map(column -> newValues.getOrDefault(
+                        column.id(), new Expression.Constant(column.type(), column.parseMissingValue())))
+                .toList();
+        return InsertBinder.createInsert(context, altered, List.of(), new BoundQuery(scan, List.of(), newRow));
+    }
+
+    private Expression bindUsing(ExpressionSyntax syntax) {
+        Scope scope = Scope.EMPTY.createChild(new WriteTarget(context, table, null).nameRow(oldRow));
+        Expression value = new ExpressionBinder(context, scope, Clause.of("transform expressions")).bind(syntax);
+        Checks.rejectSubqueries(value, "transform expression");
+        return value;
+    }
+
+    private @Nullable Expression findConversion(Expression value, SqlType type) {
+        context.getTextForms().checkAssignment(value.type(), type);
+        return context.getCoercions().findCoercion(value, type, CastContext.ASSIGNMENT);
+    }
+
+    private static boolean isWideningOf(Expression value, Expression oldValue) {
+        return value.equals(oldValue)
+                || (value instanceof Expression.Cast cast
+                        && TypeWidening.isWidening(cast.operand().type(), cast.type())
+                        && isWideningOf(cast.operand(), oldValue));
+    }
+
+    /** The text of a real is not the text of the same value as a double. */
+    private static @Nullable String widenMissingValue(ColumnDefinition column, SqlType type) {
+        Object value = column.parseMissingValue();
+        return value == null ? null : TextFormat.formatValue(value, type, ZoneOffset.UTC);
+    }
+
+    /** USING does not apply to the default. A quoted literal keeps the type as which it has been parsed. */
+    private @Nullable String convertDefault(ColumnDefinition column, SqlType type) {
+        String sql = column.defaultSql();
+        if (sql == null || column.type().getOid() == type.getOid()) {
+            return sql;
+        }
+        String typedSql = Parser.parseExpression(sql) instanceof ExpressionSyntax.UntypedLiteral literal
+                        && literal.value() != null
+                ? sql + "::"
+                        + (column.type().kind() == TypeKind.VARCHAR
+                                ? Coercions.removeModifiers(column.type())
+                                : column.type())
+                : sql;
+        Expression value = context.bindStoredText(
+                () -> new ExpressionBinder(context, Scope.EMPTY, Clause.of("DEFAULT expressions"))
+                        .bind(Parser.parseExpression(typedSql)));
+        if (findConversion(value, type) == null) {
+            throw createCastError("default for ", column, type);
+        }
+        return typedSql;
+    }
+
+    private static WharfException createCastError(String subjectPrefix, ColumnDefinition column, SqlType type) {
+        return new WharfException(
+                SqlState.DATATYPE_MISMATCH,
+                "%scolumn \"%s\" cannot be cast automatically to type %s"
+                        .formatted(subjectPrefix, column.name(), Coercions.removeModifiers(type)));
+    }
+}
