@@ -127,7 +127,10 @@ final class JoinPlanner {
     }
 
     private Operator compileInnerJoins(Plan.Join join) {
+        // The conditions of ON precede those of WHERE, which they may guard.
+        int outerConditionCount = conditions.size();
         collectJoin(join);
+        Collections.rotate(conditions, -outerConditionCount);
         deriveEqualities();
         List<Symbol> unjoinedSymbols = new ArrayList<>(join.outputs());
         inputs.replaceAll(

@@ -23,6 +23,7 @@ import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.vector.Vectors;
+import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -55,6 +56,7 @@ final class Planner {
     private final SummaryCache summaries;
     private final QueryExecutor general;
     private final Set<Symbol> liveSymbols;
+    private final Fallibility fallibility;
     private final IdentityHashMap<Plan, Subquery> subqueries = new IdentityHashMap<>();
     private final Map<Integer, CommonTable> commonTables = new HashMap<>();
 
@@ -64,6 +66,7 @@ final class Planner {
         this.summaries = summaries;
         this.general = general;
         this.liveSymbols = LiveSymbols.findLiveSymbols(root);
+        this.fallibility = new Fallibility(root);
     }
 
     IdentityHashMap<Plan, Subquery> getSubqueries() {
@@ -208,6 +211,11 @@ final class Planner {
         for (Expression condition : conditions) {
             if (hasVolatile || hasCorrelatedSubquery(condition)) {
                 retained.add(condition);
+            } else if (!evaluatesConditionsLast(project.input())
+                    && !Collections.disjoint(fallibility.findExposedSymbols(condition), project.outputs())) {
+                retained.add(condition);
+                pushed.addAll(Expressions.splitConjuncts(
+                        Expressions.replaceColumns(fallibility.relaxCondition(condition), definitions)));
             } else {
                 pushed.add(Expressions.replaceColumns(condition, definitions));
             }
@@ -216,6 +224,12 @@ final class Planner {
         return appendFilters(
                 computed.isEmpty() ? input : Pipeline.appendStep(input, new Step.Project(computed, hasVolatile)),
                 retained);
+    }
+
+    /** Returns whether a condition that is pushed into {@code plan} reads only rows that {@code plan} returns. */
+    private static boolean evaluatesConditionsLast(Plan plan) {
+        return plan instanceof Plan.TableScan
+                || (plan instanceof Plan.Filter(Plan.TableScan _, Expression condition) && !isVolatile(condition));
     }
 
     /** {@link Expressions#replaceColumns} cannot move such a condition below the node that defines its columns. */

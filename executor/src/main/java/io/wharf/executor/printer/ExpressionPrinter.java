@@ -6,10 +6,12 @@ import io.wharf.data.TypeKind;
 import io.wharf.data.Values;
 import io.wharf.data.VectorKind;
 import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import java.time.ZoneId;
@@ -142,21 +144,20 @@ final class ExpressionPrinter {
     private String printShortCircuit(List<Expression> operands, boolean isConjunction) {
         String operator = isConjunction ? " AND " : " OR ";
         String decidingValue = isConjunction ? "FALSE" : "TRUE";
-        StringBuilder sql = new StringBuilder();
-        boolean isRepeatable = true;
-        for (Expression operand : operands) {
-            String operandSql = printExpression(operand);
-            if (sql.isEmpty()) {
-                sql.append(operandSql);
-            } else if (isRepeatable && sql.length() <= MAX_GUARD_LENGTH && Expressions.mayRejectInput(operand)) {
-                sql.append(
-                        "%s(CASE WHEN (%s) IS NOT %s THEN %s END)".formatted(operator, sql, decidingValue, operandSql));
-            } else {
-                sql.append(operator).append(operandSql);
-            }
-            isRepeatable &= Expressions.isRepeatable(operand);
+        List<String> items = operands.stream().map(this::printExpression).toList();
+        String sql = items.isEmpty() ? "(NOT " + decidingValue + ")" : "(" + String.join(operator, items) + ")";
+        int guardCount = (int) Math.min(
+                operands.size() - 1,
+                operands.stream().takeWhile(Expressions::isRepeatable).count());
+        while (guardCount > 0 && !Fallibility.canFail(operands.get(guardCount))) {
+            guardCount--;
         }
-        return sql.isEmpty() ? "(NOT " + decidingValue + ")" : "(" + sql + ")";
+        String guards = items.stream()
+                .limit(Math.max(guardCount, 0))
+                .filter(item -> item.length() <= MAX_GUARD_LENGTH)
+                .map(item -> " WHEN %1$s IS %2$s THEN %2$s".formatted(item, decidingValue))
+                .collect(Collectors.joining());
+        return guards.isEmpty() ? sql : "(CASE" + guards + " ELSE " + sql + " END)";
     }
 
     /**
@@ -185,22 +186,12 @@ final class ExpressionPrinter {
 
     /** DuckDB runs a subquery for all rows, so in a branch the check of its row count is deferred to the rows that use it. */
     private String printScalarSubquery(Plan query) {
-        boolean defersCheck = isInBranch && !hasSingleRow(query);
+        boolean defersCheck = isInBranch && !Plans.hasAtMostOneRow(query);
         String sql = "(" + plans.printQuery(query) + ")";
         return defersCheck
                 ? "invoke(lambda l: CASE WHEN len(l) > 1 THEN error('21000:more than one row returned by a subquery "
                         + "used as an expression') ELSE l[1] END, ARRAY" + sql + ")"
                 : sql;
-    }
-
-    private static boolean hasSingleRow(Plan query) {
-        return switch (query) {
-            case Plan.Project project -> hasSingleRow(project.input());
-            case Plan.Aggregate aggregate ->
-                aggregate.keys().isEmpty() && aggregate.groupingSets().size() <= 1;
-            case Plan.Limit limit -> limit.count() instanceof Expression.Constant(var _, Long count) && count <= 1;
-            default -> false;
-        };
     }
 
     private String printList(List<Expression> expressions) {
@@ -216,7 +207,7 @@ final class ExpressionPrinter {
                 .collect(Collectors.joining(", ", "coalesce(", ")"));
         if (!Expressions.isRepeatable(first)
                 || sql.length() > MAX_GUARD_LENGTH
-                || operands.stream().skip(1).noneMatch(Expressions::mayRejectInput)) {
+                || operands.stream().skip(1).noneMatch(Fallibility::canFail)) {
             return sql;
         }
         return "(CASE WHEN %1$s IS NULL THEN %2$s ELSE %1$s END)".formatted(firstSql, sql);

@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.printer.SelectBlock.Clause;
+import io.wharf.executor.rewrite.EvaluationBarriers;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.SetFunction;
 import io.wharf.sql.plan.Expression;
@@ -42,7 +43,7 @@ public final class PlanPrinter {
 
     /** Returns a query whose first columns are the outputs of {@code original}. */
     public static String printPlan(Plan original, PrintTarget target, ZoneId timeZone) {
-        Plan plan = CorrelatedIntervals.rewritePlan(original);
+        Plan plan = EvaluationBarriers.insertBarriers(CorrelatedIntervals.rewritePlan(original));
         PlanPrinter printer = new PlanPrinter(target, timeZone);
         Plans.forEachNode(plan, node -> printer.usedSymbols.addAll(Plans.getReferencedSymbols(node)));
         return printer.printQuery(plan);

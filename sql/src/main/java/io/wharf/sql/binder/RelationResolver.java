@@ -8,6 +8,9 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -154,6 +157,16 @@ final class RelationResolver {
         BoundQuery query = context.bindStoredText(
                 () -> QueryBinder.bindQuery(context, Parser.parseQuery(view.querySql()), Scope.EMPTY));
         expandedView = enclosingView;
-        return BoundQuery.of(query.toPlan(context), query.names());
+        Plan plan = query.toPlan(context);
+        // The executors keep a fallible condition above a Project, so that it never reads a row that the view hides.
+        return BoundQuery.of(
+                plan instanceof Plan.Project || Plans.getInputs(plan).isEmpty()
+                        ? plan
+                        : new Plan.Project(
+                                plan,
+                                plan.outputs().stream()
+                                        .map(symbol -> new Plan.Assignment(symbol, new Expression.Column(symbol)))
+                                        .toList()),
+                query.names());
     }
 }

@@ -176,6 +176,17 @@ public final class Plans {
                 .anyMatch(expression -> Expressions.getVolatility(expression) == Volatility.VOLATILE);
     }
 
+    /** Returns whether the form of {@code query} limits it to one row. */
+    public static boolean hasAtMostOneRow(Plan query) {
+        return switch (query) {
+            case Plan.Project project -> hasAtMostOneRow(project.input());
+            case Plan.Aggregate aggregate ->
+                aggregate.keys().isEmpty() && aggregate.groupingSets().size() <= 1;
+            case Plan.Limit limit -> limit.count() instanceof Expression.Constant(var _, Long count) && count <= 1;
+            default -> false;
+        };
+    }
+
     /** Returns the symbols that the node itself reads, from its inputs or from an outer query. */
     public static Set<Symbol> getReferencedSymbols(Plan plan) {
         Set<Symbol> symbols = new LinkedHashSet<>();

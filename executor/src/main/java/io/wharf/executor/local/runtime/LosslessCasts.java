@@ -14,7 +14,7 @@ public final class LosslessCasts {
         return expression instanceof Expression.Cast cast && isLossless(cast) ? stripCasts(cast.operand()) : expression;
     }
 
-    static boolean isLossless(Expression.Cast cast) {
+    public static boolean isLossless(Expression.Cast cast) {
         SqlType source = cast.operand().type();
         SqlType target = cast.type();
         boolean unmodified = target.precision() == SqlType.UNSPECIFIED;
