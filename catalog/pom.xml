@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.wharf</groupId>
+      <artifactId>wharf-data</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.wharf</groupId>
       <artifactId>wharf-store</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,5 +1,6 @@
 package io.wharf.catalog;
 
+import io.wharf.data.AccessList;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * The roles and grants of a cluster. Immutable. They form one conditional object, so that a change is atomic and a node
+ * The roles of a cluster, and the grants on its databases and compute groups. Immutable. They form one conditional object, so that a change is atomic and a node
  * learns of any change with one request.
  *
  * @param accessLists by object key; an object without an entry has the default list of its kind
@@ -21,6 +22,11 @@ public record AccessPolicy(Map<String, Role> roles, Map<String, AccessList> acce
 
     public Optional<Role> findRole(String name) {
         return Optional.ofNullable(roles.get(name));
+    }
+
+    /** Returns the name of each role by its id. */
+    public Map<String, String> indexRoleNames() {
+        return roles.values().stream().collect(Collectors.toMap(Role::id, Role::name));
     }
 
     /** Returns {@code roleName} and each role of which it is a direct or indirect member. */

@@ -1,5 +1,7 @@
 package io.wharf.data;
 
+import org.jspecify.annotations.Nullable;
+
 /** One change to a {@link SchemaCatalog}. A DDL statement is a list of them. */
 public sealed interface SchemaChange {
     record CreateSchema(String schemaName) implements SchemaChange {}
@@ -15,4 +17,13 @@ public sealed interface SchemaChange {
     record DropRelation(long relationId) implements SchemaChange {}
 
     record TruncateTable(long tableId) implements SchemaChange {}
+
+    /** A compare-and-swap: it is error 40001 unless the stored list equals {@code expected}. Null stands for no list. */
+    record ReplaceAccessList(
+            AccessKey key,
+            @Nullable AccessList expected,
+            @Nullable AccessList replacement) implements SchemaChange {}
+
+    /** Changes nothing. It is error 40001 if the object has a list whose owner is not {@code owner}. */
+    record RequireOwner(AccessKey key, @Nullable String owner) implements SchemaChange {}
 }

@@ -4,6 +4,7 @@ import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
+import io.wharf.engine.access.AccessMigration;
 import io.wharf.engine.access.PolicyCache;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.admission.SessionMemory;
@@ -35,6 +36,7 @@ import java.util.function.Supplier;
 public final class Engine implements SqlService, AutoCloseable {
     private final ScheduledThreadPoolExecutor timer;
     private final NodeServices services;
+    private final AccessMigration accessMigration;
     private final WriteCombiners combiners = new WriteCombiners();
 
     public Engine(
@@ -62,6 +64,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 new StatementHistory(),
                 new ConcurrentHashMap<>(),
                 timer);
+        accessMigration = new AccessMigration(services.policies());
     }
 
     @Override
@@ -83,6 +86,7 @@ public final class Engine implements SqlService, AutoCloseable {
         try {
             SessionDatabase database =
                     new SessionDatabase(services.commitService().openDatabase(databaseName), combiners);
+            accessMigration.startMigration(database.getDatabase());
             return new Session(services, database, userName, processId, settings, client);
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);

@@ -82,6 +82,14 @@ final class TestCluster implements AutoCloseable {
         return engines.get(nodeIndex);
     }
 
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    Database openDatabase(String name) {
+        return commitServices.getFirst().openDatabase(name);
+    }
+
     void setStorageAvailable(boolean available) {
         storageAvailable = available;
     }

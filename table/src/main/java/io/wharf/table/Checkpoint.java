@@ -7,6 +7,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.table.encoding.AccessEncoding;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.RowBatchEncoding;
@@ -48,6 +49,10 @@ public final class Checkpoint {
                 .setFormatVersion(FormatVersions.CHECKPOINT)
                 .setVersion(state.getVersion())
                 .addAllSchemaNames(catalog.getSchemaNames());
+        catalog.getAccessLists()
+                .forEach((key, accessList) -> root.addAccessEntriesBuilder()
+                        .setKey(AccessEncoding.encodeKey(key))
+                        .setAccessList(AccessEncoding.encodeList(accessList)));
         for (RelationDefinition definition : catalog.getRelations()) {
             StateCheckpoint.Relation.Builder relation = root.addRelationsBuilder()
                     .setDefinition(DefinitionEncoding.encodeRelation(definition))
@@ -83,6 +88,10 @@ public final class Checkpoint {
             if (definition instanceof TableDefinition table) {
                 state = state.withTable(readTable(storage, table, relation));
             }
+        }
+        for (StateCheckpoint.AccessEntry entry : root.getAccessEntriesList()) {
+            catalog = catalog.withAccessList(
+                    AccessEncoding.decodeKey(entry.getKey()), AccessEncoding.decodeList(entry.getAccessList()));
         }
         return state.withCatalog(catalog);
     }
@@ -126,7 +135,7 @@ public final class Checkpoint {
             throw new WharfException(
                     SqlState.DATA_CORRUPTED, "checkpoint chunk " + object.getKey() + " cannot be parsed", exception);
         }
-        FormatVersions.checkVersion("checkpoint chunk", chunk.getFormatVersion(), FormatVersions.CHECKPOINT);
+        FormatVersions.checkVersion("checkpoint chunk", chunk.getFormatVersion(), FormatVersions.CHECKPOINT_CHUNK);
         return chunk.getSegmentsList().stream()
                 .map(stored -> decodeSegment(storage, table, stored))
                 .toList();

@@ -2,6 +2,8 @@ package io.wharf.table;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -11,9 +13,11 @@ import io.wharf.data.TypeKind;
 import io.wharf.data.ViewDefinition;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.PSet;
@@ -21,8 +25,8 @@ import org.pcollections.TreePSet;
 
 /** A schema catalog whose versions share structure. */
 final class PersistentCatalog implements SchemaCatalog {
-    static final PersistentCatalog EMPTY =
-            new PersistentCatalog(TreePSet.empty(), HashTreePMap.empty(), HashTreePMap.empty(), HashTreePMap.empty());
+    static final PersistentCatalog EMPTY = new PersistentCatalog(
+            TreePSet.empty(), HashTreePMap.empty(), HashTreePMap.empty(), HashTreePMap.empty(), HashTreePMap.empty());
 
     private record QualifiedName(String schemaName, String relationName) {
         QualifiedName(RelationDefinition relation) {
@@ -37,15 +41,19 @@ final class PersistentCatalog implements SchemaCatalog {
     /** For each relation, how often it has been altered or truncated. */
     private final PMap<Long, Long> definitionVersions;
 
+    private final PMap<AccessKey, AccessList> accessLists;
+
     private PersistentCatalog(
             PSet<String> schemaNames,
             PMap<QualifiedName, RelationDefinition> relationsByName,
             PMap<Long, RelationDefinition> relationsById,
-            PMap<Long, Long> definitionVersions) {
+            PMap<Long, Long> definitionVersions,
+            PMap<AccessKey, AccessList> accessLists) {
         this.schemaNames = schemaNames;
         this.relationsByName = relationsByName;
         this.relationsById = relationsById;
         this.definitionVersions = definitionVersions;
+        this.accessLists = accessLists;
     }
 
     @Override
@@ -61,6 +69,16 @@ final class PersistentCatalog implements SchemaCatalog {
     @Override
     public Optional<RelationDefinition> findRelation(String schemaName, String relationName) {
         return Optional.ofNullable(relationsByName.get(new QualifiedName(schemaName, relationName)));
+    }
+
+    @Override
+    public Optional<RelationDefinition> findRelation(long relationId) {
+        return Optional.ofNullable(relationsById.get(relationId));
+    }
+
+    @Override
+    public Map<AccessKey, AccessList> getAccessLists() {
+        return accessLists;
     }
 
     /** Returns -1 if the relation does not exist. */
@@ -83,8 +101,11 @@ final class PersistentCatalog implements SchemaCatalog {
             case SchemaChange.DropSchema drop -> dropSchema(drop.schemaName());
             case SchemaChange.CreateRelation create -> addRelation(create.definition(), 0);
             case SchemaChange.AlterRelation alter -> replaceRelation(alter.definition());
-            case SchemaChange.DropRelation drop -> removeRelation(drop.relationId());
+            case SchemaChange.DropRelation drop ->
+                removeRelation(drop.relationId()).withAccessList(new AccessKey.Relation(drop.relationId()), null);
             case SchemaChange.TruncateTable truncate -> replaceRelation(getRelation(truncate.tableId()));
+            case SchemaChange.ReplaceAccessList replace -> replaceAccessList(replace);
+            case SchemaChange.RequireOwner require -> requireOwner(require);
         };
     }
 
@@ -114,14 +135,47 @@ final class PersistentCatalog implements SchemaCatalog {
                 schemaNames,
                 relationsByName.plus(name, relation),
                 relationsById.plus(relation.id(), relation),
-                definitionVersions.plus(relation.id(), definitionVersion));
+                definitionVersions.plus(relation.id(), definitionVersion),
+                accessLists);
     }
 
     PersistentCatalog createSchema(String schemaName) {
         if (schemaNames.contains(schemaName)) {
             throw new WharfException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(schemaName));
         }
-        return new PersistentCatalog(schemaNames.plus(schemaName), relationsByName, relationsById, definitionVersions);
+        return new PersistentCatalog(
+                schemaNames.plus(schemaName), relationsByName, relationsById, definitionVersions, accessLists);
+    }
+
+    /** Removes the entry if {@code accessList} is null. */
+    PersistentCatalog withAccessList(AccessKey key, @Nullable AccessList accessList) {
+        return new PersistentCatalog(
+                schemaNames,
+                relationsByName,
+                relationsById,
+                definitionVersions,
+                accessList == null ? accessLists.minus(key) : accessLists.plus(key, accessList));
+    }
+
+    private PersistentCatalog replaceAccessList(SchemaChange.ReplaceAccessList change) {
+        boolean objectExists = switch (change.key()) {
+            case AccessKey.Schema schema -> schemaNames.contains(schema.schemaName());
+            case AccessKey.Relation relation -> relationsById.containsKey(relation.relationId());
+            case AccessKey.DefaultPrivileges defaults ->
+                defaults.schemaName() == null || schemaNames.contains(defaults.schemaName());
+        };
+        if (!objectExists || !Objects.equals(accessLists.get(change.key()), change.expected())) {
+            throw new WharfException(SqlState.SERIALIZATION_FAILURE, "an object's owner or grants have changed");
+        }
+        return withAccessList(change.key(), change.replacement());
+    }
+
+    private PersistentCatalog requireOwner(SchemaChange.RequireOwner requirement) {
+        AccessList accessList = accessLists.get(requirement.key());
+        if (accessList != null && !Objects.equals(accessList.owner(), requirement.owner())) {
+            throw new WharfException(SqlState.SERIALIZATION_FAILURE, "an object's owner has changed");
+        }
+        return this;
     }
 
     private PersistentCatalog dropSchema(String schemaName) {
@@ -132,7 +186,16 @@ final class PersistentCatalog implements SchemaCatalog {
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop schema %s because other objects depend on it".formatted(schemaName));
         }
-        return new PersistentCatalog(schemaNames.minus(schemaName), relationsByName, relationsById, definitionVersions);
+        List<AccessKey> defaultKeys = accessLists.keySet().stream()
+                .filter(key ->
+                        key instanceof AccessKey.DefaultPrivileges defaults && schemaName.equals(defaults.schemaName()))
+                .toList();
+        return new PersistentCatalog(
+                schemaNames.minus(schemaName),
+                relationsByName,
+                relationsById,
+                definitionVersions,
+                accessLists.minus(new AccessKey.Schema(schemaName)).minusAll(defaultKeys));
     }
 
     private PersistentCatalog replaceRelation(RelationDefinition relation) {
@@ -144,7 +207,8 @@ final class PersistentCatalog implements SchemaCatalog {
                 schemaNames,
                 relationsByName.minus(new QualifiedName(getRelation(relationId))),
                 relationsById.minus(relationId),
-                definitionVersions.minus(relationId));
+                definitionVersions.minus(relationId),
+                accessLists);
     }
 
     private RelationDefinition getRelation(long relationId) {

@@ -87,7 +87,7 @@ record TableChunks(TableState table, List<Chunk> chunks) {
             TableState table,
             List<TableSegment> segments,
             Map<ByteString, ObjectReference> objectsByHash) {
-        CheckpointChunk.Builder chunk = CheckpointChunk.newBuilder().setFormatVersion(FormatVersions.CHECKPOINT);
+        CheckpointChunk.Builder chunk = CheckpointChunk.newBuilder().setFormatVersion(FormatVersions.CHECKPOINT_CHUNK);
         segments.forEach(segment -> chunk.addSegments(Checkpoint.encodeSegment(table.getDefinition(), segment)));
         ByteString content = chunk.build().toByteString();
         ByteString hash = segments.getFirst().getRows() instanceof MemoryChunk

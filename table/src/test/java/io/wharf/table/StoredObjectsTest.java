@@ -13,6 +13,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TableWrite;
@@ -233,8 +234,9 @@ class StoredObjectsTest {
     void unknownFormatVersionIsRefused() {
         assertFails(
                 SqlState.DATA_CORRUPTED,
-                () -> writer.head.applyChanges(
-                        TransactionChanges.newBuilder().setFormatVersion(2).build()));
+                () -> writer.head.applyChanges(TransactionChanges.newBuilder()
+                        .setFormatVersion(FormatVersions.TRANSACTION_CHANGES + 1)
+                        .build()));
     }
 
     @Test

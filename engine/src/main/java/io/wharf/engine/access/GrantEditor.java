@@ -1,31 +1,24 @@
 package io.wharf.engine.access;
 
-import io.wharf.catalog.AccessList;
 import io.wharf.catalog.AccessPolicy;
-import io.wharf.catalog.Privilege;
 import io.wharf.catalog.Topology;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.RelationDefinition;
-import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.command.AccessCommand;
+import io.wharf.sql.command.PrivilegeChange;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 
-/** Executes GRANT and REVOKE on objects, which their owner or a superuser may do. */
+/** Executes GRANT, REVOKE and OWNER TO on databases and compute groups, which their owner or a superuser may do. */
 public final class GrantEditor {
     private final PolicyCache policies;
-    private final SessionAccess session;
-    private final BindEnvironment environment;
+    private final Principal user;
     private final Topology topology;
 
-    public GrantEditor(PolicyCache policies, SessionAccess session, BindEnvironment environment, Topology topology) {
+    /** {@code user} has the current policy. */
+    public GrantEditor(PolicyCache policies, Principal user, Topology topology) {
         this.policies = policies;
-        this.session = session;
-        this.environment = environment;
+        this.user = user;
         this.topology = topology;
     }
 
@@ -36,84 +29,51 @@ public final class GrantEditor {
                 .orElseThrow(() -> createUndefined(SqlState.INVALID_CATALOG_NAME, "database", name));
     }
 
-    public void changePrivileges(AccessCommand.ChangePrivileges command) {
-        List<Securable> objects = command.targetNames().stream()
-                .flatMap(name -> resolveTarget(command.targetKind(), name).stream())
-                .toList();
-        objects.forEach(session.getCurrentPrincipal()::requireOwnership);
+    public void changeDatabasePrivileges(AccessCommand.ChangeDatabasePrivileges command) {
+        changePrivileges(
+                command.change(),
+                command.databaseNames().stream()
+                        .map(name -> resolveDatabase(topology, name))
+                        .toList());
+    }
+
+    public void changeGroupPrivileges(AccessCommand.ChangeGroupPrivileges command) {
+        changePrivileges(
+                command.change(),
+                command.groupNames().stream().map(this::resolveGroup).toList());
+    }
+
+    public void setDatabaseOwner(AccessCommand.SetDatabaseOwner command) {
+        Securable database = resolveDatabase(topology, command.databaseName());
+        user.requireOwnership(database);
+        user.requireDatabaseCreation();
+        String ownerId = user.resolveOwnRole(command.ownerName()).id();
+        policies.updatePolicy(policy -> policy.putAccessList(
+                database.key(), database.getAccessList(policy).withOwner(ownerId)));
+    }
+
+    private void changePrivileges(PrivilegeChange change, List<Securable> objects) {
+        objects.forEach(user::requireOwnership);
+        ResolvedGrant grant =
+                ResolvedGrant.resolveChange(change, objects.getFirst().kind(), user);
         policies.updatePolicy(policy -> {
-            command.granteeNames().stream()
-                    .filter(name -> !name.equals(AccessList.PUBLIC))
-                    .forEach(name -> RoleEditor.getRole(policy, name));
-            Map<String, AccessList> accessLists = new TreeMap<>(policy.accessLists());
+            AccessPolicy updated = policy;
             for (Securable object : objects) {
-                Set<Privilege> privileges = resolvePrivileges(command.privilegeNames(), object.kind());
-                AccessList accessList = object.getAccessList(policy);
-                for (String granteeName : command.granteeNames()) {
-                    accessList = accessList.changePrivileges(granteeName, privileges, command.grant());
-                }
-                accessLists.put(object.key(), accessList);
+                updated = updated.putAccessList(object.key(), grant.updateList(object.getAccessList(policy), Set.of()));
             }
-            return new AccessPolicy(policy.roles(), accessLists);
+            return updated;
         });
     }
 
-    private List<Securable> resolveTarget(AccessCommand.TargetKind kind, List<String> nameParts) {
-        String name = String.join(".", nameParts);
-        Securable database = session.getDatabase();
-        return switch (kind) {
-            case TABLE -> List.of(database.getRelation(resolveRelation(nameParts)));
-            case SCHEMA -> List.of(resolveSchema(name));
-            case ALL_TABLES_IN_SCHEMA -> {
-                Securable schema = resolveSchema(name);
-                yield environment.catalog().getRelations().stream()
-                        .filter(relation -> relation.schemaName().equals(schema.name()))
-                        .map(database::getRelation)
-                        .toList();
-            }
-            case DATABASE -> List.of(resolveDatabase(topology, name));
-            case COMPUTE_GROUP -> {
-                if (topology.nodes().values().stream()
-                        .noneMatch(node -> node.getGroupName().equals(name))) {
-                    throw createUndefined(SqlState.UNDEFINED_OBJECT, "compute group", name);
-                }
-                yield List.of(Securable.createForGroup(name));
-            }
-        };
-    }
-
-    private Securable resolveSchema(String name) {
-        if (!environment.catalog().getSchemaNames().contains(name)) {
-            throw createUndefined(SqlState.INVALID_SCHEMA_NAME, "schema", name);
+    private Securable resolveGroup(String name) {
+        if (topology.nodes().values().stream()
+                .noneMatch(node -> node.getGroupName().equals(name))) {
+            throw createUndefined(SqlState.UNDEFINED_OBJECT, "compute group", name);
         }
-        return session.getDatabase().getSchema(name);
+        return Securable.createForGroup(name);
     }
 
-    private RelationDefinition resolveRelation(List<String> nameParts) {
-        List<String> schemaNames = nameParts.size() == 1
-                ? environment.searchPath()
-                : List.of(String.join(".", nameParts.subList(0, nameParts.size() - 1)));
-        return schemaNames.stream()
-                .flatMap(schemaName -> environment.catalog().findRelation(schemaName, nameParts.getLast()).stream())
-                .findFirst()
-                .orElseThrow(() -> createUndefined(SqlState.UNDEFINED_TABLE, "relation", String.join(".", nameParts)));
-    }
-
-    private static Set<Privilege> resolvePrivileges(List<String> privilegeNames, Securable.Kind kind) {
-        if (privilegeNames.isEmpty()) {
-            return kind.getPrivileges();
-        }
-        return privilegeNames.stream()
-                .map(name -> kind.getPrivileges().stream()
-                        .filter(privilege -> privilege.name().equals(name.equals("TEMP") ? "TEMPORARY" : name))
-                        .findAny()
-                        .orElseThrow(() -> new WharfException(
-                                SqlState.INVALID_GRANT_OPERATION,
-                                "invalid privilege type %s for %s".formatted(name, kind.getDisplayName()))))
-                .collect(Collectors.toUnmodifiableSet());
-    }
-
-    private static WharfException createUndefined(SqlState sqlState, String kindName, String name) {
+    static WharfException createUndefined(SqlState sqlState, String kindName, String name) {
         return new WharfException(sqlState, "%s \"%s\" does not exist".formatted(kindName, name));
     }
 }

@@ -1,12 +1,13 @@
 package io.wharf.engine.access;
 
-import io.wharf.catalog.AccessList;
 import io.wharf.catalog.AccessPolicy;
-import io.wharf.catalog.Privilege;
 import io.wharf.catalog.Role;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import java.util.Map;
+import io.wharf.data.AccessList;
+import io.wharf.data.Privilege;
+import io.wharf.sql.command.AccessEdit;
+import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public final class Principal {
     private final AccessPolicy policy;
     private final String roleName;
     private final Set<String> effectiveRoles;
+    /** The ids of the effective roles, and PUBLIC. */
+    private final Set<String> granteeIds = new HashSet<>(Set.of(AccessList.PUBLIC));
+
     private final boolean superuser;
 
     public Principal(AccessPolicy policy, String roleName) {
@@ -22,6 +26,8 @@ public final class Principal {
         this.roleName = roleName;
         this.effectiveRoles = policy.getEffectiveRoles(roleName);
         this.superuser = policy.findRole(roleName).map(Role::superuser).orElse(false);
+        effectiveRoles.forEach(
+                name -> granteeIds.add(RoleEditor.getRole(policy, name).id()));
     }
 
     static WharfException createDenial(String message) {
@@ -36,6 +42,24 @@ public final class Principal {
         return roleName;
     }
 
+    public String getRoleId() {
+        return RoleEditor.getRole(policy, roleName).id();
+    }
+
+    /** Returns the role that this user's statement names {@code name}, or throws 42704. */
+    Role resolveRole(String name) {
+        return RoleEditor.getRole(policy, name.equals(AccessEdit.CURRENT_USER) ? roleName : name);
+    }
+
+    /** As {@link #resolveRole}, for a role of which this one must be a member. */
+    Role resolveOwnRole(String name) {
+        Role role = resolveRole(name);
+        if (!actsAs(role.name())) {
+            throw createDenial("must be a member of role \"%s\"".formatted(role.name()));
+        }
+        return role;
+    }
+
     public boolean isSuperuser() {
         return superuser;
     }
@@ -46,7 +70,7 @@ public final class Principal {
     }
 
     boolean isOwner(Securable object) {
-        return actsAs(object.getAccessList(policy).owner());
+        return superuser || granteeIds.contains(object.getAccessList(policy).owner());
     }
 
     public void requireOwnership(Securable object) {
@@ -57,17 +81,26 @@ public final class Principal {
 
     public boolean hasPrivilege(Securable object, Privilege privilege) {
         AccessList accessList = object.getAccessList(policy);
-        if (actsAs(accessList.owner())) {
+        if (isOwner(object)) {
             return true;
         }
-        for (Map.Entry<String, Set<Privilege>> grant :
-                accessList.privilegesByGrantee().entrySet()) {
-            if (grant.getValue().contains(privilege)
-                    && (grant.getKey().equals(AccessList.PUBLIC) || effectiveRoles.contains(grant.getKey()))) {
+        for (String granteeId : granteeIds) {
+            if (accessList.getPrivileges(granteeId).contains(privilege)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether this role owns {@code table}, or has a grant of SELECT that covers the column. */
+    boolean canReadColumn(Securable table, int columnId) {
+        AccessList accessList = table.getAccessList(policy);
+        return isOwner(table)
+                || granteeIds.stream()
+                        .anyMatch(granteeId -> accessList
+                                        .getPrivileges(granteeId)
+                                        .contains(Privilege.SELECT)
+                                && !accessList.getHiddenColumnIds(granteeId).contains(columnId));
     }
 
     void requirePrivilege(Securable object, Privilege privilege) {

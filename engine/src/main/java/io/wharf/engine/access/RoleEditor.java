@@ -1,16 +1,21 @@
 package io.wharf.engine.access;
 
-import io.wharf.catalog.AccessList;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessList;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.AccessCommand.RoleOptions;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +43,7 @@ public final class RoleEditor {
             throw new WharfException(SqlState.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
         }
         Role role = applyOptions(
-                new Role(name, false, false, false, null, Set.of()),
+                new Role(UUID.randomUUID().toString(), name, false, false, false, null, Set.of()),
                 command.options(),
                 createVerifier(command.options()));
         boolean existed = user.getPolicy().findRole(name).isPresent();
@@ -64,20 +69,33 @@ public final class RoleEditor {
                 requireAdministrator(policy.putRole(applyOptions(getRole(policy, command.name()), options, verifier))));
     }
 
-    /** Drops all of the roles or none, and passes a notice for each absent one to {@code noticeConsumer}. */
-    public void dropRoles(AccessCommand.DropRoles command, Consumer<String> noticeConsumer) {
+    /**
+     * Drops all of the roles or none, and passes a notice for each absent one to {@code noticeConsumer}. A transaction
+     * that commits after the check of {@code databases} can still refer to a role's id, which then matches no role.
+     */
+    public void dropRoles(AccessCommand.DropRoles command, List<Database> databases, Consumer<String> noticeConsumer) {
         user.requireSuperuser("drop role");
         for (String name : command.names()) {
             if (command.ifExists() && user.getPolicy().findRole(name).isEmpty()) {
                 noticeConsumer.accept("role \"%s\" does not exist, skipping".formatted(name));
             } else if (getRole(user.getPolicy(), name).name().equals(user.getRoleName())) {
                 throw new WharfException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+            } else {
+                for (Database database : databases) {
+                    try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
+                        rejectDependentObjects(
+                                getRole(user.getPolicy(), name),
+                                pin.getState().getCatalog().getAccessLists(),
+                                "database " + database.getName());
+                    }
+                }
             }
         }
         policies.updatePolicy(policy -> {
             AccessPolicy updated = policy;
             for (String name : command.names()) {
-                rejectDependentObjects(policy, name);
+                policy.findRole(name)
+                        .ifPresent(role -> rejectDependentObjects(role, policy.accessLists(), "the cluster"));
                 updated = updated.removeRole(name);
             }
             return requireAdministrator(updated);
@@ -90,7 +108,11 @@ public final class RoleEditor {
             AccessPolicy updated = policy;
             for (String memberName : command.memberNames()) {
                 for (String roleName : command.roleNames()) {
-                    updated = changeMembership(updated, getRole(updated, roleName), memberName, command.grant());
+                    updated = changeMembership(
+                            updated,
+                            getRole(updated, roleName),
+                            user.resolveRole(memberName).name(),
+                            command.grant());
                 }
             }
             return updated;
@@ -112,16 +134,15 @@ public final class RoleEditor {
         return policy.putRole(member.withParentRoles(parentRoles));
     }
 
-    private static void rejectDependentObjects(AccessPolicy policy, String roleName) {
-        long objectCount = policy.accessLists().values().stream()
-                .filter(list -> roleName.equals(list.owner())
-                        || list.privilegesByGrantee().containsKey(roleName))
+    private static void rejectDependentObjects(Role role, Map<?, AccessList> accessLists, String scopeName) {
+        long objectCount = accessLists.values().stream()
+                .filter(list -> list.referencesRole(role.id()))
                 .count();
         if (objectCount > 0) {
             throw new WharfException(
                             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                            "role \"%s\" cannot be dropped because some objects depend on it".formatted(roleName))
-                    .withDetail("It owns or has privileges on %d objects.".formatted(objectCount));
+                            "role \"%s\" cannot be dropped because some objects depend on it".formatted(role.name()))
+                    .withDetail("It owns or has privileges on %d objects in %s.".formatted(objectCount, scopeName));
         }
     }
 
@@ -144,6 +165,7 @@ public final class RoleEditor {
 
     private static Role applyOptions(Role role, RoleOptions options, @Nullable ScramVerifier newVerifier) {
         return new Role(
+                role.id(),
                 role.name(),
                 Objects.requireNonNullElse(options.superuser(), role.superuser()),
                 Objects.requireNonNullElse(options.canLogin(), role.canLogin()),

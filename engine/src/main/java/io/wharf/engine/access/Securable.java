@@ -2,10 +2,13 @@ package io.wharf.engine.access;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
-import io.wharf.catalog.AccessList;
 import io.wharf.catalog.AccessPolicy;
-import io.wharf.catalog.Privilege;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
+import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -14,11 +17,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * An object on which privileges are granted.
  *
- * @param key identifies the object in {@link AccessPolicy#accessLists}. Those of a database's objects start with its key
+ * @param key identifies the object in {@link AccessPolicy#accessLists}, where a schema or relation has an entry only until
+ *     {@link AccessMigration} has run. Those of a database's objects start with its key
  * @param databaseKey for the schema {@code public}, the key of the database whose owner owns it by default
+ * @param catalogList the list of a schema or relation in its {@link SchemaCatalog}
  */
 public record Securable(
-        Kind kind, String name, String key, @Nullable String databaseKey) {
+        Kind kind,
+        String name,
+        String key,
+        @Nullable String databaseKey,
+        @Nullable AccessList catalogList) {
     public enum Kind {
         TABLE(Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE),
         SCHEMA(Privilege.USAGE, Privilege.CREATE),
@@ -41,27 +50,48 @@ public record Securable(
     }
 
     public static Securable createForDatabase(String databaseId, String name) {
-        return new Securable(Kind.DATABASE, name, "database/" + databaseId, null);
+        return new Securable(Kind.DATABASE, name, "database/" + databaseId, null, null);
     }
 
     public static Securable createForGroup(String name) {
-        return new Securable(Kind.COMPUTE_GROUP, name, "group/" + name, null);
+        return new Securable(Kind.COMPUTE_GROUP, name, "group/" + name, null, null);
     }
 
     /** Returns a schema of this database. */
-    public Securable getSchema(String schemaName) {
+    public Securable getSchema(SchemaCatalog catalog, String schemaName) {
         return new Securable(
-                Kind.SCHEMA, schemaName, key + "/schema/" + schemaName, schemaName.equals("public") ? key : null);
+                Kind.SCHEMA,
+                schemaName,
+                key + "/schema/" + schemaName,
+                schemaName.equals("public") ? key : null,
+                catalog.getAccessLists().get(new AccessKey.Schema(schemaName)));
     }
 
     /** Returns a table or view of this database. */
-    public Securable getRelation(RelationDefinition relation) {
-        return new Securable(Kind.TABLE, relation.name(), key + "/relation/" + relation.id(), null);
+    public Securable getRelation(SchemaCatalog catalog, RelationDefinition relation) {
+        return new Securable(
+                Kind.TABLE,
+                relation.name(),
+                key + "/relation/" + relation.id(),
+                null,
+                catalog.getAccessLists().get(new AccessKey.Relation(relation.id())));
+    }
+
+    /** Returns the schemas and relations of this database. */
+    Map<AccessKey, Securable> listObjects(SchemaCatalog catalog) {
+        Map<AccessKey, Securable> objects = new LinkedHashMap<>();
+        catalog.getSchemaNames()
+                .forEach(schemaName -> objects.put(new AccessKey.Schema(schemaName), getSchema(catalog, schemaName)));
+        catalog.getRelations()
+                .forEach(
+                        relation -> objects.put(new AccessKey.Relation(relation.id()), getRelation(catalog, relation)));
+        return objects;
     }
 
     /** Returns the stored list, or else the default one. */
     public AccessList getAccessList(AccessPolicy policy) {
-        AccessList stored = policy.accessLists().get(key);
+        AccessList stored =
+                catalogList != null ? catalogList : policy.accessLists().get(key);
         if (stored != null) {
             return stored;
         }

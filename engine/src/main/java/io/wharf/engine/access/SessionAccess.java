@@ -1,50 +1,71 @@
 package io.wharf.engine.access;
 
-import io.wharf.catalog.AccessList;
+import com.google.common.collect.Sets;
 import io.wharf.catalog.AccessPolicy;
-import io.wharf.catalog.Privilege;
 import io.wharf.catalog.Role;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
+import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.engine.statement.CommandQueries;
+import io.wharf.engine.transaction.SessionDatabase;
+import io.wharf.engine.transaction.Transaction;
+import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Checks the statements of one session against the current policy, and records who owns what they create. */
+/** Checks the statements of one session against the current privileges, and records who owns what they create. */
 public final class SessionAccess {
     private final PolicyCache policies;
     private final Securable database;
     private final String groupName;
     private final Predicate<String> temporarySchemaFilter;
-    /** The keys of the objects that the current transaction creates and drops. */
-    private final Map<String, Securable> createdObjects = new HashMap<>();
+    private final SessionDatabase snapshots;
+    /** The session ends with its role, even if another role takes the name. */
+    private final String roleId;
 
-    private final Set<String> droppedKeys = new HashSet<>();
     private Principal principal;
+    /** Whether a snapshot of this session may lack lists that {@link AccessMigration} has removed from the policy. */
+    private final boolean predatesMigration;
 
-    /** Throws unless {@code userName} may connect to {@code database} through {@code groupName}. */
+    /**
+     * Throws unless {@code userName} may connect to the database through {@code groupName}. It confirms the head,
+     * so that the session sees every commit that was acknowledged before it connected.
+     */
     public SessionAccess(
             PolicyCache policies,
             String userName,
-            Securable database,
+            SessionDatabase snapshots,
             String groupName,
             Predicate<String> temporarySchemaFilter) {
         this.policies = policies;
-        this.database = database;
+        this.snapshots = snapshots;
+        this.database = Securable.createForDatabase(
+                snapshots.getDatabase().getId(), snapshots.getDatabase().getName());
         this.groupName = groupName;
         this.temporarySchemaFilter = temporarySchemaFilter;
         this.principal = new Principal(AccessPolicy.EMPTY, userName);
+        this.roleId = policies.getPolicy()
+                .findRole(userName)
+                .or(() -> policies.readCurrentPolicy().findRole(userName))
+                .map(Role::id)
+                .orElse("");
         this.principal = getPrincipal();
+        this.predatesMigration = AccessMigration.isPending(principal.getPolicy(), database);
+        // The head has every list that the policy no longer has.
+        snapshots.acquireSnapshot(true).close();
     }
 
     public Securable getDatabase() {
@@ -65,105 +86,128 @@ public final class SessionAccess {
         return adoptPolicy(policies.readCurrentPolicy());
     }
 
-    /** Throws 42501 unless the user may execute {@code statement}. A denial is confirmed on the current policy. */
-    public void checkStatement(BoundStatement statement, SchemaCatalog catalog) {
+    /**
+     * Throws 42501 unless the user may execute {@code statement}, which is bound to {@code catalog}. The privileges are at most
+     * 4 s old, whatever the age of the snapshot. A denial is confirmed on the current policy and the head of the log.
+     */
+    public void checkStatement(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
         Principal user = getPrincipal();
-        Command.ChangeSchema schemaChange = CommandQueries.findSchemaChange(statement.command());
-        if (!user.isSuperuser()) {
-            try {
-                new StatementChecker(user, this, catalog).checkStatement(statement);
-            } catch (WharfException _) {
-                new StatementChecker(getCurrentPrincipal(), this, catalog).checkStatement(statement);
-            }
+        if (user.isSuperuser()) {
+            return;
         }
-        if (schemaChange != null) {
-            trackChanges(schemaChange.changes(), catalog);
+        CurrentObjects objects = transaction.canAdvanceSnapshot() && !predatesMigration
+                ? new CurrentObjects(database, catalog, catalog, catalog)
+                : readCurrentObjects(catalog, transaction, false);
+        try {
+            new StatementChecker(user, this, objects).checkStatement(statement);
+        } catch (WharfException _) {
+            new StatementChecker(getCurrentPrincipal(), this, readCurrentObjects(catalog, transaction, true))
+                    .checkStatement(statement);
         }
+    }
+
+    /** Returns the DDL of {@code command} with its changes to access lists, or null if it has none. */
+    public Command.@Nullable ChangeSchema planSchemaChange(
+            Command command, BindEnvironment environment, Transaction transaction) {
+        if (command instanceof AccessEdit edit) {
+            Principal user = getCurrentPrincipal();
+            StatementChecker checker =
+                    new StatementChecker(user, this, readCurrentObjects(environment.catalog(), transaction, true));
+            return new AccessEditPlanner(user, this, environment, checker).planEdit(edit);
+        }
+        Command.ChangeSchema ddl = CommandQueries.findSchemaChange(command);
+        return ddl == null
+                ? null
+                : new Command.ChangeSchema(
+                        ddl.commandTag(),
+                        ddl.changes().stream()
+                                .flatMap(change -> addOwnership(change, environment.catalog()))
+                                .toList(),
+                        ddl.notices());
     }
 
     /** Returns whether the user owns {@code object}, which is the schema {@code schemaName} or a relation in it. */
     public boolean ownsObject(Securable object, String schemaName) {
-        return isTemporary(schemaName)
-                || isCreatedHere(object)
-                || getPrincipal().isOwner(object);
-    }
-
-    /** Returns whether the policy may need {@link #recordOwnership}. */
-    public boolean hasSchemaChanges() {
-        return !createdObjects.isEmpty() || !droppedKeys.isEmpty();
-    }
-
-    /** Updates the policy after a commit. {@code catalog} tells which of the tracked changes took effect. */
-    public void recordOwnership(SchemaCatalog catalog) {
-        Set<String> liveKeys = new HashSet<>();
-        catalog.getSchemaNames()
-                .forEach(name -> liveKeys.add(database.getSchema(name).key()));
-        catalog.getRelations()
-                .forEach(relation -> liveKeys.add(database.getRelation(relation).key()));
-        UnaryOperator<AccessPolicy> update = policy -> {
-            AccessPolicy updated = policy.removeAccessLists(
-                    key -> droppedKeys.contains(key) && (!liveKeys.contains(key) || createdObjects.containsKey(key)));
-            for (Securable object : createdObjects.values()) {
-                if (liveKeys.contains(object.key()) && !updated.accessLists().containsKey(object.key())) {
-                    updated = updated.putAccessList(object.key(), new AccessList(principal.getRoleName(), Map.of()));
-                }
-            }
-            return updated;
-        };
-        policies.updatePolicy(update);
-    }
-
-    public void forgetSchemaChanges() {
-        createdObjects.clear();
-        droppedKeys.clear();
+        return isTemporary(schemaName) || getPrincipal().isOwner(object);
     }
 
     boolean isTemporary(String schemaName) {
         return temporarySchemaFilter.test(schemaName);
     }
 
-    /** Returns whether the current transaction creates {@code object}, which then has no access list yet. */
-    boolean isCreatedHere(Securable object) {
-        return createdObjects.containsKey(object.key())
-                && (droppedKeys.contains(object.key())
-                        || !principal.getPolicy().accessLists().containsKey(object.key()));
+    private CurrentObjects readCurrentObjects(SchemaCatalog catalog, Transaction transaction, boolean confirmHead) {
+        return new CurrentObjects(
+                database, catalog, transaction.findBaseCatalog().orElse(catalog), snapshots.getCatalog(confirmHead));
     }
 
     private Principal adoptPolicy(AccessPolicy policy) {
         if (!policy.equals(principal.getPolicy())) {
             Principal candidate = new Principal(policy, principal.getRoleName());
-            if (!policy.findRole(candidate.getRoleName()).map(Role::canLogin).orElse(false)) {
+            if (!policy.findRole(candidate.getRoleName())
+                    .filter(role -> role.id().equals(roleId))
+                    .map(Role::canLogin)
+                    .orElse(false)) {
                 throw new WharfException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                         "role \"%s\" is not permitted to log in".formatted(candidate.getRoleName()));
             }
             candidate.requirePrivilege(database, Privilege.CONNECT);
             candidate.requireGroupUsage(groupName);
+            if (AccessMigration.isPending(principal.getPolicy(), database)) {
+                // The new policy may lack lists that only the head of the log has.
+                snapshots.acquireSnapshot(true).close();
+            }
             principal = candidate;
         }
         return principal;
     }
 
-    private void trackChanges(List<SchemaChange> changes, SchemaCatalog catalog) {
-        for (SchemaChange change : changes) {
-            switch (change) {
-                case SchemaChange.CreateSchema(String name)
-                when !isTemporary(name) -> trackCreation(database.getSchema(name));
-                case SchemaChange.CreateRelation(RelationDefinition relation)
-                when !isTemporary(relation.schemaName()) && !principal.isSuperuser() ->
-                    trackCreation(database.getRelation(relation));
-                case SchemaChange.DropSchema(String name)
-                when !isTemporary(name) ->
-                    droppedKeys.add(database.getSchema(name).key());
-                case SchemaChange.DropRelation(long id) ->
-                    droppedKeys.add(database.getRelation(StatementChecker.getRelation(catalog, id))
-                            .key());
-                default -> {}
-            }
-        }
+    /** Gives a new object its access list. A temporary object has none, and belongs to the session. */
+    private Stream<SchemaChange> addOwnership(SchemaChange change, SchemaCatalog catalog) {
+        return switch (change) {
+            case SchemaChange.CreateSchema(String name)
+            when !isTemporary(name) ->
+                Stream.of(
+                        change,
+                        new SchemaChange.ReplaceAccessList(
+                                new AccessKey.Schema(name), null, new AccessList(roleId, Map.of())));
+            case SchemaChange.CreateRelation(RelationDefinition relation)
+            when !isTemporary(relation.schemaName()) ->
+                Stream.of(
+                        requireSameOwner(relation.schemaName(), catalog),
+                        change,
+                        new SchemaChange.ReplaceAccessList(
+                                new AccessKey.Relation(relation.id()),
+                                null,
+                                createInitialList(relation.schemaName(), catalog)));
+            case SchemaChange.AlterRelation(RelationDefinition relation)
+            when !relation.schemaName()
+                    .equals(StatementChecker.getRelation(catalog, relation.id()).schemaName()) ->
+                Stream.of(requireSameOwner(relation.schemaName(), catalog), change);
+            case SchemaChange.DropSchema(String name) -> Stream.of(requireSameOwner(name, catalog), change);
+            default -> Stream.of(change);
+        };
     }
 
-    private void trackCreation(Securable object) {
-        createdObjects.put(object.key(), object);
+    /** Changes refer to a schema by name, so they must not apply to a schema that another role has created under that name since. */
+    private SchemaChange requireSameOwner(String schemaName, SchemaCatalog catalog) {
+        return new SchemaChange.RequireOwner(
+                new AccessKey.Schema(schemaName),
+                database.getSchema(catalog, schemaName)
+                        .getAccessList(principal.getPolicy())
+                        .owner());
+    }
+
+    private AccessList createInitialList(String schemaName, SchemaCatalog catalog) {
+        Map<String, Set<Privilege>> grants = new TreeMap<>();
+        for (AccessKey key : List.of(
+                new AccessKey.DefaultPrivileges(roleId, null), new AccessKey.DefaultPrivileges(roleId, schemaName))) {
+            AccessList defaults = catalog.getAccessLists().get(key);
+            if (defaults != null) {
+                defaults.privilegesByGrantee()
+                        .forEach((grantee, privileges) -> grants.merge(grantee, privileges, Sets::union));
+            }
+        }
+        return new AccessList(roleId, grants);
     }
 }

@@ -1,6 +1,11 @@
 package io.wharf.engine.access;
 
-import io.wharf.catalog.Privilege;
+import io.wharf.catalog.AccessPolicy;
+import io.wharf.catalog.Role;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -17,21 +22,23 @@ final class StatementChecker {
     private final SessionAccess session;
     private final SchemaCatalog catalog;
     private final Securable database;
+    private final CurrentObjects objects;
 
-    StatementChecker(Principal principal, SessionAccess session, SchemaCatalog catalog) {
+    StatementChecker(Principal principal, SessionAccess session, CurrentObjects objects) {
         this.principal = principal;
         this.session = session;
-        this.catalog = catalog;
+        this.objects = objects;
+        this.catalog = objects.snapshot();
         this.database = session.getDatabase();
     }
 
     static RelationDefinition getRelation(SchemaCatalog catalog, long relationId) {
-        for (RelationDefinition relation : catalog.getRelations()) {
-            if (relation.id() == relationId) {
-                return relation;
-            }
-        }
-        throw new IllegalArgumentException("the catalog has no relation with id " + relationId);
+        return catalog.findRelation(relationId)
+                .orElseThrow(() -> new IllegalArgumentException("the catalog has no relation with id " + relationId));
+    }
+
+    RelationDefinition getCurrentDefinition(RelationDefinition relation) {
+        return objects.getDefinition(relation);
     }
 
     void checkStatement(BoundStatement statement) {
@@ -43,13 +50,37 @@ final class StatementChecker {
             checkWrite(write, statement);
         }
         for (RelationDefinition relation : statement.scannedRelations()) {
-            requireSchemaPrivilege(relation.schemaName(), Privilege.USAGE);
+            requireSchemaUsage(relation);
             checkRead(principal, relation);
+            checkDroppedColumns(relation, statement);
+        }
+    }
+
+    private void requireSchemaUsage(RelationDefinition relation) {
+        requireSchemaPrivilege(principal, objects.getDefinition(relation).schemaName(), Privilege.USAGE);
+    }
+
+    /** {@code scanned} can have dropped columns if it comes from a past version or from an old snapshot. */
+    private void checkDroppedColumns(RelationDefinition scanned, BoundStatement statement) {
+        List<ColumnDefinition> currentColumns = objects.getDefinition(scanned).columns();
+        if (currentColumns.equals(scanned.columns())) {
+            return;
+        }
+        for (ColumnDefinition column : scanned.columns()) {
+            if (!principal.canReadColumn(objects.getRelation(scanned), column.id())
+                    && currentColumns.stream().noneMatch(current -> current.id() == column.id())
+                    && ColumnReads.readsColumn(statement, scanned.id(), column.id())) {
+                throw Principal.createDenial("permission denied for table " + scanned.name())
+                        .withDetail(
+                                "The statement reads a column that was dropped before role \"%s\" was granted SELECT."
+                                        .formatted(principal.getRoleName()))
+                        .withHint("Select only columns that the table still has.");
+            }
         }
     }
 
     private void checkWrite(Write write, BoundStatement statement) {
-        requireSchemaPrivilege(write.table().schemaName(), Privilege.USAGE);
+        requireSchemaUsage(write.table());
         List<Privilege> privileges = switch (write.kind()) {
             case INSERT ->
                 write.repeatPolicy() == Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION
@@ -63,6 +94,7 @@ final class StatementChecker {
         if (!write.returning().isEmpty()
                 || statement.readTableIds().contains(write.table().id())) {
             requireRelationPrivilege(principal, write.table(), Privilege.SELECT);
+            checkDroppedColumns(write.table(), statement);
         }
     }
 
@@ -72,13 +104,25 @@ final class StatementChecker {
         if (!(relation instanceof ViewDefinition view)) {
             return;
         }
-        String ownerName = isOwnedBySession(view)
-                ? principal.getRoleName()
-                : database.getRelation(view)
-                        .getAccessList(principal.getPolicy())
-                        .owner();
-        if (ownerName != null) {
-            Principal owner = new Principal(principal.getPolicy(), ownerName);
+        AccessPolicy policy = principal.getPolicy();
+        if (objects.isChangedConcurrently(view)
+                && !reader.hasPrivilege(database.getRelation(catalog, view), Privilege.SELECT)) {
+            // The grant is for the new definition, which may expose less than the one in the snapshot.
+            throw new WharfException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent change of view " + view.name());
+        }
+        String ownerId = isOwnedBySession(view)
+                ? principal.getRoleId()
+                : objects.getRelation(view).getAccessList(policy).owner();
+        if (ownerId != null) {
+            String ownerName = policy.roles().values().stream()
+                    .filter(role -> role.id().equals(ownerId))
+                    .map(Role::name)
+                    .findAny()
+                    .orElseThrow(() ->
+                            Principal.createDenial("the owner of view %s has been dropped".formatted(view.name())));
+            Principal owner = new Principal(policy, ownerName);
             view.dependencyIds().forEach(id -> checkRead(owner, getRelation(catalog, id)));
         }
     }
@@ -88,18 +132,14 @@ final class StatementChecker {
             case SchemaChange.CreateSchema(String name) ->
                 principal.requirePrivilege(
                         database, session.isTemporary(name) ? Privilege.TEMPORARY : Privilege.CREATE);
-            case SchemaChange.DropSchema(String name) -> {
-                if (!ownsSchema(name)) {
-                    principal.requireOwnership(database.getSchema(name));
-                }
-            }
+            case SchemaChange.DropSchema(String name) -> requireSchemaOwnership(name);
             case SchemaChange.CreateRelation(RelationDefinition relation) ->
-                requireSchemaPrivilege(relation.schemaName(), Privilege.CREATE);
+                requireSchemaPrivilege(principal, relation.schemaName(), Privilege.CREATE);
             case SchemaChange.AlterRelation(RelationDefinition altered) -> {
                 RelationDefinition relation = getRelation(catalog, altered.id());
                 requireOwnership(relation);
                 if (!relation.schemaName().equals(altered.schemaName())) {
-                    requireSchemaPrivilege(altered.schemaName(), Privilege.CREATE);
+                    requireSchemaPrivilege(principal, altered.schemaName(), Privilege.CREATE);
                 }
             }
             case SchemaChange.DropRelation(long id) -> {
@@ -110,33 +150,40 @@ final class StatementChecker {
             }
             case SchemaChange.TruncateTable(long id) ->
                 requireRelationPrivilege(principal, getRelation(catalog, id), Privilege.TRUNCATE);
+            case SchemaChange.ReplaceAccessList _, SchemaChange.RequireOwner _ ->
+                throw new IllegalArgumentException("a bound statement has the access change " + change);
         }
     }
 
     private boolean ownsSchema(String schemaName) {
-        Securable schema = database.getSchema(schemaName);
-        return session.isTemporary(schemaName) || session.isCreatedHere(schema) || principal.isOwner(schema);
+        return session.isTemporary(schemaName) || principal.isOwner(objects.getSchema(schemaName));
     }
 
     private boolean isOwnedBySession(RelationDefinition relation) {
-        return session.isTemporary(relation.schemaName()) || session.isCreatedHere(database.getRelation(relation));
+        return session.isTemporary(relation.schemaName());
     }
 
-    private void requireSchemaPrivilege(String schemaName, Privilege privilege) {
-        if (!ownsSchema(schemaName)) {
-            principal.requirePrivilege(database.getSchema(schemaName), privilege);
+    void requireSchemaOwnership(String schemaName) {
+        if (!session.isTemporary(schemaName)) {
+            principal.requireOwnership(objects.getSchema(schemaName));
         }
     }
 
-    private void requireOwnership(RelationDefinition relation) {
+    void requireSchemaPrivilege(Principal user, String schemaName, Privilege privilege) {
+        if (!session.isTemporary(schemaName)) {
+            user.requirePrivilege(objects.getSchema(schemaName), privilege);
+        }
+    }
+
+    void requireOwnership(RelationDefinition relation) {
         if (!isOwnedBySession(relation)) {
-            principal.requireOwnership(database.getRelation(relation));
+            principal.requireOwnership(objects.getRelation(relation));
         }
     }
 
     private void requireRelationPrivilege(Principal user, RelationDefinition relation, Privilege privilege) {
         if (!(user.getRoleName().equals(principal.getRoleName()) && isOwnedBySession(relation))) {
-            user.requirePrivilege(database.getRelation(relation), privilege);
+            user.requirePrivilege(objects.getRelation(relation), privilege);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
+import io.wharf.commit.Database;
 import io.wharf.commit.log.HistoryRetention;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -13,13 +14,13 @@ import io.wharf.engine.access.PolicyCache;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.RoleEditor;
 import io.wharf.engine.access.Securable;
-import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.Command;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 
 /** Executes the statements that change the shared catalog. They take effect at once, outside any transaction. */
 final class ClusterCommands {
@@ -45,18 +46,27 @@ final class ClusterCommands {
             case AccessCommand.AlterRole alter ->
                 runCommand("ALTER ROLE", () -> editRoles().alterRole(alter));
             case AccessCommand.DropRoles drop ->
-                runCommand("DROP ROLE", () -> editRoles().dropRoles(drop, session::sendNotice));
+                runCommand("DROP ROLE", () -> editRoles().dropRoles(drop, listDatabases(), session::sendNotice));
             case AccessCommand.ChangeMembership change ->
                 runCommand(
                         change.grant() ? "GRANT ROLE" : "REVOKE ROLE",
                         () -> editRoles().changeMembership(change));
-            case AccessCommand.ChangePrivileges change ->
-                runCommand(change.grant() ? "GRANT" : "REVOKE", () -> changePrivileges(change));
+            case AccessCommand.ChangeDatabasePrivileges grant ->
+                runCommand(grant.change().getCommandTag(), () -> editGrants().changeDatabasePrivileges(grant));
+            case AccessCommand.SetDatabaseOwner set ->
+                runCommand("ALTER DATABASE", () -> editGrants().setDatabaseOwner(set));
+            case AccessCommand.ChangeGroupPrivileges grant ->
+                runCommand(grant.change().getCommandTag(), () -> editGrants().changeGroupPrivileges(grant));
             default -> throw new IllegalArgumentException("command is not a cluster command: " + command);
         };
     }
 
     private String runCommand(String commandTag, Runnable action) {
+        if (!session.transactions.isInBlock()
+                && session.transactions.getTransaction().hasOnlyAccessEdits()) {
+            // One query string may mix grants with role statements, so the grants so far commit first.
+            session.transactions.commitTransaction();
+        }
         session.transactions.rejectBlock(commandTag);
         session.transactions.requireWritable(commandTag);
         try {
@@ -74,23 +84,26 @@ final class ClusterCommands {
         return new RoleEditor(policies, session.access.getCurrentPrincipal());
     }
 
-    private void changePrivileges(AccessCommand.ChangePrivileges command) {
-        BindEnvironment environment =
-                session.createEnvironment(session.database.getCatalog(true), session.settings.getValues());
-        new GrantEditor(
-                        policies,
-                        session.access,
-                        environment,
-                        session.services.catalog().readTopology())
-                .changePrivileges(command);
+    private GrantEditor editGrants() {
+        return new GrantEditor(
+                policies,
+                session.access.getCurrentPrincipal(),
+                session.services.catalog().readTopology());
+    }
+
+    private List<Database> listDatabases() {
+        return session.services.catalog().readTopology().getLiveDatabases().stream()
+                .map(commitService::getDatabase)
+                .toList();
     }
 
     private void createDatabase(String name) {
-        session.access.getCurrentPrincipal().requireDatabaseCreation();
+        Principal user = session.access.getCurrentPrincipal();
+        user.requireDatabaseCreation();
         commitService.createDatabase(name);
         Securable database = GrantEditor.resolveDatabase(commitService.getTopology(), name);
         policies.updatePolicy(policy -> policy.putAccessList(
-                database.key(), database.getAccessList(policy).withOwner(session.userName)));
+                database.key(), database.getAccessList(policy).withOwner(user.getRoleId())));
     }
 
     private void setOwnerGroup(Command.SetOwnerGroup command) {

@@ -21,6 +21,7 @@ import io.wharf.engine.write.WriteOutcome;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.sql.binder.SchemaHistory;
+import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
@@ -263,6 +264,7 @@ final class CommandExecutor {
             case Command.Explain explain -> getCommandName(explain.command());
             case Command.CloneTable clone -> clone.change().commandTag();
             case Command.RewriteTable rewrite -> rewrite.change().commandTag();
+            case AccessEdit edit -> edit.getCommandTag();
             case Command.CopyFrom _ -> "COPY FROM";
             default -> "CREATE TABLE AS";
         };

@@ -1,12 +1,12 @@
 package io.wharf.engine.session;
 
-import io.wharf.catalog.AccessList;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
-import io.wharf.catalog.Privilege;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.Topology;
+import io.wharf.data.AccessList;
+import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.engine.access.Principal;
@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -30,10 +31,12 @@ final class PrivilegeViews {
 
     private final SessionState session;
     private final AccessPolicy policy;
+    private final Map<String, String> roleNamesById;
 
     PrivilegeViews(SessionState session, AccessPolicy policy) {
         this.session = session;
         this.policy = policy;
+        this.roleNamesById = policy.indexRoleNames();
     }
 
     Ownership describeOwnership(Securable object) {
@@ -67,13 +70,16 @@ final class PrivilegeViews {
         }
         Securable database = session.access.getDatabase();
         for (String name : catalog.getSchemaNames()) {
-            addRows(rows, database.getSchema(name), Map.of("object_oid", ObjectIdentifiers.getSchemaOid(name)));
+            addRows(
+                    rows,
+                    database.getSchema(catalog, name),
+                    Map.of("object_oid", ObjectIdentifiers.getSchemaOid(name)));
         }
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
         for (RelationDefinition relation : catalog.getRelations()) {
             addRows(
                     rows,
-                    database.getRelation(relation),
+                    database.getRelation(catalog, relation),
                     Map.of("object_oid", oids.getRelationOid(relation), "schema_name", relation.schemaName()));
         }
         return rows;
@@ -84,11 +90,15 @@ final class PrivilegeViews {
         List<Map<String, Object>> rows = new ArrayList<>();
         Securable database = session.access.getDatabase();
         for (String name : catalog.getSchemaNames()) {
-            addUnownedRow(rows, database.getSchema(name), name, ObjectIdentifiers.getSchemaOid(name));
+            addUnownedRow(rows, database.getSchema(catalog, name), name, ObjectIdentifiers.getSchemaOid(name));
         }
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
         for (RelationDefinition relation : catalog.getRelations()) {
-            addUnownedRow(rows, database.getRelation(relation), relation.schemaName(), oids.getRelationOid(relation));
+            addUnownedRow(
+                    rows,
+                    database.getRelation(catalog, relation),
+                    relation.schemaName(),
+                    oids.getRelationOid(relation));
         }
         return rows;
     }
@@ -139,13 +149,20 @@ final class PrivilegeViews {
     private Map<String, Set<Privilege>> listGrants(Securable object) {
         Map<String, Set<Privilege>> grants = new LinkedHashMap<>();
         grants.put(getOwner(object), object.kind().getPrivileges());
-        object.getAccessList(policy).privilegesByGrantee().forEach(grants::putIfAbsent);
+        Map<String, Set<Privilege>> grantsByName = new TreeMap<>();
+        object.getAccessList(policy).privilegesByGrantee().forEach((granteeId, privileges) -> {
+            String granteeName = granteeId.equals(AccessList.PUBLIC) ? granteeId : roleNamesById.get(granteeId);
+            if (granteeName != null) {
+                grantsByName.put(granteeName, privileges);
+            }
+        });
+        grantsByName.forEach(grants::putIfAbsent);
         return grants;
     }
 
     /** An object without a recorded owner belongs to the superusers, for whom the first by name stands. */
     private String getOwner(Securable object) {
-        String owner = object.getAccessList(policy).owner();
+        String owner = roleNamesById.get(object.getAccessList(policy).owner());
         return owner != null
                 ? owner
                 : policy.roles().values().stream()

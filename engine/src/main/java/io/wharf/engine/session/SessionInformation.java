@@ -96,12 +96,12 @@ final class SessionInformation implements ClusterInformation {
 
     @Override
     public Ownership getSchemaOwnership(String schemaName) {
-        return privileges.describeOwnership(session.access.getDatabase().getSchema(schemaName));
+        return privileges.describeOwnership(session.access.getDatabase().getSchema(snapshot.getCatalog(), schemaName));
     }
 
     @Override
     public Ownership getRelationOwnership(RelationDefinition relation) {
-        return privileges.describeOwnership(session.access.getDatabase().getRelation(relation));
+        return privileges.describeOwnership(session.access.getDatabase().getRelation(snapshot.getCatalog(), relation));
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.wharf.engine.session;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
-import io.wharf.engine.access.Securable;
 import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.settings.SessionSettings;
@@ -58,11 +57,7 @@ final class SessionState implements TransactionManager.Listener {
         this.processId = processId;
         this.client = client;
         this.access = new SessionAccess(
-                services.policies(),
-                userName,
-                Securable.createForDatabase(database.getDatabase().getId(), getDatabaseName()),
-                services.groupName(),
-                this::isOwnTemporarySchema);
+                services.policies(), userName, database, services.groupName(), this::isOwnTemporarySchema);
         this.namedStatements = new NamedStatements(services.sessionMemory());
         this.cursors = new Cursors(services.admission());
         Map<String, String> serverValues = Map.of(
@@ -171,20 +166,6 @@ final class SessionState implements TransactionManager.Listener {
     public void finishTransaction(boolean committed) {
         cursors.finishTransaction(committed);
         commitDrops.forgetTables();
-        if (!access.hasSchemaChanges()) {
-            return;
-        }
-        try {
-            if (committed) {
-                access.recordOwnership(database.getCatalog(false));
-            }
-        } catch (WharfException | StoreUnavailableException e) {
-            sendWarning(
-                    SqlState.IO_ERROR,
-                    "the transaction committed, but its new objects have no owner: " + e.getMessage());
-        } finally {
-            access.forgetSchemaChanges();
-        }
     }
 
     private String normalizeMode(Setting setting, @Nullable String value, String defaultKey) {

@@ -11,6 +11,7 @@ import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.engine.write.StatementScope;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.binder.SchemaHistory;
+import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
@@ -81,7 +82,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
     public BoundPlan bindPlan(SchemaCatalog catalog) {
         BoundPlan plan = statement.refreshPlan(session.createEnvironment(catalog, getSettingValues()), this);
         pastTables = plan.getBoundStatement().pastTables();
-        session.access.checkStatement(plan.getBoundStatement(), catalog);
+        session.access.checkStatement(plan.getBoundStatement(), catalog, transaction);
         plan.getQueries().checkConstants(context);
         return plan;
     }
@@ -89,6 +90,12 @@ final class StatementRun implements StatementScope, SchemaHistory {
     @Override
     public ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
         return context.createContext(versions == null ? snapshot : versions.addTables(snapshot, pastTables), inputs);
+    }
+
+    @Override
+    public Command.@Nullable ChangeSchema planSchemaChange(Command command, SchemaCatalog catalog) {
+        return session.access.planSchemaChange(
+                command, session.createEnvironment(catalog, getSettingValues()), transaction);
     }
 
     @Override

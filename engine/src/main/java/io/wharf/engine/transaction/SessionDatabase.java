@@ -16,11 +16,9 @@ public final class SessionDatabase {
     private final WriteCombiners combiners;
     private long minVersion;
 
-    /** Confirms the head, so that the session sees every commit that was acknowledged before it connected. */
     public SessionDatabase(Database database, WriteCombiners combiners) {
         this.database = database;
         this.combiners = combiners;
-        acquireSnapshot(true).close();
     }
 
     public Database getDatabase() {

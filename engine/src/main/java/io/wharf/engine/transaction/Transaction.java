@@ -11,6 +11,7 @@ import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.write.ReplayRebaser;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.engine.write.WriteStatement;
+import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Command.IsolationLevel;
 import io.wharf.table.DatabaseSnapshot;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot and the uncommitted changes of one transaction. One thread uses it. */
@@ -42,6 +44,7 @@ public final class Transaction {
 
     private int openStreamCount;
     private boolean triedCombining;
+    private boolean stagedOnlyAccessEdits = true;
     private @Nullable Workspace workspace;
     private @Nullable WriteReservation reservation;
     /** By table id, the committed state in which the transaction first read the table. */
@@ -71,6 +74,16 @@ public final class Transaction {
 
     public boolean hasChanges() {
         return workspace != null && workspace.hasChanges();
+    }
+
+    /** Returns whether there are changes, all of them made by {@link AccessEdit} statements. */
+    public boolean hasOnlyAccessEdits() {
+        return hasChanges() && stagedOnlyAccessEdits;
+    }
+
+    /** Returns the catalog of the snapshot without the transaction's own changes, or empty before the first snapshot. */
+    public Optional<SchemaCatalog> findBaseCatalog() {
+        return Optional.ofNullable(pin).map(snapshot -> snapshot.getState().getCatalog());
     }
 
     public void changeMode(Command.TransactionMode mode) {
@@ -141,6 +154,7 @@ public final class Transaction {
 
     /** Runs {@code statement} and keeps its changes. If {@code endsTransaction}, it may already commit them. */
     public void stageStatement(WriteStatement statement, boolean endsTransaction) {
+        stagedOnlyAccessEdits &= statement.getPlan().getCommand() instanceof AccessEdit;
         try {
             boolean combinable = endsTransaction && workspace == null && isCombinable(List.of(statement));
             if (combinable && commitCombined(statement)) {

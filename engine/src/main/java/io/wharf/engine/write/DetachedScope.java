@@ -6,6 +6,7 @@ import io.wharf.data.SessionContext;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.command.Command;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
 import java.time.ZoneId;
@@ -49,6 +50,11 @@ final class DetachedScope implements StatementScope {
     public ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
         return new ExecutionContext(
                 snapshot, List.of(), name -> Objects.requireNonNull(inputs.get(name)), session, cancellation);
+    }
+
+    @Override
+    public Command.@Nullable ChangeSchema planSchemaChange(Command command, SchemaCatalog catalog) {
+        throw new UnsupportedOperationException("cannot change the schema outside a session");
     }
 
     @Override

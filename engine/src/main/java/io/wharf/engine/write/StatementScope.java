@@ -5,15 +5,20 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.command.Command;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What one execution of a statement needs from its session. The statement may run again on a newer snapshot. */
 public interface StatementScope {
     /** Returns the statement's plan for {@code catalog}, after checking the user's privileges. */
     BoundPlan bindPlan(SchemaCatalog catalog);
+
+    /** Returns the changes that {@code command} makes to {@code catalog}, owners and grants included, or null if it is no DDL. */
+    Command.@Nullable ChangeSchema planSchemaChange(Command command, SchemaCatalog catalog);
 
     /** Returns the context of one run. {@code inputs} holds input relations besides the system relations. */
     ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs);

@@ -101,7 +101,8 @@ public final class WriteStatement {
         reservation.resetUsage();
         Command command = plan.getCommand() instanceof Command.Explain explain ? explain.command() : plan.getCommand();
         Write write = CommandQueries.findWrite(command);
-        Command.ChangeSchema schemaChange = CommandQueries.findSchemaChange(command);
+        Command.ChangeSchema schemaChange =
+                scope.planSchemaChange(command, workspace.getSnapshot().getCatalog());
         Workspace changed = schemaChange == null ? workspace : workspace.applySchemaChanges(schemaChange.changes());
         if (write == null) {
             Objects.requireNonNull(schemaChange);

@@ -14,7 +14,8 @@ public sealed interface StatementSyntax
                 StatementSyntax.CopyStatement,
                 StatementSyntax.ExecuteStatement,
                 StatementSyntax.DeclareStatement {
-    record UtilityStatement(Command.Utility command) implements StatementSyntax {}
+    /** A statement that the parser translates to its command. */
+    record UtilityStatement(Command command) implements StatementSyntax {}
 
     record ExplainStatement(StatementSyntax statement, boolean analyze) implements StatementSyntax {}
 

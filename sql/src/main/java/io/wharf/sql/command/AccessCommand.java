@@ -3,7 +3,7 @@ package io.wharf.sql.command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A statement that changes roles or privileges. */
+/** A statement that changes roles, or privileges on databases or compute groups. It is not transactional. */
 public sealed interface AccessCommand extends Command.Utility {
     /** A null flag leaves that attribute as it is. If {@code changesPassword}, a null {@code password} removes it. */
     record RoleOptions(
@@ -29,25 +29,9 @@ public sealed interface AccessCommand extends Command.Utility {
     /** {@code GRANT roleNames TO memberNames}, or the REVOKE. */
     record ChangeMembership(boolean grant, List<String> roleNames, List<String> memberNames) implements AccessCommand {}
 
-    enum TargetKind {
-        TABLE,
-        ALL_TABLES_IN_SCHEMA,
-        SCHEMA,
-        DATABASE,
-        COMPUTE_GROUP
-    }
+    record ChangeDatabasePrivileges(PrivilegeChange change, List<String> databaseNames) implements AccessCommand {}
 
-    /**
-     * GRANT or REVOKE on objects.
-     *
-     * @param privilegeNames in upper case; empty for ALL PRIVILEGES
-     * @param targetNames each name as its dot-separated parts
-     */
-    record ChangePrivileges(
-            boolean grant,
-            List<String> privilegeNames,
-            TargetKind targetKind,
-            List<List<String>> targetNames,
-            List<String> granteeNames)
-            implements AccessCommand {}
+    record SetDatabaseOwner(String databaseName, String ownerName) implements AccessCommand {}
+
+    record ChangeGroupPrivileges(PrivilegeChange change, List<String> groupNames) implements AccessCommand {}
 }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that is bound to a schema. It is immutable, and sessions may share it. */
 public sealed interface Command
-        permits Command.Query,
+        permits AccessEdit,
+                Command.Query,
                 Write,
                 Command.ChangeSchema,
                 Command.CreateTableAs,

@@ -1,7 +1,9 @@
 package io.wharf.sql.parser;
 
 import io.wharf.sql.command.AccessCommand;
-import io.wharf.sql.command.AccessCommand.TargetKind;
+import io.wharf.sql.command.AccessEdit;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.PrivilegeChange;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -21,12 +23,24 @@ final class AccessParser {
 
     /** Returns the command, or null without consuming a token if the next statement is of another kind. */
     @Nullable
-    AccessCommand parseAccessCommand() {
+    Command parseAccessCommand() {
         if (tokens.isAt("grant") || tokens.isAt("revoke")) {
             return parseGrant(tokens.next().matches("grant"));
         }
+        if (tokens.accept("alter", "default", "privileges")) {
+            return parseDefaultPrivileges();
+        }
+        if (tokens.accept("reassign", "owned", "by")) {
+            List<String> roleNames = tokens.parseList(this::parseRoleName);
+            tokens.expect("to");
+            return new AccessEdit.ReassignOwned(roleNames, parseRoleName());
+        }
+        if (tokens.accept("drop", "owned", "by")) {
+            return new AccessEdit.DropOwned(
+                    tokens.parseList(this::parseRoleName), !tokens.accept("restrict") && tokens.accept("cascade"));
+        }
         if (!tokens.peek(1).matchesAny(ROLE_KEYWORDS)) {
-            return null;
+            return parseOwnerChange();
         }
         if (tokens.accept("create")) {
             boolean canLogin = tokens.next().matches("user");
@@ -72,41 +86,111 @@ final class AccessParser {
         return new AccessCommand.RoleOptions(superuser, canLogin, canCreateDatabase, changesPassword, password);
     }
 
-    private AccessCommand parseGrant(boolean grant) {
+    private @Nullable Command parseOwnerChange() {
+        int startIndex = tokens.getIndex();
+        boolean requiresView = tokens.accept("alter", "view");
+        if (requiresView || tokens.accept("alter", "table")) {
+            boolean ifExists = tokens.accept("if", "exists");
+            tokens.accept("only");
+            List<String> name = tokens.parseQualifiedName().parts();
+            if (tokens.accept("owner", "to")) {
+                return new AccessEdit.SetRelationOwner(name, requiresView, ifExists, parseRoleName());
+            }
+        } else if (tokens.accept("alter", "database")) {
+            String name = tokens.parseName();
+            if (tokens.accept("owner", "to")) {
+                return new AccessCommand.SetDatabaseOwner(name, parseRoleName());
+            }
+        } else if (tokens.accept("alter", "schema")) {
+            String name = tokens.parseName();
+            if (tokens.accept("owner", "to")) {
+                return new AccessEdit.SetSchemaOwner(name, parseRoleName());
+            }
+        }
+        tokens.rewindTo(startIndex);
+        return null;
+    }
+
+    private AccessEdit parseDefaultPrivileges() {
+        List<String> roleNames = List.of(AccessEdit.CURRENT_USER);
+        List<String> schemaNames = parseOptionalSchemas();
+        if (tokens.accept("for", "role") || tokens.accept("for", "user")) {
+            roleNames = tokens.parseList(this::parseRoleName);
+            schemaNames = schemaNames.isEmpty() ? parseOptionalSchemas() : schemaNames;
+        }
+        boolean grant = tokens.isAt("grant");
+        tokens.expect(grant ? "grant" : "revoke");
+        List<String> names = parseGrantedNames();
+        tokens.expect("on");
+        tokens.rejectFeature(
+                "a default privilege on this kind of object",
+                "sequences",
+                "functions",
+                "routines",
+                "types",
+                "schemas",
+                "large");
+        tokens.expect("tables");
+        return new AccessEdit.ChangeDefaultPrivileges(parseChange(grant, names), roleNames, schemaNames);
+    }
+
+    private List<String> parseOptionalSchemas() {
+        return tokens.accept("in", "schema") ? tokens.parseList(tokens::parseName) : List.of();
+    }
+
+    private Command parseGrant(boolean grant) {
+        List<String> names = parseGrantedNames();
+        if (!names.isEmpty() && !tokens.isAt("on")) {
+            return new AccessCommand.ChangeMembership(grant, names, parseGrantees(grant));
+        }
+        tokens.expect("on");
+        if (tokens.accept("all", "tables", "in", "schema")) {
+            List<String> schemaNames = tokens.parseList(tokens::parseName);
+            return new AccessEdit.ChangeAllRelationPrivileges(parseChange(grant, names), schemaNames);
+        } else if (tokens.accept("schema")) {
+            List<String> schemaNames = tokens.parseList(tokens::parseName);
+            return new AccessEdit.ChangeSchemaPrivileges(parseChange(grant, names), schemaNames);
+        } else if (tokens.accept("database")) {
+            List<String> databaseNames = tokens.parseList(tokens::parseName);
+            return new AccessCommand.ChangeDatabasePrivileges(parseChange(grant, names), databaseNames);
+        } else if (tokens.accept("compute", "group")) {
+            List<String> groupNames = tokens.parseList(tokens::parseName);
+            return new AccessCommand.ChangeGroupPrivileges(parseChange(grant, names), groupNames);
+        }
+        tokens.rejectFeature("a privilege on this kind of object", "all", "sequence", "function", "procedure");
+        tokens.accept("table");
+        List<List<String>> relationNames =
+                tokens.parseList(() -> tokens.parseQualifiedName().parts());
+        return new AccessEdit.ChangeRelationPrivileges(parseChange(grant, names), relationNames);
+    }
+
+    /** Returns the names of privileges or roles; none for ALL PRIVILEGES. */
+    private List<String> parseGrantedNames() {
         tokens.rejectFeature("the grant or admin option", "grant");
         boolean allPrivileges = tokens.accept("all", "privileges") || tokens.accept("all");
         List<String> names = allPrivileges ? List.of() : tokens.parseList(tokens::parseLabel);
         tokens.rejectFeature("a privilege on columns", "(");
-        if (!allPrivileges && !tokens.isAt("on")) {
-            return new AccessCommand.ChangeMembership(grant, names, parseGrantees(grant));
-        }
-        tokens.expect("on");
-        TargetKind targetKind = parseTargetKind();
-        List<List<String>> targetNames =
-                tokens.parseList(() -> tokens.parseQualifiedName().parts());
-        List<String> privilegeNames =
-                names.stream().map(name -> name.toUpperCase(Locale.ROOT)).toList();
-        return new AccessCommand.ChangePrivileges(grant, privilegeNames, targetKind, targetNames, parseGrantees(grant));
+        return names;
     }
 
-    private TargetKind parseTargetKind() {
-        if (tokens.accept("all", "tables", "in", "schema")) {
-            return TargetKind.ALL_TABLES_IN_SCHEMA;
-        } else if (tokens.accept("schema")) {
-            return TargetKind.SCHEMA;
-        } else if (tokens.accept("database")) {
-            return TargetKind.DATABASE;
-        } else if (tokens.accept("compute", "group")) {
-            return TargetKind.COMPUTE_GROUP;
-        }
-        tokens.rejectFeature("a privilege on this kind of object", "all", "sequence", "function", "procedure");
-        tokens.accept("table");
-        return TargetKind.TABLE;
+    private PrivilegeChange parseChange(boolean grant, List<String> privilegeNames) {
+        return new PrivilegeChange(
+                grant,
+                privilegeNames.stream()
+                        .map(name -> name.toUpperCase(Locale.ROOT))
+                        .toList(),
+                parseGrantees(grant));
+    }
+
+    private String parseRoleName() {
+        return tokens.acceptAny("current_user", "current_role", "session_user")
+                ? AccessEdit.CURRENT_USER
+                : tokens.parseName();
     }
 
     private List<String> parseGrantees(boolean grant) {
         tokens.expect(grant ? "to" : "from");
-        List<String> names = tokens.parseList(tokens::parseName);
+        List<String> names = tokens.parseList(this::parseRoleName);
         tokens.rejectFeature("the grant or admin option", "with", "granted");
         if (!grant) {
             tokens.acceptAny("cascade", "restrict");

@@ -14,6 +14,6 @@ public record ParsedStatement(
 
     /** Returns the command if the statement needs no binding, otherwise null. */
     public Command.@Nullable Utility findUtility() {
-        return syntax instanceof StatementSyntax.UtilityStatement utility ? utility.command() : null;
+        return syntax instanceof StatementSyntax.UtilityStatement(Command.Utility utility) ? utility : null;
     }
 }

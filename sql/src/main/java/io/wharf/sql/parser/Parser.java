@@ -91,8 +91,8 @@ public final class Parser {
         if (tokens.peek().kind() != TokenKind.WORD) {
             return queries.parseQuery();
         }
-        Command.Utility accessCommand = new AccessParser(tokens).parseAccessCommand();
-        Command.Utility utility = accessCommand != null ? accessCommand : new SessionParser(tokens).parseUtility();
+        Command accessCommand = new AccessParser(tokens).parseAccessCommand();
+        Command utility = accessCommand != null ? accessCommand : new SessionParser(tokens).parseUtility();
         if (utility != null) {
             return new UtilityStatement(utility);
         } else if (tokens.accept("create")) {

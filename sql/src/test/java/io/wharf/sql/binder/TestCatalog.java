@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -38,6 +40,11 @@ final class TestCatalog implements SchemaCatalog {
     }
 
     @Override
+    public Map<AccessKey, AccessList> getAccessLists() {
+        return Map.of();
+    }
+
+    @Override
     public Set<String> getSchemaNames() {
         return Set.of("public");
     }
@@ -45,6 +52,13 @@ final class TestCatalog implements SchemaCatalog {
     @Override
     public Collection<RelationDefinition> getRelations() {
         return relations.values();
+    }
+
+    @Override
+    public Optional<RelationDefinition> findRelation(long relationId) {
+        return getRelations().stream()
+                .filter(relation -> relation.id() == relationId)
+                .findAny();
     }
 
     @Override

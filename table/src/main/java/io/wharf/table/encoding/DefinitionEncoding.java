@@ -206,6 +206,20 @@ public final class DefinitionEncoding {
             case SchemaChange.AlterRelation alter -> builder.setAlterRelation(encodeRelation(alter.definition()));
             case SchemaChange.DropRelation drop -> builder.setDropRelation(drop.relationId());
             case SchemaChange.TruncateTable truncate -> builder.setTruncateTable(truncate.tableId());
+            case SchemaChange.ReplaceAccessList replace -> {
+                SchemaChangeRecord.ReplaceAccessList.Builder stored =
+                        builder.getReplaceAccessListBuilder().setKey(AccessEncoding.encodeKey(replace.key()));
+                Optional.ofNullable(replace.expected())
+                        .map(AccessEncoding::encodeList)
+                        .ifPresent(stored::setExpected);
+                Optional.ofNullable(replace.replacement())
+                        .map(AccessEncoding::encodeList)
+                        .ifPresent(stored::setReplacement);
+            }
+            case SchemaChange.RequireOwner require -> {
+                builder.getRequireOwnerBuilder().setKey(AccessEncoding.encodeKey(require.key()));
+                Optional.ofNullable(require.owner()).ifPresent(builder.getRequireOwnerBuilder()::setOwner);
+            }
         }
         return builder.build();
     }
@@ -218,6 +232,18 @@ public final class DefinitionEncoding {
             case ALTER_RELATION -> new SchemaChange.AlterRelation(decodeRelation(change.getAlterRelation()));
             case DROP_RELATION -> new SchemaChange.DropRelation(change.getDropRelation());
             case TRUNCATE_TABLE -> new SchemaChange.TruncateTable(change.getTruncateTable());
+            case REPLACE_ACCESS_LIST -> {
+                SchemaChangeRecord.ReplaceAccessList stored = change.getReplaceAccessList();
+                yield new SchemaChange.ReplaceAccessList(
+                        AccessEncoding.decodeKey(stored.getKey()),
+                        stored.hasExpected() ? AccessEncoding.decodeList(stored.getExpected()) : null,
+                        stored.hasReplacement() ? AccessEncoding.decodeList(stored.getReplacement()) : null);
+            }
+            case REQUIRE_OWNER -> {
+                SchemaChangeRecord.RequireOwner stored = change.getRequireOwner();
+                yield new SchemaChange.RequireOwner(
+                        AccessEncoding.decodeKey(stored.getKey()), stored.hasOwner() ? stored.getOwner() : null);
+            }
             case CHANGE_NOT_SET ->
                 throw new WharfException(SqlState.DATA_CORRUPTED, "schema change has an unknown kind");
         };

@@ -5,19 +5,21 @@ import io.wharf.common.WharfException;
 
 /** The versions of this module's stored formats. A reader refuses a version that it does not know. */
 public final class FormatVersions {
-    public static final int TRANSACTION_CHANGES = 1;
-    public static final int CHECKPOINT = 1;
+    public static final int TRANSACTION_CHANGES = 2;
+    public static final int CHECKPOINT = 2;
+    public static final int CHECKPOINT_CHUNK = 1;
     public static final int ROW_BATCH = 1;
     public static final int ROW_ID_SET = 1;
     public static final int KEY_INDEX = 1;
 
     private FormatVersions() {}
 
+    /** Accepts each version from 1 to {@code supportedVersion}. */
     public static void checkVersion(String formatName, int version, int supportedVersion) {
-        if (version != supportedVersion) {
+        if (version < 1 || version > supportedVersion) {
             throw new WharfException(
                     SqlState.DATA_CORRUPTED,
-                    "%s has format version %d, but this node supports version %d"
+                    "%s has format version %d, but this node supports versions 1 to %d"
                             .formatted(formatName, version, supportedVersion));
         }
     }

@@ -1,4 +1,4 @@
-package io.wharf.catalog;
+package io.wharf.data;
 
 public enum Privilege {
     SELECT,

@@ -1,0 +1,71 @@
+package io.wharf.data;
+
+import com.google.common.collect.Sets;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner and the grants of one object. Roles appear by id, so a new role inherits nothing from a dropped one of the same name.
+ *
+ * @param owner the role that has every privilege and may alter, drop and grant; null if only superusers may
+ * @param privilegesByGrantee keyed by role id or {@link #PUBLIC}
+ * @param hiddenColumnIdsByGrantee the columns that had already been dropped when the grantee received SELECT
+ */
+public record AccessList(
+        @Nullable String owner,
+        Map<String, Set<Privilege>> privilegesByGrantee,
+        Map<String, Set<Integer>> hiddenColumnIdsByGrantee) {
+    /** The grantee that stands for every role. */
+    public static final String PUBLIC = "public";
+
+    /** {@code hiddenColumnIdsByGrantee} is optional in stored JSON. */
+    public AccessList {
+        hiddenColumnIdsByGrantee = Objects.requireNonNullElse(hiddenColumnIdsByGrantee, Map.of());
+    }
+
+    public AccessList(@Nullable String owner, Map<String, Set<Privilege>> privilegesByGrantee) {
+        this(owner, privilegesByGrantee, Map.of());
+    }
+
+    public Set<Privilege> getPrivileges(String grantee) {
+        return privilegesByGrantee.getOrDefault(grantee, Set.of());
+    }
+
+    public Set<Integer> getHiddenColumnIds(String grantee) {
+        return hiddenColumnIdsByGrantee.getOrDefault(grantee, Set.of());
+    }
+
+    /** A grant of SELECT does not cover {@code droppedColumnIds}, unless {@code grantee} can already read them. */
+    public AccessList grantPrivileges(String grantee, Set<Privilege> privileges, Set<Integer> droppedColumnIds) {
+        Set<Privilege> held = getPrivileges(grantee);
+        return withGrant(
+                grantee,
+                Sets.union(held, privileges),
+                held.contains(Privilege.SELECT) ? getHiddenColumnIds(grantee) : droppedColumnIds);
+    }
+
+    public AccessList revokePrivileges(String grantee, Set<Privilege> privileges) {
+        return withGrant(grantee, Sets.difference(getPrivileges(grantee), privileges), getHiddenColumnIds(grantee));
+    }
+
+    public AccessList withOwner(@Nullable String roleId) {
+        return new AccessList(roleId, privilegesByGrantee, hiddenColumnIdsByGrantee);
+    }
+
+    public boolean referencesRole(String roleId) {
+        return roleId.equals(owner) || privilegesByGrantee.containsKey(roleId);
+    }
+
+    private AccessList withGrant(String grantee, Set<Privilege> privileges, Set<Integer> hiddenColumnIds) {
+        Map<String, Set<Privilege>> newPrivileges = new TreeMap<>(privilegesByGrantee);
+        newPrivileges.put(grantee, Set.copyOf(privileges));
+        newPrivileges.values().removeIf(Set::isEmpty);
+        Map<String, Set<Integer>> newHiddenIds = new TreeMap<>(hiddenColumnIdsByGrantee);
+        newHiddenIds.put(grantee, privileges.contains(Privilege.SELECT) ? Set.copyOf(hiddenColumnIds) : Set.of());
+        newHiddenIds.values().removeIf(Set::isEmpty);
+        return new AccessList(owner, newPrivileges, newHiddenIds);
+    }
+}

@@ -1,0 +1,268 @@
+package io.wharf.engine.access;
+
+import io.wharf.catalog.Role;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
+import io.wharf.data.Privilege;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.command.AccessEdit;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.PrivilegeChange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Authorizes one {@link AccessEdit}, and translates it to the schema changes that it makes in one catalog. */
+final class AccessEditPlanner {
+    private final Principal user;
+    private final SessionAccess session;
+    private final BindEnvironment environment;
+    private final SchemaCatalog catalog;
+    private final Securable database;
+    private final StatementChecker checker;
+    private final Map<AccessKey, AccessList> updatedLists = new LinkedHashMap<>();
+    private final List<SchemaChange> drops = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
+
+    AccessEditPlanner(Principal user, SessionAccess session, BindEnvironment environment, StatementChecker checker) {
+        this.user = user;
+        this.session = session;
+        this.environment = environment;
+        this.catalog = environment.catalog();
+        this.database = session.getDatabase();
+        this.checker = checker;
+    }
+
+    Command.ChangeSchema planEdit(AccessEdit command) {
+        switch (command) {
+            case AccessEdit.ChangeRelationPrivileges edit ->
+                changeRelationPrivileges(
+                        edit.change(),
+                        edit.relationNames().stream().map(this::resolveRelation).toList());
+            case AccessEdit.ChangeAllRelationPrivileges edit -> {
+                edit.schemaNames().forEach(this::requireSchema);
+                changeRelationPrivileges(
+                        edit.change(),
+                        catalog.getRelations().stream()
+                                .filter(relation -> edit.schemaNames().contains(relation.schemaName()))
+                                .toList());
+            }
+            case AccessEdit.ChangeSchemaPrivileges edit -> {
+                ResolvedGrant grant = ResolvedGrant.resolveChange(edit.change(), Securable.Kind.SCHEMA, user);
+                edit.schemaNames().forEach(name -> updateSchema(name, list -> grant.updateList(list, Set.of())));
+            }
+            case AccessEdit.ChangeDefaultPrivileges edit -> changeDefaultPrivileges(edit);
+            case AccessEdit.SetRelationOwner edit -> setRelationOwner(edit);
+            case AccessEdit.SetSchemaOwner edit ->
+                transferSchema(edit.schemaName(), user.resolveOwnRole(edit.ownerName()));
+            case AccessEdit.ReassignOwned edit -> reassignOwned(edit);
+            case AccessEdit.DropOwned edit -> dropOwned(edit);
+        }
+        List<SchemaChange> changes = new ArrayList<>();
+        updatedLists.forEach((key, list) -> {
+            boolean removed = key instanceof AccessKey.DefaultPrivileges
+                    && list.privilegesByGrantee().isEmpty();
+            changes.add(new SchemaChange.ReplaceAccessList(
+                    key, catalog.getAccessLists().get(key), removed ? null : list));
+        });
+        changes.addAll(drops);
+        return new Command.ChangeSchema(command.getCommandTag(), changes, notices);
+    }
+
+    private void changeRelationPrivileges(PrivilegeChange change, List<RelationDefinition> relations) {
+        ResolvedGrant grant = ResolvedGrant.resolveChange(change, Securable.Kind.TABLE, user);
+        for (RelationDefinition relation : relations) {
+            updateRelation(
+                    relation,
+                    list -> grant.updateList(list, listDroppedColumnIds(checker.getCurrentDefinition(relation))));
+        }
+    }
+
+    private static Set<Integer> listDroppedColumnIds(RelationDefinition relation) {
+        Set<Integer> columnIds = new HashSet<>();
+        if (relation instanceof TableDefinition table) {
+            IntStream.range(1, table.nextColumnId()).forEach(columnIds::add);
+            table.columns().forEach(column -> columnIds.remove(column.id()));
+        }
+        return columnIds;
+    }
+
+    private void changeDefaultPrivileges(AccessEdit.ChangeDefaultPrivileges edit) {
+        ResolvedGrant grant = ResolvedGrant.resolveChange(edit.change(), Securable.Kind.TABLE, user);
+        edit.schemaNames().forEach(this::requireSchema);
+        for (String roleId : resolveOwnRoleIds(edit.roleNames())) {
+            List<AccessKey.DefaultPrivileges> keys = edit.schemaNames().isEmpty()
+                    ? List.of(new AccessKey.DefaultPrivileges(roleId, null))
+                    : edit.schemaNames().stream()
+                            .map(name -> new AccessKey.DefaultPrivileges(roleId, name))
+                            .toList();
+            for (AccessKey key : keys) {
+                AccessList list = catalog.getAccessLists().getOrDefault(key, new AccessList(roleId, Map.of()));
+                updatedLists.put(key, grant.updateList(list, Set.of()));
+            }
+        }
+    }
+
+    private void setRelationOwner(AccessEdit.SetRelationOwner edit) {
+        if (edit.ifExists() && findRelation(edit.relationName()).isEmpty()) {
+            notices.add("relation \"%s\" does not exist, skipping"
+                    .formatted(edit.relationName().getLast()));
+            return;
+        }
+        RelationDefinition relation = resolveRelation(edit.relationName());
+        if (edit.requiresView() && !(relation instanceof ViewDefinition)) {
+            throw new WharfException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view".formatted(relation.name()));
+        }
+        transferRelation(relation, user.resolveOwnRole(edit.ownerName()));
+    }
+
+    private void transferRelation(RelationDefinition relation, Role owner) {
+        updateRelation(relation, list -> transferList(list, owner));
+        if (!user.isSuperuser()) {
+            checker.requireSchemaPrivilege(
+                    new Principal(user.getPolicy(), owner.name()), relation.schemaName(), Privilege.CREATE);
+        }
+    }
+
+    private void transferSchema(String schemaName, Role owner) {
+        updateSchema(schemaName, list -> transferList(list, owner));
+        user.requirePrivilege(database, Privilege.CREATE);
+    }
+
+    /** As in PostgreSQL, the former owner keeps no privilege. */
+    private static AccessList transferList(AccessList list, Role owner) {
+        return removeGrantees(list, list.owner() == null ? Set.of() : Set.of(list.owner()))
+                .withOwner(owner.id());
+    }
+
+    private static AccessList removeGrantees(AccessList list, Set<String> granteeIds) {
+        return new ResolvedGrant(false, Set.of(Privilege.values()), List.copyOf(granteeIds)).updateList(list, Set.of());
+    }
+
+    private void reassignOwned(AccessEdit.ReassignOwned edit) {
+        Set<String> roleIds = resolveOwnRoleIds(edit.roleNames());
+        Role owner = user.resolveOwnRole(edit.ownerName());
+        List<String> schemaNames = listOwnedSchemas(roleIds);
+        schemaNames.forEach(name -> transferSchema(name, owner));
+        listOwnedRelations(roleIds).forEach(relation -> updateRelation(relation, list -> transferList(list, owner)));
+        if (user.getPolicy().accessLists().values().stream().anyMatch(list -> roleIds.contains(list.owner()))) {
+            notices.add("REASSIGN OWNED does not change the owners of databases: use ALTER DATABASE ... OWNER TO");
+        }
+    }
+
+    private void dropOwned(AccessEdit.DropOwned edit) {
+        Set<String> roleIds = resolveOwnRoleIds(edit.roleNames());
+        Map<AccessKey, AccessList> lists = new HashMap<>(catalog.getAccessLists());
+        database.listObjects(catalog).forEach((key, object) -> lists.put(key, object.getAccessList(user.getPolicy())));
+        lists.forEach((key, list) -> {
+            if (roleIds.stream().anyMatch(list::referencesRole)) {
+                updatedLists.put(
+                        key,
+                        removeGrantees(
+                                list,
+                                roleIds.contains(list.owner())
+                                        ? list.privilegesByGrantee().keySet()
+                                        : roleIds));
+            }
+        });
+        List<String> schemaNames = listOwnedSchemas(roleIds);
+        Set<Long> relationIds = new HashSet<>();
+        listOwnedRelations(roleIds).forEach(relation -> relationIds.add(relation.id()));
+        for (boolean extended = edit.cascade(); extended; ) {
+            extended = relationIds.addAll(catalog.getRelations().stream()
+                    .filter(relation -> schemaNames.contains(relation.schemaName())
+                            || (relation instanceof ViewDefinition view
+                                    && view.dependencyIds().stream().anyMatch(relationIds::contains)))
+                    .map(RelationDefinition::id)
+                    .toList());
+        }
+        relationIds.forEach(id -> drops.add(new SchemaChange.DropRelation(id)));
+        schemaNames.forEach(name -> drops.add(new SchemaChange.DropSchema(name)));
+        if (user.getPolicy().accessLists().values().stream()
+                .anyMatch(list -> roleIds.stream().anyMatch(list.privilegesByGrantee()::containsKey))) {
+            notices.add("DROP OWNED does not revoke privileges on databases and compute groups: use REVOKE");
+        }
+    }
+
+    private List<String> listOwnedSchemas(Set<String> roleIds) {
+        return catalog.getSchemaNames().stream()
+                .filter(name -> isOwnedBy(database.getSchema(catalog, name), roleIds))
+                .toList();
+    }
+
+    private List<RelationDefinition> listOwnedRelations(Set<String> roleIds) {
+        return catalog.getRelations().stream()
+                .filter(relation -> isOwnedBy(database.getRelation(catalog, relation), roleIds))
+                .toList();
+    }
+
+    private boolean isOwnedBy(Securable object, Set<String> roleIds) {
+        return roleIds.contains(object.getAccessList(user.getPolicy()).owner());
+    }
+
+    private void updateRelation(RelationDefinition relation, UnaryOperator<AccessList> update) {
+        checker.requireOwnership(relation);
+        updatedLists.put(
+                new AccessKey.Relation(relation.id()),
+                update.apply(database.getRelation(catalog, relation).getAccessList(user.getPolicy())));
+        if (session.isTemporary(relation.schemaName())) {
+            // A temporary view has no stored owner, so another role would read through it as a superuser.
+            user.requireSuperuser("change the owner or grants of a temporary relation");
+        }
+    }
+
+    private void updateSchema(String name, UnaryOperator<AccessList> update) {
+        requireSchema(name);
+        checker.requireSchemaOwnership(name);
+        updatedLists.put(
+                new AccessKey.Schema(name),
+                update.apply(database.getSchema(catalog, name).getAccessList(user.getPolicy())));
+        if (session.isTemporary(name)) {
+            user.requireSuperuser("change the owner or grants of a temporary schema");
+        }
+    }
+
+    private Set<String> resolveOwnRoleIds(List<String> names) {
+        return names.stream()
+                .map(name -> user.resolveOwnRole(name).id())
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    private void requireSchema(String name) {
+        if (!catalog.getSchemaNames().contains(name)) {
+            throw GrantEditor.createUndefined(SqlState.INVALID_SCHEMA_NAME, "schema", name);
+        }
+    }
+
+    private RelationDefinition resolveRelation(List<String> nameParts) {
+        return findRelation(nameParts)
+                .orElseThrow(() ->
+                        GrantEditor.createUndefined(SqlState.UNDEFINED_TABLE, "relation", String.join(".", nameParts)));
+    }
+
+    private Optional<RelationDefinition> findRelation(List<String> nameParts) {
+        if (nameParts.size() > 2 && !nameParts.subList(0, nameParts.size() - 2).equals(List.of(database.name()))) {
+            throw WharfException.createUnsupported("the cross-database reference " + String.join(".", nameParts));
+        }
+        List<String> schemaNames =
+                nameParts.size() == 1 ? environment.searchPath() : List.of(nameParts.get(nameParts.size() - 2));
+        return schemaNames.stream()
+                .flatMap(schemaName -> catalog.findRelation(schemaName, nameParts.getLast()).stream())
+                .findFirst();
+    }
+}

@@ -1,0 +1,44 @@
+package io.wharf.engine.access;
+
+import io.wharf.data.AccessKey;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import java.util.Objects;
+
+/**
+ * The schemas and relations whose privileges apply to a statement: the newest committed ones, with the transaction's own changes.
+ *
+ * @param snapshot the catalog that the statement is bound to
+ * @param base {@code snapshot} without the transaction's own changes
+ * @param latest the newest committed catalog. Where it differs from {@code base}, it overrides {@code snapshot}
+ */
+record CurrentObjects(Securable database, SchemaCatalog snapshot, SchemaCatalog base, SchemaCatalog latest) {
+    Securable getSchema(String schemaName) {
+        return database.getSchema(selectCatalog(new AccessKey.Schema(schemaName)), schemaName);
+    }
+
+    Securable getRelation(RelationDefinition relation) {
+        return database.getRelation(selectCatalog(new AccessKey.Relation(relation.id())), relation);
+    }
+
+    /** Returns {@code relation} itself if it has been dropped. */
+    RelationDefinition getDefinition(RelationDefinition relation) {
+        return (isChangedConcurrently(relation) ? latest : snapshot)
+                .findRelation(relation.id())
+                .orElse(relation);
+    }
+
+    /** Returns whether another transaction has altered or dropped {@code relation} since the snapshot. */
+    boolean isChangedConcurrently(RelationDefinition relation) {
+        return !base.equals(latest) && !base.findRelation(relation.id()).equals(latest.findRelation(relation.id()));
+    }
+
+    private SchemaCatalog selectCatalog(AccessKey key) {
+        return base.equals(latest)
+                        || Objects.equals(
+                                base.getAccessLists().get(key),
+                                latest.getAccessLists().get(key))
+                ? snapshot
+                : latest;
+    }
+}

@@ -1,0 +1,80 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PastVersionAccessTest extends AccessTestBase {
+    private String createAsOfClause() {
+        return " FOR VERSION AS OF " + local.queryValue("SELECT current_version FROM wharf_history");
+    }
+
+    @Test
+    void checksUsageOnCurrentSchema() {
+        local.execute("CREATE SCHEMA hidden; GRANT SELECT ON accounts TO PUBLIC");
+        String inPublic = "accounts" + createAsOfClause();
+        local.execute("ALTER TABLE accounts SET SCHEMA hidden");
+        String inHidden = "hidden.accounts" + createAsOfClause();
+        first.expectError("SELECT * FROM " + inPublic, "42501");
+        first.expectError("CREATE TEMP TABLE copy CLONE " + inPublic, "42501");
+        local.execute("ALTER TABLE hidden.accounts SET SCHEMA public; DROP SCHEMA hidden");
+        assertThat(first.query("SELECT * FROM " + inHidden)).hasSize(2);
+        local.execute("REVOKE SELECT ON accounts FROM PUBLIC");
+        first.expectError("SELECT * FROM " + inPublic, "42501");
+    }
+
+    @Test
+    void hidesColumnDroppedBeforeGrant() {
+        local.execute(
+                expandNames(
+                        "GRANT SELECT ON accounts TO :first; GRANT INSERT ON accounts TO :second; GRANT CREATE ON SCHEMA public TO PUBLIC"));
+        String source = "accounts" + createAsOfClause();
+        local.execute(
+                expandNames(
+                        "ALTER TABLE accounts DROP balance; GRANT SELECT ON accounts TO :first, :second; ALTER TABLE accounts ADD balance int; ALTER TABLE accounts RENAME TO renamed"));
+        for (String sql : List.of(
+                "SELECT * FROM %s",
+                "SELECT id FROM %s WHERE balance > 100",
+                "SELECT id FROM %s ORDER BY balance",
+                "SELECT sum(balance) FROM %s",
+                "SELECT 100 IN (SELECT balance FROM %s)",
+                "SELECT a.* FROM %s AS a",
+                "SELECT count(*) FROM (SELECT DISTINCT * FROM %s) AS a",
+                "SELECT 1, 100 INTERSECT SELECT * FROM %s",
+                "WITH a AS MATERIALIZED (SELECT * FROM %s) SELECT a.balance FROM a, a AS b",
+                "SELECT id FROM %s NATURAL JOIN (SELECT 100 AS balance) AS b",
+                "COPY (SELECT * FROM %s) TO STDOUT",
+                "CREATE TABLE copy AS SELECT * FROM %s",
+                "CREATE TABLE copy CLONE %s")) {
+            assertThatThrownBy(() -> second.execute(sql.formatted(source)), sql, source)
+                    .hasMessage("permission denied for table accounts");
+        }
+        assertThat(second.query("SELECT id FROM " + source + " ORDER BY id")).containsExactly("1", "2");
+        assertThat(second.queryValue("SELECT count(*) FROM " + source)).isEqualTo("2");
+        String selectSum = "SELECT sum(balance) FROM " + source;
+        assertThat(first.queryValue(selectSum)).isEqualTo("300");
+        local.execute(expandNames("REVOKE SELECT ON renamed FROM :first; GRANT SELECT ON renamed TO :first"));
+        first.expectError(selectSum, "42501");
+    }
+
+    @Test
+    void hidesDroppedColumnInOldSnapshot() {
+        first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT a");
+        local.execute("ALTER TABLE accounts DROP balance; GRANT ALL ON accounts TO PUBLIC");
+        assertThat(first.query("SELECT id FROM accounts")).hasSize(2);
+        first.expectError("SELECT balance FROM accounts", "42501");
+        first.expectError("ROLLBACK TO a; DELETE FROM accounts RETURNING balance", "42501");
+    }
+
+    @Test
+    void successorOfDroppedTableGivesNoAccess() {
+        local.execute("GRANT CREATE ON SCHEMA public TO PUBLIC; GRANT SELECT ON accounts TO PUBLIC");
+        String source = "accounts" + createAsOfClause();
+        local.execute("DROP TABLE accounts");
+        first.expectError("RESTORE TABLE " + source.replace("FOR", "TO"), "42501");
+        first.execute("CREATE TABLE accounts (id int)");
+        first.expectError("SELECT * FROM " + source, "42501");
+    }
+}

@@ -1,0 +1,45 @@
+package io.wharf.sql.command;
+
+import java.util.List;
+
+/**
+ * A transactional statement that changes owners or grants of schemas and relations. The engine resolves its names, because the
+ * result depends on the user and on the cluster's roles. A relation's name is the list of its dot-separated parts.
+ */
+public sealed interface AccessEdit extends Command {
+    /** The role name that stands for the session's user. No identifier is empty. */
+    String CURRENT_USER = "";
+
+    record ChangeRelationPrivileges(PrivilegeChange change, List<List<String>> relationNames) implements AccessEdit {}
+
+    /** {@code ON ALL TABLES IN SCHEMA}. */
+    record ChangeAllRelationPrivileges(PrivilegeChange change, List<String> schemaNames) implements AccessEdit {}
+
+    record ChangeSchemaPrivileges(PrivilegeChange change, List<String> schemaNames) implements AccessEdit {}
+
+    /** If {@code schemaNames} is empty, it applies to every schema. */
+    record ChangeDefaultPrivileges(PrivilegeChange change, List<String> roleNames, List<String> schemaNames)
+            implements AccessEdit {}
+
+    record SetRelationOwner(List<String> relationName, boolean requiresView, boolean ifExists, String ownerName)
+            implements AccessEdit {}
+
+    record SetSchemaOwner(String schemaName, String ownerName) implements AccessEdit {}
+
+    record ReassignOwned(List<String> roleNames, String ownerName) implements AccessEdit {}
+
+    record DropOwned(List<String> roleNames, boolean cascade) implements AccessEdit {}
+
+    default String getCommandTag() {
+        return switch (this) {
+            case ChangeRelationPrivileges edit -> edit.change().getCommandTag();
+            case ChangeAllRelationPrivileges edit -> edit.change().getCommandTag();
+            case ChangeSchemaPrivileges edit -> edit.change().getCommandTag();
+            case ChangeDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";
+            case SetRelationOwner edit -> edit.requiresView() ? "ALTER VIEW" : "ALTER TABLE";
+            case SetSchemaOwner _ -> "ALTER SCHEMA";
+            case ReassignOwned _ -> "REASSIGN OWNED";
+            case DropOwned _ -> "DROP OWNED";
+        };
+    }
+}

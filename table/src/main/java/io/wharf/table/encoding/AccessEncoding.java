@@ -1,0 +1,76 @@
+package io.wharf.table.encoding;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
+import io.wharf.data.Privilege;
+import io.wharf.table.proto.AccessKeyRecord;
+import io.wharf.table.proto.AccessListRecord;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Converts access lists and their keys to and from their stored records. */
+public final class AccessEncoding {
+    private AccessEncoding() {}
+
+    public static AccessKeyRecord encodeKey(AccessKey key) {
+        AccessKeyRecord.Builder builder = AccessKeyRecord.newBuilder();
+        switch (key) {
+            case AccessKey.Schema schema -> builder.setSchemaName(schema.schemaName());
+            case AccessKey.Relation relation -> builder.setRelationId(relation.relationId());
+            case AccessKey.DefaultPrivileges defaults -> {
+                builder.getDefaultPrivilegesBuilder().setRoleId(defaults.roleId());
+                Optional.ofNullable(defaults.schemaName())
+                        .ifPresent(builder.getDefaultPrivilegesBuilder()::setSchemaName);
+            }
+        }
+        return builder.build();
+    }
+
+    public static AccessKey decodeKey(AccessKeyRecord key) {
+        return switch (key.getKindCase()) {
+            case SCHEMA_NAME -> new AccessKey.Schema(key.getSchemaName());
+            case RELATION_ID -> new AccessKey.Relation(key.getRelationId());
+            case DEFAULT_PRIVILEGES -> {
+                AccessKeyRecord.DefaultPrivileges defaults = key.getDefaultPrivileges();
+                yield new AccessKey.DefaultPrivileges(
+                        defaults.getRoleId(), defaults.hasSchemaName() ? defaults.getSchemaName() : null);
+            }
+            case KIND_NOT_SET -> throw new WharfException(SqlState.DATA_CORRUPTED, "access key has an unknown kind");
+        };
+    }
+
+    public static AccessListRecord encodeList(AccessList accessList) {
+        AccessListRecord.Builder builder = AccessListRecord.newBuilder();
+        Optional.ofNullable(accessList.owner()).ifPresent(builder::setOwner);
+        accessList
+                .privilegesByGrantee()
+                .forEach((grantee, privileges) -> builder.addGrantsBuilder()
+                        .setGrantee(grantee)
+                        .addAllPrivileges(privileges.stream()
+                                .map(Privilege::name)
+                                .sorted()
+                                .toList())
+                        .addAllHiddenColumnIds(new TreeSet<>(accessList.getHiddenColumnIds(grantee))));
+        return builder.build();
+    }
+
+    public static AccessList decodeList(AccessListRecord stored) {
+        Map<String, Set<Privilege>> privileges = new TreeMap<>();
+        Map<String, Set<Integer>> hiddenColumnIds = new TreeMap<>();
+        for (AccessListRecord.Grant grant : stored.getGrantsList()) {
+            privileges.put(
+                    grant.getGrantee(),
+                    grant.getPrivilegesList().stream().map(Privilege::valueOf).collect(Collectors.toUnmodifiableSet()));
+            if (grant.getHiddenColumnIdsCount() > 0) {
+                hiddenColumnIds.put(grant.getGrantee(), Set.copyOf(grant.getHiddenColumnIdsList()));
+            }
+        }
+        return new AccessList(stored.hasOwner() ? stored.getOwner() : null, privileges, hiddenColumnIds);
+    }
+}
