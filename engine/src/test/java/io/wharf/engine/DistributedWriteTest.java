@@ -235,6 +235,14 @@ class DistributedWriteTest extends EngineTestBase {
         }
     }
 
+    @Test
+    void rewritesAndReadsColumnsOfChangedTypes() {
+        compareTransactions(List.of(
+                "ALTER TABLE target ALTER id TYPE int, ALTER v TYPE smallint USING v + 1",
+                "ALTER TABLE target ALTER id TYPE bigint, ALTER v TYPE bigint",
+                MERGE));
+    }
+
     private void compareWithOneNode(String description, String sql) {
         assertThat(remote.query("EXPLAIN " + sql).get(1)).contains("Distributed on 4 nodes", description);
         compareTransactions(List.of(sql));
