@@ -58,7 +58,13 @@ class ColumnTypeTest extends EngineTestBase {
     }
 
     @Test
-    void readsAndRestoresVersionWithFormerType() {
+    void abortsReplayWhoseResultTypeChanged() {
+        remote.executeWithoutSync("UPDATE t SET v = 2 WHERE id = 1 RETURNING v");
+        local.execute("ALTER TABLE t ALTER v TYPE bigint");
+        TestSession.expectError(remote::sync, "40001");
+    }
+
+    @Test void readsAndRestoresVersionWithFormerType() {
         String version = local.queryValue("SELECT current_version FROM wharf_history");
         local.execute("ALTER TABLE t ALTER id TYPE numeric(30)");
         local.execute("ALTER TABLE t ALTER v TYPE text USING 'x' || v; CREATE VIEW labels AS SELECT v FROM t");

@@ -1,5 +1,9 @@
 package io.wharf.engine;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -109,7 +113,38 @@ class DestructiveDdlTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {100, 300_000})
+    @ValueSource(strings = {
+        "ALTER TABLE accounts ALTER balance TYPE bigint USING balance + 0",
+        "ALTER TABLE accounts RENAME TO a; CREATE TABLE accounts CLONE a; DROP TABLE a"})
+    void commitsShortMigrationUnderIngestWithoutLosingRows(String sql) throws Exception {
+        AtomicBoolean finished = new AtomicBoolean();
+        AtomicInteger lastId = new AtomicInteger(2);
+        AtomicInteger migrationCount = new AtomicInteger();
+        runConcurrently(2, threadIndex -> {
+            if (threadIndex == 0) {
+                while (!finished.get()) {
+                    local.execute("INSERT INTO accounts VALUES (%d, 0)".formatted(lastId.incrementAndGet()));
+                }
+                return;
+            }
+            try {
+                for (int attempt = 0; attempt < 100 && migrationCount.get() < 5; attempt++) {
+                    try {
+                        remote.execute(sql);
+                        migrationCount.incrementAndGet();
+                    } catch (WharfException e) {
+                        assertThat(e.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+                    }
+                }
+            } finally {
+                finished.set(true);
+            }
+        });
+        assertThat(migrationCount).hasValue(5);
+        assertThat(readAccounts()).hasSize(lastId.get());
+    }
+
+    @ParameterizedTest @ValueSource(ints = {100, 300_000})
     void readsNoCachedValueOfRolledBackColumn(int rowCount) {
         local.execute("INSERT INTO accounts SELECT g, 0 FROM generate_series(3, %d) g".formatted(rowCount));
         local.execute("BEGIN; SAVEPOINT s");

@@ -1,5 +1,6 @@
 package io.wharf.engine;
 
+import java.util.Optional;
 import static io.wharf.engine.ModelTransaction.CONFLICT;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -214,7 +214,8 @@ final class ModelDml {
     }
 
     private ModelStatement createWrite(String sql, Source source, Clause... clauses) {
-        boolean returnsRows = random.nextInt(4) == 0;
+        // The model always resolves the column, so the statement must name it.
+        boolean returnsRows = random.nextInt(4) == 0 || !sql.contains(":column");
         String tagPrefix = sql.startsWith("INSERT") ? "INSERT 0 " : sql.substring(0, sql.indexOf(' ') + 1);
         return new ModelStatement(expandNames(sql + (returnsRows ? " RETURNING t.id, t.:column" : "")), transaction -> {
             List<String> changedRows = applyClauses(transaction, source, List.of(clauses));

@@ -225,7 +225,7 @@ public final class Transaction {
     private void advanceSnapshotAndReplay(List<WriteStatement> statements) {
         workspace = null;
         advanceSnapshot(true);
-        workspace = ReplayRebaser.runStatements(statements, Workspace.begin(getBase()));
+        workspace = ReplayRebaser.rerunStatements(statements, getBase());
     }
 
     private boolean commitCombined(WriteStatement statement) {

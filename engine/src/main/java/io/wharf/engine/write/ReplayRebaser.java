@@ -38,8 +38,18 @@ public final class ReplayRebaser implements Rebaser {
         return changed;
     }
 
-    @Override
-    public Workspace rebase(Workspace workspace, DatabaseState newer) {
+    /** Runs {@code statements} again on {@code newer}. One that concurrent DDL has made unsupported, as by changing its result type, is 40001. */
+    public static Workspace rerunStatements(List<WriteStatement> statements, DatabaseState newer) {
+        try {
+            return runStatements(statements, Workspace.begin(newer));
+        } catch (WharfException e) {
+            throw e.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
+                    ? new WharfException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change: " + e.getMessage(), e)
+                    : e;
+        }
+    }
+
+    @Override public Workspace rebase(Workspace workspace, DatabaseState newer) {
         statements.getLast().getCancellation().throwIfCancelled();
         Workspace recomputed =
                 statements.size() == 1 ? statements.getFirst().recomputeChangedKeys(workspace, newer) : null;
@@ -72,7 +82,7 @@ public final class ReplayRebaser implements Rebaser {
 
     private Workspace replayStatements(DatabaseState newer) {
         long startNanos = System.nanoTime();
-        Workspace workspace = runStatements(statements, Workspace.begin(newer));
+        Workspace workspace = rerunStatements(statements, newer);
         if (System.nanoTime() - startNanos > MAX_FAST_REPLAY_DURATION.toNanos()
                 && !statements.stream().allMatch(WriteStatement::isSmall)) {
             slowReplayCount++;
