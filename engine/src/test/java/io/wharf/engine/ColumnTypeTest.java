@@ -64,7 +64,8 @@ class ColumnTypeTest extends EngineTestBase {
         TestSession.expectError(remote::sync, "40001");
     }
 
-    @Test void readsAndRestoresVersionWithFormerType() {
+    @Test
+    void readsAndRestoresVersionWithFormerType() {
         String version = local.queryValue("SELECT current_version FROM wharf_history");
         local.execute("ALTER TABLE t ALTER id TYPE numeric(30)");
         local.execute("ALTER TABLE t ALTER v TYPE text USING 'x' || v; CREATE VIEW labels AS SELECT v FROM t");

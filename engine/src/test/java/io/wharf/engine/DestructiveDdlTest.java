@@ -1,12 +1,12 @@
 package io.wharf.engine;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,9 +113,11 @@ class DestructiveDdlTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "ALTER TABLE accounts ALTER balance TYPE bigint USING balance + 0",
-        "ALTER TABLE accounts RENAME TO a; CREATE TABLE accounts CLONE a; DROP TABLE a"})
+    @ValueSource(
+            strings = {
+                "ALTER TABLE accounts ALTER balance TYPE bigint USING balance + 0",
+                "ALTER TABLE accounts RENAME TO a; CREATE TABLE accounts CLONE a; DROP TABLE a"
+            })
     void commitsShortMigrationUnderIngestWithoutLosingRows(String sql) throws Exception {
         AtomicBoolean finished = new AtomicBoolean();
         AtomicInteger lastId = new AtomicInteger(2);
@@ -144,7 +146,8 @@ class DestructiveDdlTest extends EngineTestBase {
         assertThat(readAccounts()).hasSize(lastId.get());
     }
 
-    @ParameterizedTest @ValueSource(ints = {100, 300_000})
+    @ParameterizedTest
+    @ValueSource(ints = {100, 300_000})
     void readsNoCachedValueOfRolledBackColumn(int rowCount) {
         local.execute("INSERT INTO accounts SELECT g, 0 FROM generate_series(3, %d) g".formatted(rowCount));
         local.execute("BEGIN; SAVEPOINT s");

@@ -1,6 +1,5 @@
 package io.wharf.engine;
 
-import java.util.Optional;
 import static io.wharf.engine.ModelTransaction.CONFLICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
 
@@ -80,7 +80,8 @@ final class ModelClient {
         savepoints.clear();
         pendingStatements.clear();
         pendingStatements.addAll(database.generateScript(transaction));
-        runControl("SET default_transaction_isolation = '%s'; SET enable_local_executor = %b".formatted(level, random.nextInt(3) > 0));
+        runControl("SET default_transaction_isolation = '%s'; SET enable_local_executor = %b"
+                .formatted(level, random.nextInt(3) > 0));
         if (inBlock) {
             runControl("BEGIN; SELECT 1");
             if (random.nextBoolean()) {
@@ -115,7 +116,9 @@ final class ModelClient {
             commitTransaction();
             return;
         }
-        String actual = runSql(statement.sql(), () -> autocommit ? session.execute(statement.sql()) : session.executeWithoutSync(statement.sql()));
+        String actual = runSql(
+                statement.sql(),
+                () -> autocommit ? session.execute(statement.sql()) : session.executeWithoutSync(statement.sql()));
         if (actual.equals(ERROR_PREFIX + CONFLICT)) {
             acceptConflict();
             return;
@@ -190,7 +193,9 @@ final class ModelClient {
     }
 
     private void acceptConflict() {
-        assertThat(database.getCommitCount()).as("40001 requires a concurrent commit").isGreaterThan(startCommitCount);
+        assertThat(database.getCommitCount())
+                .as("40001 requires a concurrent commit")
+                .isGreaterThan(startCommitCount);
         database.countEvent("conflict, " + level);
         rollbackTransaction();
     }

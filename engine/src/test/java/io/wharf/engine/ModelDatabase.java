@@ -44,16 +44,22 @@ final class ModelDatabase {
 
     /** Continues with the one of {@code allowedStates} that the database is in. */
     void acceptCommit(List<Map<Long, ModelTable>> allowedStates) {
-        assertThat(allowedStates).withFailMessage("the commit loses a concurrent change or violates its isolation level; expected 40001").isNotEmpty();
+        assertThat(allowedStates)
+                .withFailMessage("the commit loses a concurrent change or violates its isolation level; expected 40001")
+                .isNotEmpty();
         TestSession observer = observers.get(commitCount++ % observers.size());
         List<String> actual = readState(observer);
-        committed = allowedStates.stream().filter(state -> formatState(state).equals(actual)).findFirst().orElse(allowedStates.getLast());
+        committed = allowedStates.stream()
+                .filter(state -> formatState(state).equals(actual))
+                .findFirst()
+                .orElse(allowedStates.getLast());
         assertThat(actual).containsExactlyElementsOf(formatState(committed));
         history.put(Long.parseLong(observer.queryValue("SELECT current_version FROM wharf_history")), committed);
     }
 
     void checkFinalState() {
-        observers.forEach(observer -> assertThat(readState(observer)).containsExactlyElementsOf(formatState(committed)));
+        observers.forEach(
+                observer -> assertThat(readState(observer)).containsExactlyElementsOf(formatState(committed)));
     }
 
     void countEvent(String event) {

@@ -17,8 +17,12 @@ final class ModelDdl {
 
     ModelStatement createTable(String name, String columnName) {
         long id = nextId++;
-        ModelTable table = new ModelTable(id, new ModelTable.Definition(name, List.of(new Column(id, columnName, null)), id), new TreeMap<>());
-        return createCommand("CREATE TABLE %s (id int PRIMARY KEY, %s int)".formatted(name, columnName), "CREATE TABLE", transaction -> transaction.putTable(table));
+        ModelTable table = new ModelTable(
+                id, new ModelTable.Definition(name, List.of(new Column(id, columnName, null)), id), new TreeMap<>());
+        return createCommand(
+                "CREATE TABLE %s (id int PRIMARY KEY, %s int)".formatted(name, columnName),
+                "CREATE TABLE",
+                transaction -> transaction.putTable(table));
     }
 
     ModelStatement cloneTable(String name, String sourceName) {
@@ -31,11 +35,14 @@ final class ModelDdl {
 
     ModelStatement restoreTable(String name, long version, Map<Long, ModelTable> pastState) {
         long id = nextId++;
-        return createCommand("RESTORE TABLE %s TO VERSION AS OF %d".formatted(name, version), "RESTORE TABLE", transaction -> {
-            ModelTable past = new ModelTransaction(pastState).getTable(name).withGeneration(id);
-            boolean exists = ModelTransaction.findTable(transaction.changes.view(), name).isPresent();
-            transaction.putTable(exists ? past : new ModelTable(id, past.definition(), past.rows()));
-        });
+        return createCommand(
+                "RESTORE TABLE %s TO VERSION AS OF %d".formatted(name, version), "RESTORE TABLE", transaction -> {
+                    ModelTable past =
+                            new ModelTransaction(pastState).getTable(name).withGeneration(id);
+                    boolean exists = ModelTransaction.findTable(transaction.changes.view(), name)
+                            .isPresent();
+                    transaction.putTable(exists ? past : new ModelTable(id, past.definition(), past.rows()));
+                });
     }
 
     ModelStatement dropTable(String name) {
@@ -44,7 +51,11 @@ final class ModelDdl {
 
     ModelStatement truncateTable(String name) {
         long id = nextId++;
-        return createCommand("TRUNCATE " + name, "TRUNCATE TABLE", transaction -> transaction.putTable(transaction.getTable(name).withRows(Map.of()).withGeneration(id)));
+        return createCommand(
+                "TRUNCATE " + name,
+                "TRUNCATE TABLE",
+                transaction -> transaction.putTable(
+                        transaction.getTable(name).withRows(Map.of()).withGeneration(id)));
     }
 
     ModelStatement renameTable(String name, String newName) {
@@ -53,14 +64,19 @@ final class ModelDdl {
 
     ModelStatement addColumn(String tableName, String name, String type, @Nullable Long defaultValue) {
         Column column = new Column(nextId++, name, defaultValue);
-        return alterTable(tableName, "ADD %s %s DEFAULT %d".formatted(name, type, defaultValue),
-                table -> table.withColumns(Stream.concat(table.getColumns().stream(), Stream.of(column)).toList()));
+        return alterTable(
+                tableName,
+                "ADD %s %s DEFAULT %d".formatted(name, type, defaultValue),
+                table -> table.withColumns(Stream.concat(table.getColumns().stream(), Stream.of(column))
+                        .toList()));
     }
 
     ModelStatement dropColumn(String tableName, String name) {
         return alterTable(tableName, "DROP " + name, table -> {
             Column dropped = table.getColumn(name);
-            return table.withColumns(table.getColumns().stream().filter(column -> !column.equals(dropped)).toList());
+            return table.withColumns(table.getColumns().stream()
+                    .filter(column -> !column.equals(dropped))
+                    .toList());
         });
     }
 
@@ -68,7 +84,9 @@ final class ModelDdl {
         return alterTable(tableName, "RENAME %s TO %s".formatted(name, newName), table -> {
             Column renamed = table.getColumn(name);
             return table.withColumns(table.getColumns().stream()
-                    .map(column -> column.equals(renamed) ? new Column(column.id(), newName, column.defaultValue()) : column).toList());
+                    .map(column ->
+                            column.equals(renamed) ? new Column(column.id(), newName, column.defaultValue()) : column)
+                    .toList());
         });
     }
 
@@ -82,7 +100,9 @@ final class ModelDdl {
 
     /** Every type holds all values of the model, so neither a widening nor a rewrite changes it. */
     ModelStatement changeType(String tableName, String name, String type) {
-        return alterTable(tableName, "ALTER %s TYPE %s".formatted(name, type),
+        return alterTable(
+                tableName,
+                "ALTER %s TYPE %s".formatted(name, type),
                 table -> name.equals("id") ? table : assignColumn(table, name, name, value -> value));
     }
 
@@ -91,17 +111,23 @@ final class ModelDdl {
         return createCommand(
                 "ALTER TABLE %s ALTER %s TYPE %s USING coalesce(%s + 1, 0)".formatted(tableName, name, type, name),
                 "ALTER TABLE",
-                transaction -> transaction.putTable(
-                        assignColumn(transaction.readTable(tableName), name, name, value -> value == null ? 0 : value + 1).withGeneration(id)));
+                transaction -> transaction.putTable(assignColumn(
+                                transaction.readTable(tableName), name, name, value -> value == null ? 0 : value + 1)
+                        .withGeneration(id)));
     }
 
-    private static ModelTable assignColumn(ModelTable table, String sourceName, String targetName, UnaryOperator<@Nullable Long> conversion) {
+    private static ModelTable assignColumn(
+            ModelTable table, String sourceName, String targetName, UnaryOperator<@Nullable Long> conversion) {
         Column source = table.getColumn(sourceName);
         Column target = table.getColumn(targetName);
-        return table.withRows(Maps.transformValues(table.rows(), row -> target.withValue(row, conversion.apply(source.getValue(row)))));
+        return table.withRows(Maps.transformValues(
+                table.rows(), row -> target.withValue(row, conversion.apply(source.getValue(row)))));
     }
 
     private static ModelStatement alterTable(String name, String action, UnaryOperator<ModelTable> change) {
-        return createCommand("ALTER TABLE %s %s".formatted(name, action), "ALTER TABLE", transaction -> transaction.putTable(change.apply(transaction.getTable(name))));
+        return createCommand(
+                "ALTER TABLE %s %s".formatted(name, action),
+                "ALTER TABLE",
+                transaction -> transaction.putTable(change.apply(transaction.getTable(name))));
     }
 }

@@ -22,7 +22,8 @@ final class ModelDml {
     static final int KEY_COUNT = 200;
 
     /** A row of the full join of the target {@code t} and the source {@code s}. */
-    private record Pair(long key, @Nullable Long target, @Nullable Long source) {}
+    private record Pair(
+            long key, @Nullable Long target, @Nullable Long source) {}
 
     /** A query with the columns {@code (id, n)} and distinct ids. */
     private record Source(String sql, Function<ModelTransaction, Map<Long, @Nullable Long>> model) {}
@@ -31,9 +32,18 @@ final class ModelDml {
 
     private record Value(String sql, Function<Pair, @Nullable Long> model) {}
 
-    private enum Match { MATCHED, NOT_MATCHED, NOT_MATCHED_BY_SOURCE }
+    private enum Match {
+        MATCHED,
+        NOT_MATCHED,
+        NOT_MATCHED_BY_SOURCE
+    }
 
-    private enum Action { ASSIGN, DELETE, SKIP, VIOLATE_KEY }
+    private enum Action {
+        ASSIGN,
+        DELETE,
+        SKIP,
+        VIOLATE_KEY
+    }
 
     private record Clause(Match match, Condition condition, Action action, Value value) {}
 
@@ -56,17 +66,23 @@ final class ModelDml {
     ModelStatement generateQuery(ModelDml other) {
         long constant = random.nextInt(4);
         return switch (random.nextInt(6)) {
-            case 0 -> ModelStatement.createQuery(expandNames("SELECT * FROM :table"), transaction -> transaction.readTable(tableName).formatRows());
+            case 0 ->
+                ModelStatement.createQuery(
+                        expandNames("SELECT * FROM :table"),
+                        transaction -> transaction.readTable(tableName).formatRows());
             case 1 -> createLookup("id = " + constant, entry -> entry.getKey() == constant);
             case 2 -> createLookup(":column = " + constant, entry -> Objects.equals(entry.getValue(), constant));
-            case 3 -> ModelStatement.createQuery(
-                    expandNames("SELECT count(*) FROM :table t JOIN %s s ON s.id = t.:column".formatted(other.tableName)),
-                    transaction -> {
-                        ModelTable joined = transaction.readTable(other.tableName);
-                        return List.of(String.valueOf(readValues(transaction).values().stream()
-                                .filter(value -> value != null && joined.rows().containsKey(value))
-                                .count()));
-                    });
+            case 3 ->
+                ModelStatement.createQuery(
+                        expandNames("SELECT count(*) FROM :table t JOIN %s s ON s.id = t.:column"
+                                .formatted(other.tableName)),
+                        transaction -> {
+                            ModelTable joined = transaction.readTable(other.tableName);
+                            return List.of(String.valueOf(readValues(transaction).values().stream()
+                                    .filter(value ->
+                                            value != null && joined.rows().containsKey(value))
+                                    .count()));
+                        });
             default -> createSum();
         };
     }
@@ -74,7 +90,11 @@ final class ModelDml {
     ModelStatement createSum() {
         return ModelStatement.createQuery(expandNames("SELECT count(*), sum(:column) FROM :table"), transaction -> {
             Map<Long, @Nullable Long> values = readValues(transaction);
-            return List.of(values.size() + "|" + values.values().stream().filter(Objects::nonNull).reduce(Long::sum).orElse(null));
+            return List.of(values.size() + "|"
+                    + values.values().stream()
+                            .filter(Objects::nonNull)
+                            .reduce(Long::sum)
+                            .orElse(null));
         });
     }
 
@@ -88,24 +108,60 @@ final class ModelDml {
         Clause plainUpdate = generateClause(Match.NOT_MATCHED_BY_SOURCE, Action.ASSIGN);
         Clause plainDelete = generateClause(Match.NOT_MATCHED_BY_SOURCE, Action.DELETE);
         return switch (random.nextInt(16)) {
-            case 0 -> createWrite(insert, source, INSERT, new Clause(Match.MATCHED, ALWAYS, Action.VIOLATE_KEY, SOURCE_VALUE));
+            case 0 ->
+                createWrite(
+                        insert, source, INSERT, new Clause(Match.MATCHED, ALWAYS, Action.VIOLATE_KEY, SOURCE_VALUE));
             case 1 -> createWrite(insert + " ON CONFLICT DO NOTHING", source, INSERT);
-            case 2, 3, 4 -> createWrite(
-                    insert + " ON CONFLICT (id) DO UPDATE SET :column = %s WHERE %s".formatted(update.value.sql, update.condition.sql).replace("s.n", "excluded.:column"),
-                    source, INSERT, update);
-            case 5 -> createWrite(
-                    "INSERT INTO :table AS t (id, :column) SELECT * FROM %s WHERE NOT EXISTS (SELECT 1 FROM :table e WHERE e.id = s.id)".formatted(from),
-                    source, INSERT);
-            case 6, 7 -> createWrite("UPDATE :table t SET :column = %s WHERE %s".formatted(plainUpdate.value.sql, plainUpdate.condition.sql), NO_SOURCE, plainUpdate);
-            case 8 -> createWrite("UPDATE :table t SET :column = %s FROM %s WHERE t.id = s.id AND %s".formatted(update.value.sql, from, update.condition.sql), source, update);
+            case 2, 3, 4 ->
+                createWrite(
+                        insert
+                                + " ON CONFLICT (id) DO UPDATE SET :column = %s WHERE %s"
+                                        .formatted(update.value.sql, update.condition.sql)
+                                        .replace("s.n", "excluded.:column"),
+                        source,
+                        INSERT,
+                        update);
+            case 5 ->
+                createWrite(
+                        "INSERT INTO :table AS t (id, :column) SELECT * FROM %s WHERE NOT EXISTS (SELECT 1 FROM :table e WHERE e.id = s.id)"
+                                .formatted(from),
+                        source,
+                        INSERT);
+            case 6, 7 ->
+                createWrite(
+                        "UPDATE :table t SET :column = %s WHERE %s"
+                                .formatted(plainUpdate.value.sql, plainUpdate.condition.sql),
+                        NO_SOURCE,
+                        plainUpdate);
+            case 8 ->
+                createWrite(
+                        "UPDATE :table t SET :column = %s FROM %s WHERE t.id = s.id AND %s"
+                                .formatted(update.value.sql, from, update.condition.sql),
+                        source,
+                        update);
             case 9 -> createWrite("DELETE FROM :table t WHERE " + plainDelete.condition.sql, NO_SOURCE, plainDelete);
-            case 10 -> createWrite("DELETE FROM :table t USING %s WHERE t.id = s.id AND %s".formatted(from, delete.condition.sql), source, delete);
-            case 11 -> createWrite("DELETE FROM :table t WHERE t.id NOT IN (SELECT id FROM %s) AND %s".formatted(from, plainDelete.condition.sql), source, plainDelete);
+            case 10 ->
+                createWrite(
+                        "DELETE FROM :table t USING %s WHERE t.id = s.id AND %s".formatted(from, delete.condition.sql),
+                        source,
+                        delete);
+            case 11 ->
+                createWrite(
+                        "DELETE FROM :table t WHERE t.id NOT IN (SELECT id FROM %s) AND %s"
+                                .formatted(from, plainDelete.condition.sql),
+                        source,
+                        plainDelete);
             default -> {
                 List<Clause> clauses = generateMergeClauses();
                 yield createWrite(
-                        "MERGE INTO :table t USING %s ON t.id = s.id %s".formatted(from, clauses.stream().map(ModelDml::formatClause).collect(Collectors.joining(" "))),
-                        source, clauses.toArray(Clause[]::new));
+                        "MERGE INTO :table t USING %s ON t.id = s.id %s"
+                                .formatted(
+                                        from,
+                                        clauses.stream()
+                                                .map(ModelDml::formatClause)
+                                                .collect(Collectors.joining(" "))),
+                        source,
+                        clauses.toArray(Clause[]::new));
             }
         };
     }
@@ -121,14 +177,21 @@ final class ModelDml {
     }
 
     private ModelStatement createFill(Source source) {
-        return createWrite("INSERT INTO :table AS t (id, :column) %s ON CONFLICT DO NOTHING".formatted(source.sql), source, INSERT);
+        return createWrite(
+                "INSERT INTO :table AS t (id, :column) %s ON CONFLICT DO NOTHING".formatted(source.sql),
+                source,
+                INSERT);
     }
 
     private List<Clause> generateMergeClauses() {
         List<Clause> clauses = new ArrayList<>();
         for (int remainingCount = 1 + random.nextInt(4); remainingCount > 0; remainingCount--) {
             Match match = Match.values()[random.nextInt(Match.values().length)];
-            List<Action> actions = List.of(Action.ASSIGN, Action.ASSIGN, Action.SKIP, match == Match.NOT_MATCHED ? Action.ASSIGN : Action.DELETE);
+            List<Action> actions = List.of(
+                    Action.ASSIGN,
+                    Action.ASSIGN,
+                    Action.SKIP,
+                    match == Match.NOT_MATCHED ? Action.ASSIGN : Action.DELETE);
             if (clauses.stream().noneMatch(clause -> clause.match == match && clause.condition.equals(ALWAYS))) {
                 clauses.add(generateClause(match, actions.get(random.nextInt(actions.size()))));
             }
@@ -138,13 +201,18 @@ final class ModelDml {
 
     private static String formatClause(Clause clause) {
         String action = switch (clause.action) {
-            case ASSIGN -> clause.match == Match.NOT_MATCHED
-                    ? "INSERT (id, :column) VALUES (s.id, %s)".formatted(clause.value.sql)
-                    : "UPDATE SET :column = " + clause.value.sql;
+            case ASSIGN ->
+                clause.match == Match.NOT_MATCHED
+                        ? "INSERT (id, :column) VALUES (s.id, %s)".formatted(clause.value.sql)
+                        : "UPDATE SET :column = " + clause.value.sql;
             case DELETE -> "DELETE";
             default -> "DO NOTHING";
         };
-        return "WHEN %s%s THEN %s".formatted(clause.match.name().replace('_', ' '), clause.condition.equals(ALWAYS) ? "" : " AND " + clause.condition.sql, action);
+        return "WHEN %s%s THEN %s"
+                .formatted(
+                        clause.match.name().replace('_', ' '),
+                        clause.condition.equals(ALWAYS) ? "" : " AND " + clause.condition.sql,
+                        action);
     }
 
     private Clause generateClause(Match match, Action action) {
@@ -165,9 +233,14 @@ final class ModelDml {
             values.add(SOURCE_VALUE);
         }
         if (match == Match.MATCHED) {
-            conditions.add(new Condition("t.:column IS DISTINCT FROM s.n", pair -> !Objects.equals(pair.target, pair.source)));
+            conditions.add(
+                    new Condition("t.:column IS DISTINCT FROM s.n", pair -> !Objects.equals(pair.target, pair.source)));
         }
-        return new Clause(match, conditions.get(random.nextInt(conditions.size())), action, values.get(random.nextInt(values.size())));
+        return new Clause(
+                match,
+                conditions.get(random.nextInt(conditions.size())),
+                action,
+                values.get(random.nextInt(values.size())));
     }
 
     /** Half of the keys are among four hot ones. */
@@ -185,14 +258,18 @@ final class ModelDml {
             values.put(generateKey(), random.nextInt(8) == 0 ? null : Long.valueOf(random.nextInt(7)));
         }
         return new Source(
-                values.entrySet().stream().map(entry -> "(%d, %d::int)".formatted(entry.getKey(), entry.getValue())).collect(Collectors.joining(", ", "VALUES ", "")),
+                values.entrySet().stream()
+                        .map(entry -> "(%d, %d::int)".formatted(entry.getKey(), entry.getValue()))
+                        .collect(Collectors.joining(", ", "VALUES ", "")),
                 _ -> values);
     }
 
     private static Source createSeriesSource(long firstKey, long lastKey) {
         return new Source(
                 "SELECT g, g %% 5 FROM generate_series(%d, %d) g".formatted(firstKey, lastKey),
-                _ -> LongStream.rangeClosed(firstKey, lastKey).boxed().collect(Collectors.toMap(key -> key, key -> key % 5)));
+                _ -> LongStream.rangeClosed(firstKey, lastKey)
+                        .boxed()
+                        .collect(Collectors.toMap(key -> key, key -> key % 5)));
     }
 
     private Source createTableSource() {
@@ -202,7 +279,10 @@ final class ModelDml {
     private ModelStatement createLookup(String condition, Predicate<Map.Entry<Long, @Nullable Long>> isSelected) {
         return ModelStatement.createQuery(
                 expandNames("SELECT id, :column FROM :table WHERE " + condition),
-                transaction -> readValues(transaction).entrySet().stream().filter(isSelected).map(entry -> entry.getKey() + "|" + entry.getValue()).toList());
+                transaction -> readValues(transaction).entrySet().stream()
+                        .filter(isSelected)
+                        .map(entry -> entry.getKey() + "|" + entry.getValue())
+                        .toList());
     }
 
     private Map<Long, @Nullable Long> readValues(ModelTransaction transaction) {
@@ -234,22 +314,27 @@ final class ModelDml {
         for (long key : Sets.union(table.rows().keySet(), sourceValues.keySet())) {
             Map<Long, @Nullable Long> row = rows.getOrDefault(key, Map.of());
             Pair pair = new Pair(key, column.getValue(row), sourceValues.get(key));
-            Match match = !rows.containsKey(key) ? Match.NOT_MATCHED : sourceValues.containsKey(key) ? Match.MATCHED : Match.NOT_MATCHED_BY_SOURCE;
-            clauses.stream().filter(clause -> clause.match == match && clause.condition.model.test(pair)).findFirst().ifPresent(clause -> {
-                switch (clause.action) {
-                    case ASSIGN -> {
-                        Long value = clause.value.model.apply(pair);
-                        rows.put(key, column.withValue(row, value));
-                        changedRows.add(key + "|" + value);
-                    }
-                    case DELETE -> {
-                        rows.remove(key);
-                        changedRows.add(key + "|" + pair.target);
-                    }
-                    case SKIP -> {}
-                    case VIOLATE_KEY -> throw new ModelTransaction.Failure("23505");
-                }
-            });
+            Match match = !rows.containsKey(key)
+                    ? Match.NOT_MATCHED
+                    : sourceValues.containsKey(key) ? Match.MATCHED : Match.NOT_MATCHED_BY_SOURCE;
+            clauses.stream()
+                    .filter(clause -> clause.match == match && clause.condition.model.test(pair))
+                    .findFirst()
+                    .ifPresent(clause -> {
+                        switch (clause.action) {
+                            case ASSIGN -> {
+                                Long value = clause.value.model.apply(pair);
+                                rows.put(key, column.withValue(row, value));
+                                changedRows.add(key + "|" + value);
+                            }
+                            case DELETE -> {
+                                rows.remove(key);
+                                changedRows.add(key + "|" + pair.target);
+                            }
+                            case SKIP -> {}
+                            case VIOLATE_KEY -> throw new ModelTransaction.Failure("23505");
+                        }
+                    });
         }
         transaction.putTable(table.withRows(rows));
         return changedRows;

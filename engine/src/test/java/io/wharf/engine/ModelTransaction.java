@@ -1,11 +1,11 @@
 package io.wharf.engine;
 
-import java.util.Set;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,9 @@ final class ModelTransaction {
     }
 
     static Optional<ModelTable> findTable(Map<Long, ModelTable> state, String name) {
-        return state.values().stream().filter(table -> table.getName().equals(name)).findFirst();
+        return state.values().stream()
+                .filter(table -> table.getName().equals(name))
+                .findFirst();
     }
 
     /** A statement that fails reads nothing. */
@@ -88,12 +90,17 @@ final class ModelTransaction {
             if (current != null
                     && (isDiscarded(table) || (isReplaced(table) && firstReads.containsKey(table.id())))
                     && !(current.rows().equals(table.rows())
-                            && current.rows().equals(firstReads.getOrDefault(table.id(), table).rows()))) {
+                            && current.rows()
+                                    .equals(firstReads
+                                            .getOrDefault(table.id(), table)
+                                            .rows()))) {
                 throw new Failure(CONFLICT);
             }
         }
         Map<Long, ModelTable> merged = mergeMaps(
-                changes.base, changes.view, committed,
+                changes.base,
+                changes.view,
+                committed,
                 id -> mergeTables(changes.base.get(id), changes.view.get(id), committed.get(id)));
         if (merged.values().stream().map(ModelTable::getName).distinct().count() < merged.size()) {
             throw new Failure(CONFLICT);
@@ -113,12 +120,17 @@ final class ModelTransaction {
         ModelTable own = changes.view.get(table.id());
         return findTable(changes.view, table.getName()).orElse(table).id() != table.id()
                 || table.getColumns().stream()
-                        .anyMatch(column -> own.findColumn(column.name()).orElse(column).id() != column.id());
+                        .anyMatch(column ->
+                                own.findColumn(column.name()).orElse(column).id() != column.id());
     }
 
-    private static ModelTable mergeTables(@Nullable ModelTable base, @Nullable ModelTable own, @Nullable ModelTable other) {
-        if (base == null || own == null || other == null
-                || !(own.definition().equals(base.definition()) || other.definition().equals(base.definition()))) {
+    private static ModelTable mergeTables(
+            @Nullable ModelTable base, @Nullable ModelTable own, @Nullable ModelTable other) {
+        if (base == null
+                || own == null
+                || other == null
+                || !(own.definition().equals(base.definition())
+                        || other.definition().equals(base.definition()))) {
             throw new Failure(CONFLICT);
         }
         return (own.definition().equals(base.definition()) ? other : own)
@@ -128,11 +140,13 @@ final class ModelTransaction {
     }
 
     /** A three-way merge. {@code resolver} yields the value of a key that both sides changed. */
-    private static <V> Map<Long, V> mergeMaps(Map<Long, V> base, Map<Long, V> own, Map<Long, V> other, Function<Long, V> resolver) {
+    private static <V> Map<Long, V> mergeMaps(
+            Map<Long, V> base, Map<Long, V> own, Map<Long, V> other, Function<Long, V> resolver) {
         Map<Long, V> merged = new TreeMap<>(other);
         for (long key : Sets.union(base.keySet(), own.keySet())) {
             if (!Objects.equals(own.get(key), base.get(key))) {
-                merged.compute(key, (_, value) -> Objects.equals(value, base.get(key)) ? own.get(key) : resolver.apply(key));
+                merged.compute(
+                        key, (_, value) -> Objects.equals(value, base.get(key)) ? own.get(key) : resolver.apply(key));
             }
         }
         return merged;

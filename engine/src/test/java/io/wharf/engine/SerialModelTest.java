@@ -53,7 +53,9 @@ class SerialModelTest extends EngineTestBase {
             }
             database.checkFinalState();
         } catch (AssertionError | RuntimeException failure) {
-            throw new AssertionError("seed %d failed after:%n%s%n%s".formatted(seed, database.formatTrace(), failure.getMessage()), failure);
+            throw new AssertionError(
+                    "seed %d failed after:%n%s%n%s".formatted(seed, database.formatTrace(), failure.getMessage()),
+                    failure);
         }
         assertThat(database.getEvents().elementSet())
                 .anyMatch(event -> event.startsWith("concurrent commit"))

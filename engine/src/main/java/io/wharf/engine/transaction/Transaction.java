@@ -114,7 +114,7 @@ public final class Transaction {
     /** Returns the catalog for preparing a statement. It does not fix the snapshot of the transaction. */
     public SchemaCatalog peekCatalog(boolean confirmHead) {
         return pin == null
-                ? database.getCatalog(confirmHead)
+                ? database.getCatalog(confirmHead || settings.getValues().hasStrongReads())
                 : getStatementSnapshot(confirmHead).getCatalog();
     }
 

@@ -44,12 +44,16 @@ public final class ReplayRebaser implements Rebaser {
             return runStatements(statements, Workspace.begin(newer));
         } catch (WharfException e) {
             throw e.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
-                    ? new WharfException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change: " + e.getMessage(), e)
+                    ? new WharfException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access due to concurrent schema change: " + e.getMessage(),
+                            e)
                     : e;
         }
     }
 
-    @Override public Workspace rebase(Workspace workspace, DatabaseState newer) {
+    @Override
+    public Workspace rebase(Workspace workspace, DatabaseState newer) {
         statements.getLast().getCancellation().throwIfCancelled();
         Workspace recomputed =
                 statements.size() == 1 ? statements.getFirst().recomputeChangedKeys(workspace, newer) : null;
