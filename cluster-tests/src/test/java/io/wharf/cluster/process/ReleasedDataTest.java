@@ -1,0 +1,153 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.wharf.catalog.Catalog;
+import io.wharf.cluster.harness.Programs;
+import io.wharf.cluster.harness.TestCluster;
+import io.wharf.server.local.ClusterDirectory;
+import io.wharf.server.node.StoreConnection;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens the clusters that {@code releases/create-fixture} archived with each released build. The database {@code wharf} must
+ * equal the database {@code expected}, in which this build runs the same scripts.
+ */
+class ReleasedDataTest {
+    private static final Path FIXTURE_DIRECTORY =
+            Path.of("src/test/resources/releases").toAbsolutePath();
+    private static final String NODE_ID = "ingest-0";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"72a5b8e", "9e5e6f6"})
+    void readsWritesAndRestartsReleasedData(String commitId, @TempDir Path directory) throws Exception {
+        unpackFixture(commitId, Files.createDirectory(directory.resolve("cluster")));
+        try (TestCluster cluster = TestCluster.start(directory, "ingest", "maintenance")) {
+            // This precedes the first flush and compaction, which replace the segments that the release wrote.
+            List<String> initialRows = readAllRows(cluster, "wharf");
+            checkPrivileges(cluster);
+            cluster.executeSql(NODE_ID, "CREATE DATABASE expected");
+            runScript(cluster, "expected", "checkpointed.sql");
+            runScript(cluster, "expected", "unflushed.sql");
+            checkRows(cluster, initialRows);
+            checkConstraints(cluster);
+            assertThat(cluster.queryLong(NODE_ID, "SELECT count(*) FROM all_types"))
+                    .isEqualTo(8921);
+
+            runScript(cluster, "wharf", "write.sql");
+            runScript(cluster, "expected", "write.sql");
+            checkRows(cluster, readAllRows(cluster, "wharf"));
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> cluster.queryLong(
+                                    NODE_ID, "SELECT sum(unflushed_rows) FROM wharf_table_storage WHERE live_rows > 50")
+                            == 0);
+            awaitAccessMigration(cluster);
+
+            cluster.stopCluster();
+            cluster.startCluster();
+            checkRows(cluster, readAllRows(cluster, "wharf"));
+            checkConstraints(cluster);
+            checkPrivileges(cluster);
+            cluster.runWharf("verify");
+        }
+    }
+
+    private static void unpackFixture(String commitId, Path outputDirectory) {
+        Path archive = FIXTURE_DIRECTORY.resolve(commitId + ".tar.gz");
+        Programs.runProgram(List.of("tar", "-xzf", archive.toString(), "-C", outputDirectory.toString()), Map.of(), "")
+                .getCheckedOutput();
+    }
+
+    private static String runScript(TestCluster cluster, String databaseName, String fileName) throws IOException {
+        return cluster.runPsql(
+                NODE_ID,
+                "\\set QUIET on\n\\connect " + databaseName + "\n"
+                        + Files.readString(FIXTURE_DIRECTORY.resolve(fileName)));
+    }
+
+    private static List<String> readAllRows(TestCluster cluster, String databaseName) throws IOException {
+        String queries = Files.readString(FIXTURE_DIRECTORY.resolve("read.sql"));
+        String script = "\\set QUIET on\n\\connect %s\n%s SET enable_local_executor = off; %s"
+                .formatted(databaseName, queries, queries);
+        return cluster.runPsql(NODE_ID, script).lines().toList();
+    }
+
+    private static void checkRows(TestCluster cluster, List<String> actualRows) throws IOException {
+        List<String> expectedRows = readAllRows(cluster, "expected");
+        for (int index = 0; index < Math.min(actualRows.size(), expectedRows.size()); index++) {
+            assertThat(actualRows.get(index)).as("output line %d", index + 1).isEqualTo(expectedRows.get(index));
+        }
+        assertThat(actualRows.size()).isEqualTo(expectedRows.size());
+    }
+
+    private static void checkConstraints(TestCluster cluster) throws SQLException {
+        try (Connection connection = cluster.openConnection(NODE_ID)) {
+            for (String tableName : List.of("all_types", "integer_keys", "uuid_keys", "composite_keys", "recent")) {
+                String insert = "INSERT INTO %1$s SELECT * FROM %1$s".formatted(tableName);
+                expectError(connection, insert, "23505");
+                assertThat(cluster.runPsql(NODE_ID, insert + " ON CONFLICT DO NOTHING")
+                                .strip())
+                        .isEqualTo("INSERT 0 0");
+            }
+            expectError(connection, "INSERT INTO integer_keys VALUES (1000, -1)", "23514");
+            expectError(connection, "INSERT INTO integer_keys VALUES (1000, NULL)", "23502");
+            expectError(connection, "DROP TABLE all_types", "2BP01");
+            expectError(connection, "DROP ROLE analysts", "2BP01");
+        }
+    }
+
+    private static void checkPrivileges(TestCluster cluster) throws SQLException {
+        try (Connection maria = openUserConnection(cluster, NODE_ID, "maria");
+                Connection loader = openUserConnection(cluster, NODE_ID, "loader")) {
+            assertThat(TestCluster.queryLong(maria, "SELECT count(*) FROM totals, staging.quantities"))
+                    .isEqualTo(3);
+            for (String tableName : List.of("all_types", "uuid_keys", "integer_keys", "staging.batches")) {
+                expectError(maria, "SELECT * FROM " + tableName, "42501");
+            }
+            expectError(loader, "DELETE FROM integer_keys", "42501");
+            TestCluster.executeSql(
+                    loader,
+                    "BEGIN; INSERT INTO integer_keys VALUES (1000); DROP SCHEMA staging CASCADE; CREATE SCHEMA other; ROLLBACK");
+        }
+        assertThatThrownBy(() ->
+                        openUserConnection(cluster, "maintenance-0", "maria").close())
+                .hasMessageContaining("permission denied for compute group");
+    }
+
+    private static void awaitAccessMigration(TestCluster cluster) throws IOException {
+        try (StoreConnection connection =
+                new StoreConnection(new ClusterDirectory(cluster.getDirectory()).readConfiguration())) {
+            Catalog catalog = new Catalog(connection.getStore());
+            await().untilAsserted(() -> assertThat(
+                            catalog.readAccessPolicy().accessLists().keySet())
+                    .noneMatch(key -> key.contains("/relation/") || key.contains("/schema/")));
+        }
+    }
+
+    private static Connection openUserConnection(TestCluster cluster, String nodeId, String userName)
+            throws SQLException {
+        Properties properties = new Properties();
+        properties.putAll(Map.of("user", userName, "password", userName));
+        return cluster.openConnection(nodeId, "wharf", properties);
+    }
+
+    private static void expectError(Connection connection, String sql, String sqlState) {
+        assertThatThrownBy(() -> TestCluster.executeSql(connection, sql), "%s", sql)
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).as(sql).isEqualTo(sqlState));
+    }
+}

@@ -1,0 +1,5 @@
+CREATE ROLE analysts;
+CREATE USER maria PASSWORD 'maria';
+CREATE USER loader CREATEDB PASSWORD 'loader';
+GRANT analysts TO maria;
+REVOKE USAGE ON COMPUTE GROUP maintenance FROM PUBLIC;

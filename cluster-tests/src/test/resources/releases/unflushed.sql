@@ -1,0 +1,12 @@
+INSERT INTO all_types SELECT * FROM generated_rows WHERE id BETWEEN 9051 AND 9100;
+INSERT INTO all_types (id) VALUES (-2);
+UPDATE all_types SET amount = -amount, added = 2.25 WHERE id % 1000 = 2;
+DELETE FROM all_types WHERE id % 100 = 60;
+ALTER TABLE all_types RENAME COLUMN label TO title;
+UPDATE integer_keys SET quantity = 0 WHERE id < -45;
+DELETE FROM uuid_keys WHERE quantity % 10 = 0;
+UPDATE composite_keys SET quantity = -quantity WHERE quantity > 95;
+INSERT INTO events (note) VALUES ('third');
+CREATE TABLE recent (id text PRIMARY KEY);
+INSERT INTO recent VALUES ('only in the log');
+REVOKE SELECT ON uuid_keys FROM analysts;
