@@ -14,7 +14,9 @@ import java.util.function.UnaryOperator;
  * can use it. Every method reads or writes storage, and may throw {@link io.wharf.store.StoreUnavailableException}.
  */
 public final class Catalog {
-    private static final String TOPOLOGY_KEY = "catalog/topology";
+    /** Exists in every warehouse. */
+    public static final String TOPOLOGY_KEY = "catalog/topology";
+
     private static final String HEARTBEAT_PREFIX = "catalog/heartbeats/";
     private static final String PINS_PREFIX = "catalog/pins/";
     private static final String ACCESS_POLICY_KEY = "catalog/access-policy";

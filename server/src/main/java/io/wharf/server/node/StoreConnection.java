@@ -1,5 +1,6 @@
 package io.wharf.server.node;
 
+import io.wharf.catalog.Catalog;
 import io.wharf.common.rpc.RpcTls;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.server.UsageException;
@@ -74,7 +75,7 @@ public final class StoreConnection implements AutoCloseable {
 
     private static S3ObjectStore openBucket(S3Config config) {
         try {
-            return S3ObjectStore.openStore(config);
+            return S3ObjectStore.openStore(config, Catalog.TOPOLOGY_KEY);
         } catch (IllegalStateException | StoreUnavailableException exception) {
             throw new UsageException("cannot use " + config + ": " + exception.getMessage(), exception);
         }

@@ -16,10 +16,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Single-request writes. A conditional PUT is not idempotent: after a lost response, the SDK's retry is refused because
- * of the first attempt. So each write stores a unique id in the object's metadata, by which it recognises itself.
+ * of the first attempt. So each write stores a {@link WriteId}.
  */
 final class ConditionalWriter {
-    private static final String WRITE_ID_FIELD = "wharf-write-id";
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_CONFLICT_COUNT = 8;
     static final int CONFLICT = 409;
@@ -38,7 +37,8 @@ final class ConditionalWriter {
     }
 
     String putUnconditionally(String key, ByteString content) {
-        return client.putObject(request -> request.bucket(bucket).key(key), createBody(content))
+        Payload payload = Payload.fromBytes(content);
+        return client.putObject(request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()), payload.createBody())
                 .eTag();
     }
 
@@ -47,15 +47,16 @@ final class ConditionalWriter {
     }
 
     Optional<String> putIfMatch(String key, String expectedEtag, ByteString content) {
-        if (ignoresIfMatchOnMissingKey && fetchMetadata(key).isEmpty()) {
+        if (ignoresIfMatchOnMissingKey && fetchMetadata(client, bucket, key).isEmpty()) {
             return Optional.empty();
         }
         return putConditionally(key, PutObjectRequest.builder().ifMatch(expectedEtag), content);
     }
 
     private Optional<String> putConditionally(String key, PutObjectRequest.Builder request, ByteString content) {
-        String writeId = UUID.randomUUID().toString();
-        request.bucket(bucket).key(key).metadata(Map.of(WRITE_ID_FIELD, writeId));
+        WriteId writeId = WriteId.generateId();
+Payload payload = Payload.fromBytes(content);
+        request.bucket(bucket).key(key).metadata(writeId.toMetadata()).contentMD5(payload.computeMd5());
         request.overrideConfiguration(configuration -> {
             if (content.size() <= FileUploader.MIN_PART_BYTES) {
                 configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT);
@@ -65,7 +66,7 @@ final class ConditionalWriter {
         for (int conflictCount = 0; ; conflictCount++) {
             try {
                 return Optional.of(
-                        client.putObject(request.build(), createBody(content)).eTag());
+                        client.putObject(request.build(), payload.createBody()).eTag());
             } catch (S3Exception e) {
                 wasRepeated |= e.numAttempts() != null && e.numAttempts() > 1;
                 if (e.statusCode() == PRECONDITION_FAILED || e instanceof NoSuchKeyException) {
@@ -81,15 +82,15 @@ final class ConditionalWriter {
     }
 
     /** If the object is another writer's, it may have replaced this write, so the outcome stays unknown. */
-    private String findOwnWrite(String key, String writeId, S3Exception refusal) {
-        return fetchMetadata(key)
-                .filter(object -> writeId.equals(object.metadata().get(WRITE_ID_FIELD)))
+    private String findOwnWrite(String key, WriteId writeId, S3Exception refusal) {
+        return fetchMetadata(client, bucket, key)
+                .filter(writeId::matchesObject)
                 .map(HeadObjectResponse::eTag)
                 .orElseThrow(() -> new StoreUnavailableException(
                         "the outcome of the repeated write of key " + key + " is unknown", refusal));
     }
 
-    private Optional<HeadObjectResponse> fetchMetadata(String key) {
+    static Optional<HeadObjectResponse> fetchMetadata(S3Client client, String bucket, String key) {
         try {
             return Optional.of(client.headObject(request -> request.bucket(bucket)
                     .key(key)
@@ -97,9 +98,5 @@ final class ConditionalWriter {
         } catch (NoSuchKeyException e) {
             return Optional.empty();
         }
-    }
-
-    private static RequestBody createBody(ByteString content) {
-        return RequestBody.fromContentProvider(content::newInput, content.size(), "application/octet-stream");
     }
 }

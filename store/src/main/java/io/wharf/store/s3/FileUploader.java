@@ -32,36 +32,41 @@ final class FileUploader {
             throw new UncheckedIOException(e);
         }
         if (sizeBytes <= MIN_PART_BYTES) {
-            return client.putObject(request -> request.bucket(bucket).key(key), sourceFile)
+Payload payload = Payload.fromFile(sourceFile, 0, sizeBytes);
+            return client.putObject(request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()), payload.createBody())
                     .eTag();
         }
         long partBytes = Math.max(MIN_PART_BYTES, Math.ceilDiv(sizeBytes, MAX_PART_COUNT));
-        String uploadId = client.createMultipartUpload(
-                        request -> request.bucket(bucket).key(key))
+WriteId writeId = WriteId.generateId();
+String uploadId = client.createMultipartUpload(request -> request.bucket(bucket).key(key).metadata(writeId.toMetadata()))
                 .uploadId();
         try {
             List<CompletedPart> parts = IntStream.rangeClosed(1, (int) Math.ceilDiv(sizeBytes, partBytes))
                     .boxed()
                     .gather(Gatherers.mapConcurrent(CONCURRENT_PART_COUNT, partNumber -> {
                         long offset = (partNumber - 1) * partBytes;
-                        String etag = client.uploadPart(
+Payload payload = Payload.fromFile(sourceFile, offset, Math.min(partBytes, sizeBytes - offset));
+String etag = client.uploadPart(
                                         request -> request.bucket(bucket)
                                                 .key(key)
                                                 .uploadId(uploadId)
-                                                .partNumber(partNumber),
-                                        createBody(sourceFile, offset, Math.min(partBytes, sizeBytes - offset)))
-                                .eTag();
+                                                .partNumber(partNumber).contentMD5(payload.computeMd5()), payload.createBody()).eTag();
                         return CompletedPart.builder()
                                 .partNumber(partNumber)
                                 .eTag(etag)
                                 .build();
                     }))
                     .toList();
+try {
             return client.completeMultipartUpload(request -> request.bucket(bucket)
                             .key(key)
                             .uploadId(uploadId)
                             .multipartUpload(upload -> upload.parts(parts)))
                     .eTag();
+} catch (SdkException e) {
+// After a lost response, the SDK's retry may find that the upload no longer exists.
+return ConditionalWriter.fetchMetadata(client, bucket, key).filter(writeId::matchesObject).orElseThrow(() -> e).eTag();
+}
         } catch (RuntimeException e) {
             try {
                 client.abortMultipartUpload(
@@ -71,19 +76,5 @@ final class FileUploader {
             }
             throw e;
         }
-    }
-
-    private static RequestBody createBody(Path sourceFile, long offset, long length) {
-        ByteSource part = MoreFiles.asByteSource(sourceFile).slice(offset, length);
-        return RequestBody.fromContentProvider(
-                () -> {
-                    try {
-                        return part.openStream();
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                },
-                length,
-                "application/octet-stream");
     }
 }

@@ -23,6 +23,10 @@ public record S3Config(
         }
     }
 
+    S3Config withKeyPrefix(String newKeyPrefix) {
+        return new S3Config(bucket, newKeyPrefix, region, endpoint, accessKeyId, secretAccessKey);
+    }
+
     /** Omits the credentials. */
     @Override
     public String toString() {

@@ -1,5 +1,13 @@
 package io.wharf.store.s3;
 
+import java.time.Duration;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
+import software.amazon.awssdk.core.exception.AbortedException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -42,26 +50,44 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     /** With the SDK's 50, a commit waits for a connection while two databases replay their logs. */
     private static final int MAX_CONNECTION_COUNT = 512;
 
+    /** A GET that receives no byte for this long is sent again on another connection. */
+    private static final Duration DOWNLOAD_SOCKET_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A server may send nothing while it syncs or assembles a large object. */
+    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration LIST_ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
+
     private final S3Config config;
     private final S3Client client;
+    private final S3Client downloadClient;
     private final ConditionalWriter writer;
+    private final RateLimiter logLimiter = RateLimiter.create(1);
 
-    S3ObjectStore(S3Config config, S3Client client) {
+    S3ObjectStore(S3Config config, S3ClientBuilder clientBuilder) {
         this.config = config;
-        this.client = client;
+        this.client = buildClient(clientBuilder, SOCKET_TIMEOUT);
+        this.downloadClient = buildClient(clientBuilder, DOWNLOAD_SOCKET_TIMEOUT);
         this.writer = new ConditionalWriter(client, config);
     }
 
     /**
-     * Connects to the bucket and probes its conditional writes.
+     * Connects to the bucket and probes its conditional writes and listings.
      *
-     * @throws IllegalStateException if the server does not enforce them
+     * @param markerKey a key that every existing warehouse has
+     * @throws IllegalStateException if the server fails the probe
      */
-    public static S3ObjectStore openStore(S3Config config) {
-        S3ObjectStore store =
-                new S3ObjectStore(config, createClientBuilder(config).build());
+    public static S3ObjectStore openStore(S3Config config, String markerKey) {
+        String keyPrefix;
+        try (S3Client client = createClientBuilder(config).build()) {
+            keyPrefix = KeyPrefixes.resolvePrefix(client, config, markerKey);
+        } catch (SdkException e) {
+            throw createRequestError(config, markerKey, e);
+        }
+        S3ObjectStore store = new S3ObjectStore(config.withKeyPrefix(keyPrefix), createClientBuilder(config));
         try {
-            ConditionalWriteProbe.verifyStore(store, config.toString());
+            BucketProbe.verifyStore(store, config.toString());
         } catch (RuntimeException e) {
             store.close();
             throw e;
@@ -69,19 +95,23 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return store;
     }
 
-    static S3ClientBuilder createClientBuilder(S3Config config) {
+    private static S3Client buildClient(S3ClientBuilder builder, Duration socketTimeout) {
+        return builder.httpClientBuilder(Apache5HttpClient.builder().maxConnections(MAX_CONNECTION_COUNT).socketTimeout(socketTimeout)).build();
+    }
 
+    static S3ClientBuilder createClientBuilder(S3Config config) {
+        // Each Payload has its own checksum, because compatible servers differ in their support of trailing ones.
         S3ClientBuilder builder = S3Client.builder()
                 .region(Region.of(config.region()))
-                .httpClientBuilder(Apache5HttpClient.builder().maxConnections(MAX_CONNECTION_COUNT))
+                .httpClientBuilder(Apache5HttpClient.builder())
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .serviceConfiguration(service -> service.expectContinueThresholdInBytes(EXPECT_CONTINUE_BYTES));
         if (config.endpoint() != null) {
-            // Compatible servers differ in their support of virtual hosts and of trailing checksums.
+            // Compatible servers differ in their support of virtual hosts.
             builder.endpointOverride(config.endpoint())
                     .forcePathStyle(true)
                     .overrideConfiguration(
-                            configuration -> configuration.addExecutionInterceptor(new RefusalInterceptor()))
-                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED);
+                            configuration -> configuration.addExecutionInterceptor(new RefusalInterceptor()));
         }
         if (config.accessKeyId() != null) {
             builder.credentialsProvider(StaticCredentialsProvider.create(
@@ -114,7 +144,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     public Optional<StoredObject> getObject(String key) {
         return readKey(key, () -> {
             ResponseBytes<GetObjectResponse> response =
-                    client.getObjectAsBytes(createGetRequest(key).build());
+                    downloadClient.getObjectAsBytes(createGetRequest(key).build());
             return new StoredObject(
                     UnsafeByteOperations.unsafeWrap(response.asByteArrayUnsafe()),
                     response.response().eTag());
@@ -128,7 +158,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         String range = "bytes=" + offset + "-" + (offset + Math.max(byteCount - 1, 0));
         return readKey(key, () -> {
             try {
-                byte[] bytes = client.getObjectAsBytes(
+                byte[] bytes = downloadClient.getObjectAsBytes(
                                 createGetRequest(key).range(range).build())
                         .asByteArrayUnsafe();
                 return ByteRanges.sliceContent(UnsafeByteOperations.unsafeWrap(bytes), 0, byteCount);
@@ -143,9 +173,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public boolean getFile(String key, Path targetFile) {
-        ResponseTransformer<GetObjectResponse, Long> copier =
-                (_, input) -> Files.copy(input, targetFile, StandardCopyOption.REPLACE_EXISTING);
-        return readKey(key, () -> client.getObject(createGetRequest(key).build(), copier))
+        try {
+            Files.deleteIfExists(targetFile);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return readKey(key, () -> downloadClient.getObject(createGetRequest(key).build(), targetFile))
                 .isPresent();
     }
 
@@ -164,7 +197,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                                     startAfterKey.compareTo(prefix) < 0 || startAfterKey.isEmpty()
                                             ? null
                                             : qualifyKey(startAfterKey))
-                            .continuationToken(token)
+                            .continuationToken(token).overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(LIST_ATTEMPT_TIMEOUT))
                             .maxKeys(maxKeyCount - objects.size())));
             page.contents()
                     .forEach(object -> objects.add(new ObjectSummary(
@@ -185,6 +218,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     @Override
     public void close() {
         client.close();
+downloadClient.close();
     }
 
     private GetObjectRequest.Builder createGetRequest(String key) {
@@ -210,8 +244,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         try {
             return call.get();
         } catch (SdkException e) {
-            throw new StoreUnavailableException(
-                    "the request for key " + key + " of " + config + " failed: " + e.getMessage(), e);
-        }
-    }
+StoreUnavailableException error = createRequestError(config, key, e);
+if (!(e instanceof AbortedException) && logLimiter.tryAcquire()) { LOG.warn("{}", error.getMessage()); }
+throw error;
+}}
+
+private static StoreUnavailableException createRequestError(S3Config config, String key, SdkException cause) {
+String rootCause = cause.getCause() == null ? "" : ": " + Throwables.getRootCause(cause);
+return new StoreUnavailableException("the request for key " + key + " of " + config + " failed: " + cause.getMessage() + rootCause, cause);
+}
 }

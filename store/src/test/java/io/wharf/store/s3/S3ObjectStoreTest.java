@@ -1,5 +1,15 @@
 package io.wharf.store.s3;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.io.UncheckedIOException;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.wharf.store.s3.FaultyProxy.Action;
+import io.wharf.store.s3.FaultyProxy.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +39,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 /** Runs against a real MinIO on loopback. WHARF_MINIO_BIN names the directory that holds the program. */
 @EnabledIfEnvironmentVariable(named = "WHARF_MINIO_BIN", matches = ".+")
 class S3ObjectStoreTest extends ObjectStoreContract {
+    private static final String MARKER_KEY = "catalog/marker";
     private static final ByteString CONTENT = ByteString.copyFromUtf8("content");
 
     private static MinioServer server;
@@ -39,7 +50,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     static void startServer(@TempDir Path directory) throws IOException {
         server = new MinioServer(directory);
         config = server.getConfig();
-        store = S3ObjectStore.openStore(config);
+        store = S3ObjectStore.openStore(config, MARKER_KEY);
     }
 
     @AfterAll
@@ -55,7 +66,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         builder.overrideConfiguration(builder.overrideConfiguration().toBuilder()
                 .addExecutionInterceptor(interceptor)
                 .build());
-        return new S3ObjectStore(config, builder.build());
+        return new S3ObjectStore(config, builder);
     }
 
     /** Returns a store that sees {@code statusCode} as the status of its first PUT. */
@@ -118,6 +129,130 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         assertThat(transmissionCount).hasValue(20);
     }
 
+    private static S3ObjectStore createProxiedStore(FaultyProxy proxy) {
+        return new S3ObjectStore(config, S3ObjectStore.createClientBuilder(config).endpointOverride(proxy.getEndpoint()));
+    }
+
+    private static S3ObjectStore createStoreWithLiteralPrefix(String keyPrefix) {
+        return new S3ObjectStore(config.withKeyPrefix(keyPrefix), S3ObjectStore.createClientBuilder(config));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first/,first", "second,second", "third,third/", "fourth/,fourth/"})
+    void opensExistingWarehouseWithEitherFormOfPrefix(String storedPrefix, String configuredPrefix) {
+        try (S3ObjectStore original = createStoreWithLiteralPrefix(storedPrefix)) {
+            original.putObject(MARKER_KEY, CONTENT);
+        }
+        try (S3ObjectStore reopened = S3ObjectStore.openStore(config.withKeyPrefix(configuredPrefix), MARKER_KEY)) {
+            assertThat(reopened.listAllObjects("")).containsExactly(new ObjectStore.ObjectSummary(MARKER_KEY, CONTENT.size()));
+        }
+    }
+
+    @Test
+    void newWarehouseGetsTrailingSlashAndConfiguredFormHasPrecedence() {
+        try (S3ObjectStore bucket = createStoreWithLiteralPrefix("");
+                S3ObjectStore created = S3ObjectStore.openStore(config.withKeyPrefix("both"), MARKER_KEY)) {
+            created.putObject(MARKER_KEY, ByteString.copyFromUtf8("both/"));
+            assertThat(bucket.getObject("both/" + MARKER_KEY)).isPresent();
+            bucket.putObject("both" + MARKER_KEY, ByteString.copyFromUtf8("both"));
+        }
+        for (String prefix : List.of("both", "both/")) {
+            try (S3ObjectStore reopened = S3ObjectStore.openStore(config.withKeyPrefix(prefix), MARKER_KEY)) {
+                assertThat(reopened.getObject(MARKER_KEY).orElseThrow().content().toStringUtf8()).isEqualTo(prefix);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DISCONNECT,50000,true", "DISCONNECT,50000,false", "STALL,50000,true", "STALL,0,false"})
+    @Timeout(25)
+    void retriesInterruptedDownload(Action action, long responseBytes, boolean toFile, @TempDir Path directory) throws IOException {
+        ByteString content = createRandomContent(300_000);
+        store.putObject("download", content);
+        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault("GET ", 1, responseBytes, action));
+                S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
+            if (toFile) {
+                Path targetFile = Files.createFile(directory.resolve("target"));
+                assertThat(proxiedStore.getFile("download", targetFile)).isTrue();
+                assertThat(targetFile).hasBinaryContent(content.toByteArray());
+            } else {
+                assertThat(proxiedStore.getRange("download", 7, 200_000)).contains(content.substring(7, 200_007));
+            }
+            assertThat(proxy.getMatchCount()).isGreaterThan(1);
+        }
+    }
+
+    @Test
+    void failedDownloadNamesItsCause(@TempDir Path directory) throws IOException {
+        store.putObject("truncated", createRandomContent(300_000));
+        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault("GET ", 100, 50_000, Action.DISCONNECT));
+                S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
+            assertThatThrownBy(() -> proxiedStore.getFile("truncated", directory.resolve("target")))
+                    .isInstanceOf(StoreUnavailableException.class)
+                    .hasMessageContainingAll("key truncated", "Premature end");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"POST \\S*uploadId=", "PUT \\S*partNumber=2"})
+    void completesMultipartUploadAfterLostResponse(String requestPattern, @TempDir Path directory) throws IOException {
+        ByteString content = createRandomContent((int) FileUploader.MIN_PART_BYTES + 1000);
+        Path sourceFile = Files.write(directory.resolve("source"), content.toByteArray());
+        store.deleteObject("multipart");
+        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault(requestPattern, 1, 0, Action.DISCONNECT));
+                S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
+            proxiedStore.putFile("multipart", sourceFile);
+            assertThat(proxy.getMatchCount()).isGreaterThan(1);
+        }
+        assertThat(store.getObject("multipart").map(ObjectStore.StoredObject::content)).contains(content);
+    }
+
+    @Test
+    void uploadClosesSourceFile(@TempDir Path directory) throws IOException {
+        Path sourceFile = Files.write(directory.resolve("source"), CONTENT.toByteArray());
+        UnixOperatingSystemMXBean system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        long initialCount = system.getOpenFileDescriptorCount();
+        for (int index = 0; index < 30; index++) {
+            store.putFile("closed", sourceFile);
+            assertThat(system.getOpenFileDescriptorCount()).isLessThan(initialCount + 10);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, (int) FileUploader.MIN_PART_BYTES + 1000})
+    void serverRefusesContentThatDiffersFromItsChecksum(int sizeBytes, @TempDir Path directory) throws IOException {
+        Path sourceFile = Files.write(directory.resolve("source"), new byte[sizeBytes]);
+        AtomicInteger requestCount = new AtomicInteger();
+        try (S3ObjectStore corruptingStore = createInterceptedStore(new ExecutionInterceptor() {
+            @Override
+            public synchronized void beforeExecution(Context.BeforeExecution context, ExecutionAttributes attributes) {
+                try {
+                    Files.write(sourceFile, new byte[] {(byte) requestCount.incrementAndGet()}, StandardOpenOption.WRITE);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        })) {
+            assertThatThrownBy(() -> corruptingStore.putFile("corrupt", sourceFile)).hasMessageContaining("Status Code: 400");
+        }
+        assertThat(store.getObject("corrupt")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"start-after", "max-keys"})
+    void refusesServerThatIgnoresListingParameter(String parameter) {
+        try (S3ObjectStore faultyStore = createInterceptedStore(new ExecutionInterceptor() {
+            @Override
+            public SdkHttpRequest modifyHttpRequest(Context.ModifyHttpRequest context, ExecutionAttributes attributes) {
+                return context.httpRequest().toBuilder().removeQueryParameter(parameter).build();
+            }
+        })) {
+            assertThatThrownBy(() -> BucketProbe.verifyStore(faultyStore, "the store"))
+                    .isInstanceOf(IllegalStateException.class)
+                    .hasMessageContaining("a listing returned");
+        }
+    }
+
     @Test
     void repeatsWriteAfterConflict() {
         store.putObject("conflict", CONTENT);
@@ -135,7 +270,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                 return context.httpRequest().toBuilder().removeHeader(header).build();
             }
         })) {
-            assertThatThrownBy(() -> ConditionalWriteProbe.verifyStore(unconditionalStore, "the store"))
+            assertThatThrownBy(() -> BucketProbe.verifyStore(unconditionalStore, "the store"))
                     .isInstanceOf(IllegalStateException.class)
                     .hasMessageContaining("8 of 8 racing writes with " + header);
         }

@@ -1,5 +1,7 @@
 package io.wharf.store.s3;
 
+import io.wharf.store.ObjectStore.ObjectPage;
+import io.wharf.store.ObjectStore.ObjectSummary;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
@@ -11,15 +13,41 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** Tests at start-up that a server enforces conditional writes, on which leases and the manifest log depend. */
-final class ConditionalWriteProbe {
+/** Tests at start-up the conditional writes and the listings on which leases and the manifest log depend. */
+final class BucketProbe {
     private static final int RACER_COUNT = 8;
 
-    private ConditionalWriteProbe() {}
+    private BucketProbe() {}
 
-    /** Throws {@link IllegalStateException} if racing writes do not have exactly one winner, or a stale ETag matches. */
+    /** Throws {@link IllegalStateException} if {@code store} violates the contract of {@link ObjectStore}. */
     static void verifyStore(ObjectStore store, String storeName) {
-        String key = "probes/" + UUID.randomUUID();
+        verifyConditionalWrites(store, storeName, "probes/" + UUID.randomUUID());
+        verifyListing(store, storeName, "probes/" + UUID.randomUUID() + "/");
+    }
+
+    private static void verifyListing(ObjectStore store, String storeName, String prefix) {
+        // In bytewise order. A server that traverses directories lists "a/b" before "a-b".
+        List<String> keys = List.of(prefix + "a-b", prefix + "a/b", prefix + "b");
+        try {
+            keys.reversed().forEach(key -> store.putObject(key, ByteString.copyFromUtf8(key)));
+            verifyPage(storeName, store.listObjects(prefix, "", 2), keys.subList(0, 2), true);
+            verifyPage(storeName, store.listObjects(prefix, keys.getFirst(), 3), keys.subList(1, 3), false);
+        } finally {
+            keys.forEach(store::deleteObject);
+        }
+        verifyPage(storeName, store.listObjects(prefix, "", 3), List.of(), false);
+    }
+
+    private static void verifyPage(String storeName, ObjectPage page, List<String> expectedKeys, boolean expectedTruncated) {
+        List<String> keys = page.objects().stream().map(ObjectSummary::key).toList();
+        if (!keys.equals(expectedKeys) || page.truncated() != expectedTruncated) {
+            throw new IllegalStateException(
+                    "%s cannot be used: a listing returned %s (truncated: %b), but %s (truncated: %b) was expected"
+                            .formatted(storeName, keys, page.truncated(), expectedKeys, expectedTruncated));
+        }
+    }
+
+    private static void verifyConditionalWrites(ObjectStore store, String storeName, String key) {
         try {
             String firstEtag = raceWrites(
                     store, storeName, key, "If-None-Match", content -> store.putObjectIfAbsent(key, content));
