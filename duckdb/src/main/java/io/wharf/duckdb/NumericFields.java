@@ -37,7 +37,7 @@ public record NumericFields(BigDecimal value, String excess, int scale) {
     }
 
     /** Throws 22003 if {@code boxedValue}, an unconstrained numeric or an array of them, is out of range. */
-    static void checkRange(@Nullable Object boxedValue) {
+    public static void checkRange(@Nullable Object boxedValue) {
         if (boxedValue instanceof List<?> elements) {
             elements.forEach(NumericFields::checkRange);
         } else if (boxedValue instanceof BigDecimal numeric && !isInRange(numeric)) {

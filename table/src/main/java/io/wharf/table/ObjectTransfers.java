@@ -106,7 +106,9 @@ final class ObjectTransfers {
             throw new WharfException(SqlState.DISK_FULL, "storage is full: " + exception.getMessage(), exception);
         } catch (StoreUnavailableException exception) {
             throw new WharfException(
-                    SqlState.CANNOT_CONNECT_NOW, "storage is unavailable for object " + key + ": " + exception.getMessage(), exception);
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "storage is unavailable for object " + key + ": " + exception.getMessage(),
+                    exception);
         }
     }
 }

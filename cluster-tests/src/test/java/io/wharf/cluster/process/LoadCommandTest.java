@@ -112,6 +112,45 @@ class LoadCommandTest {
     }
 
     @Test
+    void loadsPartitionedDirectory() throws Exception {
+        cluster.executeSql("etl-0", "CREATE TABLE sales (id int, region text, year int)");
+        Path dataset = directory.resolve("sales.parquet");
+        try (DuckDbInstance duckDb = ComputeNode.openFileCodec(directory);
+                DuckDbConnection connection = duckDb.connect()) {
+            connection.execute("COPY (FROM (VALUES (1, 'a/b c+d', 2024), (2, NULL, 2025)) t(id, region, year)) TO "
+                    + DuckDbTypes.quoteString(dataset.toString())
+                    + " (FORMAT parquet, PARTITION_BY (region, year), FILE_EXTENSION 'pq')");
+        }
+        Files.createFile(dataset.resolve("_SUCCESS"));
+        Path csvFile = Files.writeString(
+                Files.createDirectories(dataset.resolve("region=5%+x/year=2026"))
+                        .resolve("part.csv"),
+                "id,year\n3,2026\n");
+
+        cluster.runWharf("load", "--table=sales", dataset.toString(), csvFile.toString());
+
+        Files.writeString(csvFile, "id,year\n3,1999\n");
+        assertThat(cluster.tryWharf("load", "--table=sales", dataset.toString()).errors())
+                .contains("line 2, column year", "contradicts the directory year=2026");
+        Files.createDirectory(dataset.resolve("_delta_log"));
+        assertThat(cluster.tryWharf("load", "--table=sales", dataset.toString()).errors())
+                .contains("Delta Lake");
+        assertThat(cluster.runPsql("etl-0", "SELECT * FROM sales ORDER BY id"))
+                .isEqualTo("1|a/b c+d|2024\n2||2025\n3|5%+x|2026\n3|5%+x|2026\n");
+    }
+
+    @Test
+    void numericOverflowNamesItsColumn() throws Exception {
+        cluster.executeSql(
+                "etl-0", "CREATE TABLE totals (wide numeric(38,0), wide_list numeric(38,0)[], total numeric)");
+        Path file =
+                Files.writeString(directory.resolve("totals.csv"), "wide,wide_list,total\n1e30,{1e30},1\n1,{1},1e30\n");
+
+        assertThat(cluster.tryWharf("load", "--table=totals", file.toString()).errors())
+                .contains("line 3, column total", "out of range");
+    }
+
+    @Test
     void loadsGzippedCsvUnlessItIsTruncated() throws Exception {
         cluster.executeSql("etl-0", "CREATE TABLE readings (amounts int[])");
         Path file = directory.resolve("readings.csv.gz");

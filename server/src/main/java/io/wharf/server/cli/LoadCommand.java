@@ -1,8 +1,11 @@
 package io.wharf.server.cli;
 
+import io.wharf.data.TimeZones;
 import io.wharf.server.UsageException;
 import io.wharf.server.load.CsvDialect;
 import io.wharf.server.load.FileLoader;
+import io.wharf.server.load.SourceFile;
+import io.wharf.server.load.TimeOptions;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.local.ClusterLayout;
 import io.wharf.server.local.LocalNode;
@@ -80,28 +83,39 @@ final class LoadCommand implements Callable<Integer> {
             description = "The zone of timestamptz values without an offset. Default: ${DEFAULT-VALUE}.")
     private String timeZone = "UTC";
 
+    @Option(
+            names = "--round-nanoseconds",
+            description = "Round Parquet times to microseconds, instead of refusing finer ones.")
+    private boolean roundsNanoseconds;
+
     @Parameters(
             arity = "1..*",
-            paramLabel = "FILE",
+            paramLabel = "PATH",
             description =
-                    "A name that ends with .parquet is Parquet; any other is CSV with a header, gzipped if it ends with .gz.")
-    private List<Path> files = List.of();
+                    "A Parquet file, a CSV file with a header (optionally gzipped), or a directory of such files.")
+    private List<Path> paths = List.of();
 
     @Override
     public Integer call() throws IOException {
+        List<SourceFile> files = new ArrayList<>();
+        for (Path path : paths) {
+            files.addAll(SourceFile.findFiles(path));
+        }
         try (Connection connection = openConnection()) {
             setTimeZone(connection);
             connection.setAutoCommit(false);
-            FileLoader loader =
-                    new FileLoader(connection, table, skippedColumns, new CsvDialect(encoding, dateOrder, decimalMark));
-            long rowCount = 0;
-            for (Path file : files) {
-                try {
-                    rowCount += loader.loadFile(
-                            file, fraction -> printProgress(formatBar(fraction) + " " + file.getFileName()));
-                } finally {
-                    printProgress("");
-                }
+            FileLoader loader = new FileLoader(
+                    connection,
+                    table,
+                    skippedColumns,
+                    new CsvDialect(encoding, dateOrder, decimalMark),
+                    new TimeOptions(TimeZones.parseZone(timeZone), roundsNanoseconds));
+            long rowCount;
+            try {
+                rowCount = loader.loadFiles(
+                        files, (file, fraction) -> printProgress(formatBar(fraction) + " " + file.getFileName()));
+            } finally {
+                printProgress("");
             }
             connection.commit();
             System.out.printf("Loaded %,d rows into %s.%n", rowCount, table);

@@ -26,27 +26,34 @@ public record CsvDialect(
     private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
     private static final Pattern YEAR_LAST_DATE =
             Pattern.compile("(\\d{1,2})[./-](\\d{1,2})[./-](\\d{2,4})(?!\\d)(.*)");
-    private static final Pattern POINT_NUMBER = Pattern.compile("[+-]?(\\d{1,3}([, \u00A0']\\d{3})+|\\d*)(\\.\\d*)?");
-    private static final Pattern COMMA_NUMBER = Pattern.compile("[+-]?(\\d{1,3}([. \u00A0']\\d{3})+|\\d*)(,\\d*)?");
-    private static final Pattern POSSIBLE_THOUSANDS = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
+    private static final Pattern POINT_NUMBER =
+            Pattern.compile("[+-]?([1-9]\\d{0,2}([,\\h'’]\\d{3})++|\\d*)(\\.\\d*)?([eE][+-]?\\d+)?");
+    private static final Pattern COMMA_NUMBER =
+            Pattern.compile("[+-]?([1-9]\\d{0,2}([.\\h'’]\\d{3})++|\\d*)(,\\d*)?([eE][+-]?\\d+)?");
 
     /** Returns {@code field} in PostgreSQL's spelling, or throws if its meaning depends on an option that is missing. */
     @Nullable
-    String convertField(String field, SqlType type, char delimiter) {
-        if (type.equals(SqlType.TEXT) || type.equals(SqlType.BYTEA) || type.equals(TargetTable.ARRAY_TYPE)) {
+    String convertField(String field, SqlType type) {
+        TypeFamily family = TypeFamily.classifyKind(type.kind());
+        if (family == TypeFamily.TEXT || family == TypeFamily.BINARY) {
             return field;
         }
         String value = field.strip();
         if (value.isEmpty()) {
             return null;
         }
-        if (type.equals(SqlType.TIMESTAMP)) {
-            return convertDate(value);
+        if (!family.isNumber()) {
+            return family == TypeFamily.DATE_TIME ? convertDate(value) : value;
         }
-        String number = convertNumber(value.replace(MINUS_SIGN, '-'), delimiter);
-        return type.equals(SqlType.BIGINT) && number.contains(".")
+        String number = convertNumber(value.replace(MINUS_SIGN, '-'));
+        return family == TypeFamily.INTEGER && number.contains(".")
                 ? ZERO_FRACTION.matcher(number).replaceFirst("")
                 : number;
+    }
+
+    static UsageException createDecimalMarkError(String value) {
+        return new UsageException(
+                "the decimal mark of \"" + value + "\" is unknown; add --decimal-mark point or --decimal-mark comma");
     }
 
     private String convertDate(String value) {
@@ -61,18 +68,20 @@ public record CsvDialect(
         return date.replaceFirst(dateOrder == DateOrder.DMY ? "$2/$1/$3$4" : "$1/$2/$3$4");
     }
 
-    private String convertNumber(String value, char delimiter) {
+    private String convertNumber(String value) {
         if (decimalMark == null) {
-            if (value.indexOf(',') >= 0
-                    || (delimiter == ';' && POSSIBLE_THOUSANDS.matcher(value).matches())) {
-                throw new UsageException("the decimal mark of \"" + value
-                        + "\" is unknown; add --decimal-mark point or --decimal-mark comma");
+            if (value.indexOf(',') >= 0) {
+                throw createDecimalMarkError(value);
             }
             return value;
         }
         boolean comma = decimalMark == DecimalMark.COMMA;
         if ((comma ? COMMA_NUMBER : POINT_NUMBER).matcher(value).matches()) {
-            return value.replaceAll(comma ? "[^\\d,+-]" : "[^\\d.+-]", "").replace(',', '.');
+            return value.replaceAll(comma ? "[^\\d,eE+-]" : "[^\\d.eE+-]", "").replace(',', '.');
+        }
+        if (value.indexOf(comma ? '.' : ',') >= 0) {
+            throw new UsageException(
+                    "\"" + value + "\" is not a number with --decimal-mark " + (comma ? "comma" : "point"));
         }
         return value;
     }

@@ -1,23 +1,30 @@
 package io.wharf.server.load;
 
 import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
 import io.wharf.data.format.OutputBuffer;
+import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.duckdb.NumericFields;
 import io.wharf.pgwire.copy.CopyEncoder;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.CopyOptions;
+import io.wharf.sql.command.ResultColumn;
+import java.io.BufferedInputStream;
 import java.io.EOFException;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
+import java.util.function.ObjDoubleConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -36,22 +43,49 @@ public final class FileLoader {
     private final PGConnection connection;
     private final TargetTable table;
     private final CsvDialect dialect;
+    private final TimeOptions timeOptions;
 
-    public FileLoader(Connection connection, String tableName, List<String> skippedFieldNames, CsvDialect dialect)
+    public FileLoader(
+            Connection connection,
+            String tableName,
+            List<String> skippedFieldNames,
+            CsvDialect dialect,
+            TimeOptions timeOptions)
             throws SQLException {
         this.connection = connection.unwrap(PGConnection.class);
         this.table = TargetTable.readTable(connection, tableName, skippedFieldNames);
         this.dialect = dialect;
+        this.timeOptions = timeOptions;
     }
 
     /** Returns the row count. An error names the file and, where it is known, the line and column. */
-    public long loadFile(Path path, DoubleConsumer progressListener) throws IOException {
-        boolean parquet = path.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
-        try (InputFile file = parquet ? new ParquetFile(path, table) : new CsvFile(path, table, dialect)) {
-            return copyRows(file, progressListener);
+    public long loadFiles(List<SourceFile> files, ObjDoubleConsumer<Path> progressListener) throws IOException {
+        long rowCount = 0;
+        try (ParquetWorkspace workspace = new ParquetWorkspace(files)) {
+            for (SourceFile file : files) {
+                rowCount += loadFile(file, workspace, fraction -> progressListener.accept(file.path(), fraction));
+            }
+        }
+        return rowCount;
+    }
+
+    private long loadFile(SourceFile source, ParquetWorkspace workspace, DoubleConsumer progressListener)
+            throws IOException {
+        Path path = source.path();
+        try (BufferedInputStream input = new BufferedInputStream(new FileInputStream(path.toFile()));
+                InputFile file = openFile(path, input, workspace)) {
+            return copyRows(
+                    new PartitionedFile(file, source, table, dialect, timeOptions.timeZone()), progressListener);
         } catch (UsageException | WharfException | ZipException | EOFException exception) {
             throw new UsageException(path + ": " + exception.getMessage() + "\nNothing was loaded.", exception);
         }
+    }
+
+    private InputFile openFile(Path path, BufferedInputStream input, ParquetWorkspace workspace) throws IOException {
+        FileFormat format = FileFormat.detectFormat(input);
+        return format == FileFormat.PARQUET
+                ? new ParquetFile(path, table, timeOptions, workspace)
+                : new CsvFile(input, Files.size(path), format == FileFormat.GZIPPED_CSV, table, dialect);
     }
 
     private long copyRows(InputFile file, DoubleConsumer progressListener) {
@@ -62,7 +96,10 @@ public final class FileLoader {
         OutputBuffer buffer = new OutputBuffer(0);
         try {
             CopyIn copy = connection.getCopyAPI().copyIn("COPY " + table.name() + " (" + columnList + ") FROM STDIN");
+            long rowCount = 0;
             for (RowBatch batch = file.readBatch(); batch != null; batch = file.readBatch()) {
+                checkNumericRange(file, batch, rowCount);
+                rowCount += batch.rowCount();
                 buffer.truncate(0);
                 for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
                     encoder.writeRow(batch, rowIndex, buffer);
@@ -73,6 +110,27 @@ public final class FileLoader {
             return copy.endCopy();
         } catch (SQLException exception) {
             throw new UsageException(describeError(exception, file), exception);
+        }
+    }
+
+    /** The server checks an unconstrained numeric only when it stores it, where it knows neither row nor column. */
+    private static void checkNumericRange(InputFile file, RowBatch batch, long precedingRowCount) {
+        List<ResultColumn> columns = file.getColumns();
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            SqlType type = columns.get(columnIndex).type();
+            if (!Objects.requireNonNullElse(type.elementType(), type).equals(SqlType.NUMERIC)) {
+                continue;
+            }
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                try {
+                    if (batch.getColumn(columnIndex).getValue(rowIndex) instanceof String text) {
+                        NumericFields.checkRange(TextFormat.parseValue(text, type, ZoneOffset.UTC));
+                    }
+                } catch (WharfException exception) {
+                    throw InputFile.createValueError(
+                            file.describeRow(precedingRowCount + rowIndex + 1), columns.get(columnIndex), exception);
+                }
+            }
         }
     }
 

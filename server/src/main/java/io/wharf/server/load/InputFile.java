@@ -1,6 +1,7 @@
 package io.wharf.server.load;
 
 import io.wharf.data.vector.RowStream;
+import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.util.List;
 
@@ -14,4 +15,8 @@ interface InputFile extends RowStream {
 
     /** Says where in the file the row with the 1-based {@code rowNumber} is. */
     String describeRow(long rowNumber);
+
+    static UsageException createValueError(String location, ResultColumn column, RuntimeException cause) {
+        return new UsageException(location + ", column " + column.name() + ": " + cause.getMessage(), cause);
+    }
 }

@@ -1,94 +1,93 @@
 package io.wharf.server.load;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.data.vector.VectorBuilder;
 import io.wharf.duckdb.DuckDbConnection;
-import io.wharf.duckdb.DuckDbInstance;
-import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file, which DuckDB reads and converts to text. */
 final class ParquetFile implements InputFile {
-    private static final Pattern FRACTIONAL_TYPE = Pattern.compile("FLOAT|DOUBLE|DECIMAL\\(.*");
-
-    /** A DuckDB expression, whose {@code type} is text or an array of text. */
-    private record Conversion(String sql, SqlType type) {}
-
-    private final DuckDbInstance duckDb;
     private final DuckDbConnection connection;
+    private final String source;
     private final List<ResultColumn> columns;
+    private final List<ParquetColumn> sourceColumns = new ArrayList<>();
     private final long totalRowCount;
     private final RowStream rows;
     private long rowCount;
 
-    ParquetFile(Path path, TargetTable table) throws IOException {
-        Path file = path.toRealPath();
-        Path spillDirectory = Path.of(System.getProperty("java.io.tmpdir"), "wharf-load-" + UUID.randomUUID());
-        duckDb = DuckDbInstance.open(new DuckDbSettings(
-                Runtime.getRuntime().availableProcessors(),
-                Runtime.getRuntime().maxMemory(),
-                spillDirectory,
-                List.of(Objects.requireNonNull(file.getParent())),
-                false));
-        connection = duckDb.connect();
-        // DuckDB expands patterns in file names, and brackets make a pattern character literal.
-        String source =
-                " FROM read_parquet(" + DuckDbTypes.quoteString(file.toString().replaceAll("[*?\\[]", "[$0]"))
-                        + ", hive_partitioning = false)";
-        List<String> names = queryTexts("SELECT column_name FROM (DESCRIBE" + source + ")");
-        List<String> sourceTypes = queryTexts("SELECT column_type FROM (DESCRIBE" + source + ")");
-        Map<Integer, ResultColumn> columnsByIndex = table.matchColumns(names);
+    ParquetFile(Path path, TargetTable table, TimeOptions options, ParquetWorkspace workspace) throws IOException {
+        if (!Files.isRegularFile(path)) {
+            throw new UsageException("Parquet needs random access, so it cannot be read from a pipe");
+        }
+        ParquetFooter footer = new ParquetFooter(path);
+        Map<Integer, ResultColumn> columnsByIndex = table.matchColumns(footer.getColumnNames());
         columns = List.copyOf(columnsByIndex.values());
+        Path file = path.toRealPath();
+        if (columnsByIndex.keySet().stream().anyMatch(footer::needsRawBytes)) {
+            file = workspace.getTemporaryFile();
+            footer.writeRawCopy(path, file);
+        }
+        connection = workspace.getConnection();
+        // DuckDB expands patterns in file names, and brackets make a pattern character literal.
+        source = " FROM read_parquet(" + DuckDbTypes.quoteString(file.toString().replaceAll("[*?\\[]", "[$0]"))
+                + ", hive_partitioning = false)";
+        List<String> sourceTypes = queryTexts("SELECT column_type FROM (DESCRIBE" + source + ")");
         totalRowCount =
                 Long.parseLong(queryTexts("SELECT count(*)::VARCHAR" + source).getFirst());
-        List<Conversion> conversions = columnsByIndex.entrySet().stream()
-                .map(entry -> convertValue(
-                        DuckDbTypes.quoteIdentifier(names.get(entry.getKey())),
-                        sourceTypes.get(entry.getKey()),
-                        entry.getValue().type()))
-                .toList();
-        rows = connection.query(
-                "SELECT " + conversions.stream().map(Conversion::sql).collect(Collectors.joining(", ")) + source,
-                conversions.stream().map(Conversion::type).toList());
+        columnsByIndex.forEach((index, column) -> {
+            try {
+                sourceColumns.add(new ParquetColumn(
+                        "#" + (index + 1),
+                        SourceType.parseType(sourceTypes.get(index)),
+                        footer.getLeaves(index),
+                        column.type(),
+                        options));
+            } catch (UsageException exception) {
+                throw createColumnError(column, exception);
+            }
+        });
+        try {
+            rows = connection.query(
+                    "SELECT "
+                            + sourceColumns.stream().map(ParquetColumn::getSql).collect(Collectors.joining(", "))
+                            + source,
+                    Collections.nCopies(columns.size(), SqlType.TEXT));
+        } catch (WharfException exception) {
+            throw locateError(exception);
+        }
     }
 
-    /** Converts the expression {@code sql}, of the DuckDB type {@code sourceType}, to the input syntax of {@code targetType}. */
-    private static Conversion convertValue(String sql, String sourceType, SqlType targetType) {
-        if (sourceType.endsWith("[]") && targetType.equals(TargetTable.ARRAY_TYPE)) {
-            String elementType = sourceType.substring(0, sourceType.length() - "[]".length());
-            if (!elementType.endsWith("[]")) {
-                Conversion element =
-                        convertValue("element", elementType, elementType.equals("BLOB") ? SqlType.BYTEA : SqlType.TEXT);
-                return new Conversion(
-                        "list_transform(%s, lambda element: %s)".formatted(sql, element.sql()), targetType);
+    /** DuckDB's errors name no column, so this reads each column alone until one fails. */
+    private RuntimeException locateError(WharfException error) {
+        for (int index = 0; index < columns.size(); index++) {
+            try {
+                connection.execute(
+                        "SELECT bit_xor(hash(" + sourceColumns.get(index).getSql() + "))" + source);
+            } catch (WharfException exception) {
+                return createColumnError(columns.get(index), exception);
             }
         }
-        String template;
-        if (sourceType.endsWith("[]") || sourceType.startsWith("STRUCT(") || sourceType.startsWith("MAP(")) {
-            template = "to_json(%s)::VARCHAR";
-        } else if (targetType.equals(SqlType.BYTEA)) {
-            template = "'\\x' || hex(%s)";
-        } else if (targetType.equals(SqlType.BIGINT)
-                && FRACTIONAL_TYPE.matcher(sourceType).matches()) {
-            // pandas stores an integer column with NULLs as DOUBLE.
-            template = "regexp_replace(%s::VARCHAR, '\\.0+$', '')";
-        } else {
-            template = "%s::VARCHAR";
-        }
-        return new Conversion(template.formatted(sql), SqlType.TEXT);
+        return error;
+    }
+
+    private static UsageException createColumnError(ResultColumn column, RuntimeException cause) {
+        return new UsageException("column " + column.name() + ": " + cause.getMessage(), cause);
     }
 
     @Override
@@ -108,16 +107,44 @@ final class ParquetFile implements InputFile {
 
     @Override
     public @Nullable RowBatch readBatch() {
-        RowBatch batch = rows.readBatch();
-        rowCount += batch == null ? 0 : batch.rowCount();
-        return batch;
+        RowBatch batch;
+        try {
+            batch = rows.readBatch();
+        } catch (WharfException exception) {
+            rows.close();
+            throw locateError(exception);
+        }
+        if (batch == null) {
+            return null;
+        }
+        List<ColumnVector> vectors = IntStream.range(0, columns.size())
+                .mapToObj(index -> convertVector(batch.getColumn(index), index))
+                .toList();
+        rowCount += batch.rowCount();
+        return new RowBatch(vectors, batch.rowCount());
     }
 
     @Override
     public void close() {
         rows.close();
-        connection.close();
-        duckDb.close();
+    }
+
+    private ColumnVector convertVector(ColumnVector texts, int columnIndex) {
+        ParquetColumn sourceColumn = sourceColumns.get(columnIndex);
+        if (!sourceColumn.needsConversion()) {
+            return texts;
+        }
+        VectorBuilder builder = new VectorBuilder(SqlType.TEXT, texts.size());
+        for (int index = 0; index < texts.size(); index++) {
+            try {
+                builder.appendValue(
+                        texts.getValue(index) instanceof String text ? sourceColumn.convertValue(text) : null);
+            } catch (UsageException | WharfException exception) {
+                throw InputFile.createValueError(
+                        describeRow(rowCount + index + 1), columns.get(columnIndex), exception);
+            }
+        }
+        return builder.build();
     }
 
     private List<String> queryTexts(String sql) {

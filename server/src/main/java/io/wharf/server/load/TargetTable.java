@@ -1,5 +1,6 @@
 package io.wharf.server.load;
 
+import com.google.common.base.CharMatcher;
 import io.wharf.data.SqlType;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
@@ -8,25 +9,24 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.postgresql.jdbc.PgResultSet;
 
 /**
  * The table that files are loaded into.
  *
  * @param name SQL text: one or two identifiers, optionally quoted
- * @param columns each with the type that stands for its family: timestamp, bigint, numeric, bytea, text[], or text for all others
+ * @param columns of their types, only numeric has its modifiers
  * @param skippedFieldNames the columns of files that are not loaded
  */
 record TargetTable(String name, List<ResultColumn> columns, List<String> skippedFieldNames) {
-    static final SqlType ARRAY_TYPE = SqlType.createArray(SqlType.TEXT);
-
     private static final Pattern QUALIFIED_NAME =
             Pattern.compile("#(\\.#)?".replace("#", "([\\p{L}_][\\p{L}\\d_$]*|(\"[^\"]+\")+)"));
 
@@ -40,14 +40,13 @@ record TargetTable(String name, List<ResultColumn> columns, List<String> skipped
             ResultSetMetaData metadata = rows.getMetaData();
             List<ResultColumn> columns = new ArrayList<>();
             for (int number = 1; number <= metadata.getColumnCount(); number++) {
-                SqlType type = switch (metadata.getColumnType(number)) {
-                    case Types.DATE, Types.TIMESTAMP -> SqlType.TIMESTAMP;
-                    case Types.SMALLINT, Types.INTEGER, Types.BIGINT -> SqlType.BIGINT;
-                    case Types.NUMERIC, Types.REAL, Types.DOUBLE -> SqlType.NUMERIC;
-                    case Types.BINARY -> SqlType.BYTEA;
-                    case Types.ARRAY -> ARRAY_TYPE;
-                    default -> SqlType.TEXT;
-                };
+                SqlType type = SqlType.findByOid(rows.unwrap(PgResultSet.class).getColumnOID(number))
+                        .orElse(SqlType.TEXT);
+                if (Objects.requireNonNullElse(type.elementType(), type).equals(SqlType.NUMERIC)
+                        && metadata.getPrecision(number) > 0) {
+                    SqlType numeric = SqlType.createNumeric(metadata.getPrecision(number), metadata.getScale(number));
+                    type = type.elementType() == null ? numeric : SqlType.createArray(numeric);
+                }
                 columns.add(new ResultColumn(metadata.getColumnName(number), type));
             }
             return new TargetTable(name, columns, skippedFieldNames);
@@ -69,15 +68,8 @@ record TargetTable(String name, List<ResultColumn> columns, List<String> skipped
         Map<Integer, ResultColumn> columnsByIndex = new TreeMap<>();
         for (int index = 0; index < fieldNames.size(); index++) {
             String fieldName = fieldNames.get(index);
-            if (skippedFieldNames.stream()
-                    .map(TargetTable::normalizeName)
-                    .noneMatch(normalizeName(fieldName)::equals)) {
-                columnsByIndex.put(
-                        index,
-                        findColumn(fieldName)
-                                .orElseThrow(() -> new UsageException(
-                                        "the file has a column \"%1$s\", but %2$s; to ignore it, add --skip-column \"%1$s\""
-                                                .formatted(fieldName, describeColumns()))));
+            if (!isSkipped(fieldName)) {
+                columnsByIndex.put(index, getColumn(fieldName));
             }
         }
         if (columnsByIndex.isEmpty()) {
@@ -86,12 +78,23 @@ record TargetTable(String name, List<ResultColumn> columns, List<String> skipped
         return columnsByIndex;
     }
 
+    ResultColumn getColumn(String fieldName) {
+        return findColumn(fieldName)
+                .orElseThrow(() -> new UsageException(
+                        "the file has a column \"%1$s\", but %2$s; to ignore it, add --skip-column \"%1$s\""
+                                .formatted(fieldName, describeColumns())));
+    }
+
+    boolean isSkipped(String fieldName) {
+        return skippedFieldNames.stream().map(TargetTable::normalizeName).anyMatch(normalizeName(fieldName)::equals);
+    }
+
     String describeColumns() {
         return "table " + name + " has the columns "
                 + columns.stream().map(ResultColumn::name).toList();
     }
 
     private static String normalizeName(String text) {
-        return text.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+        return CharMatcher.whitespace().replaceFrom(text.strip().toLowerCase(Locale.ROOT), '_');
     }
 }

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.data.SqlType;
 import io.wharf.sql.command.ResultColumn;
+import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,12 +24,10 @@ class CsvFileTest {
                     new ResultColumn("city_name", SqlType.TEXT),
                     new ResultColumn("cost", SqlType.NUMERIC),
                     new ResultColumn("day", SqlType.TIMESTAMP),
-                    new ResultColumn("count", SqlType.BIGINT)),
+                    new ResultColumn("count", SqlType.BIGINT),
+                    new ResultColumn("paid", SqlType.BOOLEAN)),
             List.of("internal remarks"));
     private static final CsvDialect UNSTATED = new CsvDialect(StandardCharsets.UTF_8, null, null);
-
-    @TempDir
-    Path directory;
 
     @ParameterizedTest
     @ValueSource(
@@ -54,7 +52,8 @@ class CsvFileTest {
     @Test
     void ambiguousValuesNeedAnOption() throws IOException {
         String content = "cost;day\n1.234;01.02.2024 10:00\n";
-        assertThatThrownBy(() -> readRows(content, UNSTATED))
+        assertThatThrownBy(
+                        () -> readRows(content, new CsvDialect(StandardCharsets.UTF_8, CsvDialect.DateOrder.DMY, null)))
                 .hasMessageContainingAll("line 2, column cost", "--decimal-mark");
         assertThatThrownBy(() -> readRows("day\n\n1/2/24", UNSTATED))
                 .hasMessageContainingAll("line 3, column day", "--date-order");
@@ -62,6 +61,49 @@ class CsvFileTest {
                         content,
                         new CsvDialect(StandardCharsets.UTF_8, CsvDialect.DateOrder.DMY, CsvDialect.DecimalMark.COMMA)))
                 .containsExactly(List.of("1234", "02/01/2024 10:00"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cost\tcity_name\n25.000\ta",
+                "cost|city_name\n25.000|a",
+                "cost\n3\n25.000",
+                "count,cost\n25.000,2.5"
+            })
+    void refusesPossibleThousandsSeparator(String content) {
+        assertThatThrownBy(() -> readRows(content, UNSTATED)).hasMessageContainingAll("25.000", "--decimal-mark");
+    }
+
+    @Test
+    void anotherValueOfTheColumnDecidesTheDecimalMark() throws IOException {
+        assertThat(readRows("cost\tcount\n25.000\t1\n0.125\t2", UNSTATED))
+                .containsExactly(List.of("25.000", "1"), List.of("0.125", "2"));
+    }
+
+    @Test
+    void refusesNumberThatContradictsTheDecimalMark() throws IOException {
+        CsvDialect dialect = new CsvDialect(StandardCharsets.UTF_8, null, CsvDialect.DecimalMark.COMMA);
+        assertThatThrownBy(() -> readRows("cost\n0.125", dialect)).hasMessageContaining("--decimal-mark comma");
+        assertThat(readRows("cost;count\n1,5E+03;25.000", dialect)).containsExactly(List.of("1.5E+03", "25000"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"weight, net", "a;cost;day;count;b", "a\ncost,day,count\nb", "5\"\" |cost|day|count|"})
+    void quotedHeaderTextDoesNotChangeTheDialect(String quotedName) throws IOException {
+        String content = "city_name,\"" + quotedName + "\"\n Köln ,1\n";
+        assertThat(CsvHeader.readHeader(new BufferedReader(new StringReader(content)), TABLE))
+                .isEqualTo(new CsvHeader(
+                        (int) quotedName.lines().count(),
+                        ',',
+                        false,
+                        List.of("city_name", quotedName.replace("\"\"", "\""))));
+    }
+
+    @Test
+    void quotedEmptyFieldIsNullExceptInText() throws IOException {
+        assertThat(readRows("count,paid,city_name\n1,\"\",\"\"", UNSTATED))
+                .containsExactly(Arrays.asList("1", null, ""));
     }
 
     @Test
@@ -78,7 +120,7 @@ class CsvFileTest {
     }
 
     private List<List<Object>> readRows(String content, CsvDialect dialect) throws IOException {
-        return new CsvFile(Files.writeString(directory.resolve("input.csv"), content), TABLE, dialect)
+        return new CsvFile(new ByteArrayInputStream(content.getBytes(StandardCharsets.UTF_8)), 0, false, TABLE, dialect)
                 .readAllBatches().stream()
                         .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch::getRow))
                         .toList();

@@ -1,10 +1,10 @@
 package io.wharf.store.s3;
 
-import io.wharf.store.ObjectStore.ObjectPage;
-import io.wharf.store.ObjectStore.ObjectSummary;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.ObjectStore.ObjectPage;
+import io.wharf.store.ObjectStore.ObjectSummary;
 import io.wharf.store.ObjectStore.StoredObject;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +38,8 @@ final class BucketProbe {
         verifyPage(storeName, store.listObjects(prefix, "", 3), List.of(), false);
     }
 
-    private static void verifyPage(String storeName, ObjectPage page, List<String> expectedKeys, boolean expectedTruncated) {
+    private static void verifyPage(
+            String storeName, ObjectPage page, List<String> expectedKeys, boolean expectedTruncated) {
         List<String> keys = page.objects().stream().map(ObjectSummary::key).toList();
         if (!keys.equals(expectedKeys) || page.truncated() != expectedTruncated) {
             throw new IllegalStateException(

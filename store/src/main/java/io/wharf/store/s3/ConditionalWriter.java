@@ -4,10 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -38,7 +35,9 @@ final class ConditionalWriter {
 
     String putUnconditionally(String key, ByteString content) {
         Payload payload = Payload.fromBytes(content);
-        return client.putObject(request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()), payload.createBody())
+        return client.putObject(
+                        request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()),
+                        payload.createBody())
                 .eTag();
     }
 
@@ -55,7 +54,7 @@ final class ConditionalWriter {
 
     private Optional<String> putConditionally(String key, PutObjectRequest.Builder request, ByteString content) {
         WriteId writeId = WriteId.generateId();
-Payload payload = Payload.fromBytes(content);
+        Payload payload = Payload.fromBytes(content);
         request.bucket(bucket).key(key).metadata(writeId.toMetadata()).contentMD5(payload.computeMd5());
         request.overrideConfiguration(configuration -> {
             if (content.size() <= FileUploader.MIN_PART_BYTES) {

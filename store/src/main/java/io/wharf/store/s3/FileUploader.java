@@ -1,7 +1,5 @@
 package io.wharf.store.s3;
 
-import com.google.common.io.ByteSource;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -10,7 +8,6 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 
@@ -32,41 +29,50 @@ final class FileUploader {
             throw new UncheckedIOException(e);
         }
         if (sizeBytes <= MIN_PART_BYTES) {
-Payload payload = Payload.fromFile(sourceFile, 0, sizeBytes);
-            return client.putObject(request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()), payload.createBody())
+            Payload payload = Payload.fromFile(sourceFile, 0, sizeBytes);
+            return client.putObject(
+                            request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()),
+                            payload.createBody())
                     .eTag();
         }
         long partBytes = Math.max(MIN_PART_BYTES, Math.ceilDiv(sizeBytes, MAX_PART_COUNT));
-WriteId writeId = WriteId.generateId();
-String uploadId = client.createMultipartUpload(request -> request.bucket(bucket).key(key).metadata(writeId.toMetadata()))
+        WriteId writeId = WriteId.generateId();
+        String uploadId = client.createMultipartUpload(
+                        request -> request.bucket(bucket).key(key).metadata(writeId.toMetadata()))
                 .uploadId();
         try {
             List<CompletedPart> parts = IntStream.rangeClosed(1, (int) Math.ceilDiv(sizeBytes, partBytes))
                     .boxed()
                     .gather(Gatherers.mapConcurrent(CONCURRENT_PART_COUNT, partNumber -> {
                         long offset = (partNumber - 1) * partBytes;
-Payload payload = Payload.fromFile(sourceFile, offset, Math.min(partBytes, sizeBytes - offset));
-String etag = client.uploadPart(
+                        Payload payload = Payload.fromFile(sourceFile, offset, Math.min(partBytes, sizeBytes - offset));
+                        String etag = client.uploadPart(
                                         request -> request.bucket(bucket)
                                                 .key(key)
                                                 .uploadId(uploadId)
-                                                .partNumber(partNumber).contentMD5(payload.computeMd5()), payload.createBody()).eTag();
+                                                .partNumber(partNumber)
+                                                .contentMD5(payload.computeMd5()),
+                                        payload.createBody())
+                                .eTag();
                         return CompletedPart.builder()
                                 .partNumber(partNumber)
                                 .eTag(etag)
                                 .build();
                     }))
                     .toList();
-try {
-            return client.completeMultipartUpload(request -> request.bucket(bucket)
-                            .key(key)
-                            .uploadId(uploadId)
-                            .multipartUpload(upload -> upload.parts(parts)))
-                    .eTag();
-} catch (SdkException e) {
-// After a lost response, the SDK's retry may find that the upload no longer exists.
-return ConditionalWriter.fetchMetadata(client, bucket, key).filter(writeId::matchesObject).orElseThrow(() -> e).eTag();
-}
+            try {
+                return client.completeMultipartUpload(request -> request.bucket(bucket)
+                                .key(key)
+                                .uploadId(uploadId)
+                                .multipartUpload(upload -> upload.parts(parts)))
+                        .eTag();
+            } catch (SdkException e) {
+                // After a lost response, the SDK's retry may find that the upload no longer exists.
+                return ConditionalWriter.fetchMetadata(client, bucket, key)
+                        .filter(writeId::matchesObject)
+                        .orElseThrow(() -> e)
+                        .eTag();
+            }
         } catch (RuntimeException e) {
             try {
                 client.abortMultipartUpload(

@@ -1,32 +1,30 @@
 package io.wharf.store.s3;
 
-import java.time.Duration;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
-import software.amazon.awssdk.core.exception.AbortedException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.ByteRanges;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -96,7 +94,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     private static S3Client buildClient(S3ClientBuilder builder, Duration socketTimeout) {
-        return builder.httpClientBuilder(Apache5HttpClient.builder().maxConnections(MAX_CONNECTION_COUNT).socketTimeout(socketTimeout)).build();
+        return builder.httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(MAX_CONNECTION_COUNT)
+                        .socketTimeout(socketTimeout))
+                .build();
     }
 
     static S3ClientBuilder createClientBuilder(S3Config config) {
@@ -158,8 +159,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         String range = "bytes=" + offset + "-" + (offset + Math.max(byteCount - 1, 0));
         return readKey(key, () -> {
             try {
-                byte[] bytes = downloadClient.getObjectAsBytes(
-                                createGetRequest(key).range(range).build())
+                byte[] bytes = downloadClient
+                        .getObjectAsBytes(createGetRequest(key).range(range).build())
                         .asByteArrayUnsafe();
                 return ByteRanges.sliceContent(UnsafeByteOperations.unsafeWrap(bytes), 0, byteCount);
             } catch (S3Exception e) {
@@ -197,7 +198,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                                     startAfterKey.compareTo(prefix) < 0 || startAfterKey.isEmpty()
                                             ? null
                                             : qualifyKey(startAfterKey))
-                            .continuationToken(token).overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(LIST_ATTEMPT_TIMEOUT))
+                            .continuationToken(token)
+                            .overrideConfiguration(
+                                    configuration -> configuration.apiCallAttemptTimeout(LIST_ATTEMPT_TIMEOUT))
                             .maxKeys(maxKeyCount - objects.size())));
             page.contents()
                     .forEach(object -> objects.add(new ObjectSummary(
@@ -218,7 +221,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     @Override
     public void close() {
         client.close();
-downloadClient.close();
+        downloadClient.close();
     }
 
     private GetObjectRequest.Builder createGetRequest(String key) {
@@ -244,13 +247,17 @@ downloadClient.close();
         try {
             return call.get();
         } catch (SdkException e) {
-StoreUnavailableException error = createRequestError(config, key, e);
-if (!(e instanceof AbortedException) && logLimiter.tryAcquire()) { LOG.warn("{}", error.getMessage()); }
-throw error;
-}}
+            StoreUnavailableException error = createRequestError(config, key, e);
+            if (!(e instanceof AbortedException) && logLimiter.tryAcquire()) {
+                LOG.warn("{}", error.getMessage());
+            }
+            throw error;
+        }
+    }
 
-private static StoreUnavailableException createRequestError(S3Config config, String key, SdkException cause) {
-String rootCause = cause.getCause() == null ? "" : ": " + Throwables.getRootCause(cause);
-return new StoreUnavailableException("the request for key " + key + " of " + config + " failed: " + cause.getMessage() + rootCause, cause);
-}
+    private static StoreUnavailableException createRequestError(S3Config config, String key, SdkException cause) {
+        String rootCause = cause.getCause() == null ? "" : ": " + Throwables.getRootCause(cause);
+        return new StoreUnavailableException(
+                "the request for key " + key + " of " + config + " failed: " + cause.getMessage() + rootCause, cause);
+    }
 }

@@ -63,7 +63,9 @@ final class FaultyProxy implements AutoCloseable {
             startTask(() -> forwardResponses(server, client, remainingBytes));
             byte[] buffer = new byte[1 << 16];
             for (int length; (length = client.getInputStream().read(buffer)) >= 0; ) {
-                if (requestPattern.matcher(new String(buffer, 0, length, StandardCharsets.ISO_8859_1)).lookingAt()
+                if (requestPattern
+                                .matcher(new String(buffer, 0, length, StandardCharsets.ISO_8859_1))
+                                .lookingAt()
                         && matchCount.incrementAndGet() <= fault.requestCount()) {
                     remainingBytes.set(fault.responseBytes());
                 }

@@ -1,32 +1,32 @@
 package io.wharf.store.s3;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.List;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
-import java.io.UncheckedIOException;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.wharf.store.s3.FaultyProxy.Action;
-import io.wharf.store.s3.FaultyProxy.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.ObjectStoreContract;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.s3.FaultyProxy.Action;
+import io.wharf.store.s3.FaultyProxy.Fault;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -130,7 +130,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
 
     private static S3ObjectStore createProxiedStore(FaultyProxy proxy) {
-        return new S3ObjectStore(config, S3ObjectStore.createClientBuilder(config).endpointOverride(proxy.getEndpoint()));
+        return new S3ObjectStore(
+                config, S3ObjectStore.createClientBuilder(config).endpointOverride(proxy.getEndpoint()));
     }
 
     private static S3ObjectStore createStoreWithLiteralPrefix(String keyPrefix) {
@@ -144,7 +145,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             original.putObject(MARKER_KEY, CONTENT);
         }
         try (S3ObjectStore reopened = S3ObjectStore.openStore(config.withKeyPrefix(configuredPrefix), MARKER_KEY)) {
-            assertThat(reopened.listAllObjects("")).containsExactly(new ObjectStore.ObjectSummary(MARKER_KEY, CONTENT.size()));
+            assertThat(reopened.listAllObjects(""))
+                    .containsExactly(new ObjectStore.ObjectSummary(MARKER_KEY, CONTENT.size()));
         }
     }
 
@@ -158,7 +160,11 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         }
         for (String prefix : List.of("both", "both/")) {
             try (S3ObjectStore reopened = S3ObjectStore.openStore(config.withKeyPrefix(prefix), MARKER_KEY)) {
-                assertThat(reopened.getObject(MARKER_KEY).orElseThrow().content().toStringUtf8()).isEqualTo(prefix);
+                assertThat(reopened.getObject(MARKER_KEY)
+                                .orElseThrow()
+                                .content()
+                                .toStringUtf8())
+                        .isEqualTo(prefix);
             }
         }
     }
@@ -166,7 +172,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     @ParameterizedTest
     @CsvSource({"DISCONNECT,50000,true", "DISCONNECT,50000,false", "STALL,50000,true", "STALL,0,false"})
     @Timeout(25)
-    void retriesInterruptedDownload(Action action, long responseBytes, boolean toFile, @TempDir Path directory) throws IOException {
+    void retriesInterruptedDownload(Action action, long responseBytes, boolean toFile, @TempDir Path directory)
+            throws IOException {
         ByteString content = createRandomContent(300_000);
         store.putObject("download", content);
         try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault("GET ", 1, responseBytes, action));
@@ -199,12 +206,14 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         ByteString content = createRandomContent((int) FileUploader.MIN_PART_BYTES + 1000);
         Path sourceFile = Files.write(directory.resolve("source"), content.toByteArray());
         store.deleteObject("multipart");
-        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault(requestPattern, 1, 0, Action.DISCONNECT));
+        try (FaultyProxy proxy =
+                        new FaultyProxy(config.endpoint(), new Fault(requestPattern, 1, 0, Action.DISCONNECT));
                 S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
             proxiedStore.putFile("multipart", sourceFile);
             assertThat(proxy.getMatchCount()).isGreaterThan(1);
         }
-        assertThat(store.getObject("multipart").map(ObjectStore.StoredObject::content)).contains(content);
+        assertThat(store.getObject("multipart").map(ObjectStore.StoredObject::content))
+                .contains(content);
     }
 
     @Test
@@ -227,13 +236,15 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             @Override
             public synchronized void beforeExecution(Context.BeforeExecution context, ExecutionAttributes attributes) {
                 try {
-                    Files.write(sourceFile, new byte[] {(byte) requestCount.incrementAndGet()}, StandardOpenOption.WRITE);
+                    Files.write(
+                            sourceFile, new byte[] {(byte) requestCount.incrementAndGet()}, StandardOpenOption.WRITE);
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
             }
         })) {
-            assertThatThrownBy(() -> corruptingStore.putFile("corrupt", sourceFile)).hasMessageContaining("Status Code: 400");
+            assertThatThrownBy(() -> corruptingStore.putFile("corrupt", sourceFile))
+                    .hasMessageContaining("Status Code: 400");
         }
         assertThat(store.getObject("corrupt")).isEmpty();
     }
@@ -244,7 +255,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         try (S3ObjectStore faultyStore = createInterceptedStore(new ExecutionInterceptor() {
             @Override
             public SdkHttpRequest modifyHttpRequest(Context.ModifyHttpRequest context, ExecutionAttributes attributes) {
-                return context.httpRequest().toBuilder().removeQueryParameter(parameter).build();
+                return context.httpRequest().toBuilder()
+                        .removeQueryParameter(parameter)
+                        .build();
             }
         })) {
             assertThatThrownBy(() -> BucketProbe.verifyStore(faultyStore, "the store"))

@@ -7,10 +7,12 @@ import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.ByteReader;
 import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,11 +56,7 @@ public final class ParquetReader implements AutoCloseable {
     public ParquetReader(Path path) throws IOException {
         channel = FileChannel.open(path);
         try {
-            long trailerOffset = channel.size() - TRAILER_BYTES;
-            int footerLength = Integer.reverseBytes(
-                    ByteBuffer.wrap(readBytes(trailerOffset, Integer.BYTES).readAllBytes())
-                            .getInt());
-            metadata = Util.readFileMetaData(readBytes(trailerOffset - footerLength, footerLength));
+            metadata = readFooter(channel);
         } catch (IOException | RuntimeException exception) {
             channel.close();
             throw exception;
@@ -147,6 +145,16 @@ public final class ParquetReader implements AutoCloseable {
         decompressedBytes = ensureCapacity(decompressedBytes, size);
         decompressor.decompressByteArray(decompressedBytes, 0, size, storedBytes, headerLength, length - headerLength);
         return new Page(header, new ByteReader(ByteBuffer.wrap(decompressedBytes)));
+    }
+
+    /** Reads the footer of any Parquet file. */
+    public static FileMetaData readFooter(FileChannel channel) throws IOException {
+        long trailerOffset = channel.size() - TRAILER_BYTES;
+        int footerLength = Integer.reverseBytes(
+                new DataInputStream(Channels.newInputStream(channel.position(trailerOffset))).readInt());
+        return Util.readFileMetaData(
+                new ByteArrayInputStream(Channels.newInputStream(channel.position(trailerOffset - footerLength))
+                        .readNBytes(footerLength)));
     }
 
     /** Reads a range of the file to the start of {@link #storedBytes}. */

@@ -1,0 +1,45 @@
+package io.wharf.server.load;
+
+import io.wharf.server.UsageException;
+import io.wharf.sql.command.ResultColumn;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a number such as {@code 25.000} in a CSV column, where the point may separate thousands, unless another value
+ * of the column, such as {@code 0.125} or {@code 2.5}, shows that it is the decimal mark.
+ */
+final class DecimalPointCheck {
+    private static final Pattern POSSIBLE_THOUSANDS = Pattern.compile("\\s*[+−-]?[1-9]\\d{0,2}(\\.\\d{3})++\\s*");
+
+    private final ResultColumn column;
+    private final TypeFamily family;
+    private boolean isResolved;
+    private @Nullable UsageException firstError;
+
+    DecimalPointCheck(ResultColumn column, CsvHeader header, CsvDialect dialect) {
+        this.column = column;
+        family = TypeFamily.classifyKind(column.type().kind());
+        boolean hasCommaDelimiter = header.delimiter() == ',' && header.names().size() > 1;
+        isResolved = dialect.decimalMark() != null
+                || !family.isNumber()
+                || (family == TypeFamily.FRACTIONAL && hasCommaDelimiter);
+    }
+
+    void checkField(String field, long lineNumber) {
+        if (isResolved || field.indexOf('.') < 0) {
+            return;
+        }
+        isResolved = !POSSIBLE_THOUSANDS.matcher(field).matches();
+        if (!isResolved && firstError == null) {
+            firstError =
+                    InputFile.createValueError("line " + lineNumber, column, CsvDialect.createDecimalMarkError(field));
+        }
+    }
+
+    void checkEndOfFile() {
+        if (!isResolved && firstError != null) {
+            throw firstError;
+        }
+    }
+}

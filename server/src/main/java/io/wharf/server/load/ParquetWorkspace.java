@@ -1,0 +1,63 @@
+package io.wharf.server.load;
+
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.wharf.duckdb.DuckDbConnection;
+import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.duckdb.DuckDbSettings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The DuckDB instance and the temporary directory that the Parquet files of one command share. */
+final class ParquetWorkspace implements Closeable {
+    private final Closer resources = Closer.create();
+    private final List<SourceFile> files;
+    private final Path temporaryDirectory;
+    private @Nullable DuckDbConnection connection;
+
+    ParquetWorkspace(List<SourceFile> files) throws IOException {
+        this.files = files;
+        temporaryDirectory = Files.createTempDirectory("wharf-load-").toRealPath();
+        resources.register(() -> MoreFiles.deleteRecursively(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE));
+    }
+
+    Path getTemporaryFile() {
+        return temporaryDirectory.resolve("copy.parquet");
+    }
+
+    /** The first call starts DuckDB, with access only to the directories of the files. */
+    DuckDbConnection getConnection() throws IOException {
+        if (connection == null) {
+            Set<Path> directories = new HashSet<>(Set.of(temporaryDirectory));
+            for (SourceFile file : files) {
+                if (Files.isRegularFile(file.path())) {
+                    directories.add(
+                            Objects.requireNonNull(file.path().toRealPath().getParent()));
+                }
+            }
+            DuckDbInstance duckDb = DuckDbInstance.open(new DuckDbSettings(
+                    Runtime.getRuntime().availableProcessors(),
+                    Runtime.getRuntime().maxMemory(),
+                    temporaryDirectory.resolve("spill"),
+                    List.copyOf(directories),
+                    false));
+            resources.register(duckDb::close);
+            connection = duckDb.connect();
+            resources.register(connection::close);
+        }
+        return connection;
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+}

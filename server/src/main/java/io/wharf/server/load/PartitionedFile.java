@@ -1,0 +1,148 @@
+package io.wharf.server.load;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.Values;
+import io.wharf.data.format.TextFormat;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.server.UsageException;
+import io.wharf.sql.command.ResultColumn;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds to a file the columns of its Hive-style directories, such as {@code region=east}. It does not close the file. */
+final class PartitionedFile implements InputFile {
+    private static final String NULL_MARKER = "__HIVE_DEFAULT_PARTITION__";
+
+    private record Partition(
+            String directoryName,
+            ResultColumn column,
+            @Nullable String text) {}
+
+    private final InputFile file;
+    private final ZoneId timeZone;
+    private final List<Partition> addedPartitions = new ArrayList<>();
+
+    /** The partitions whose columns the file has too. Both must have the same value. */
+    private final List<Partition> storedPartitions = new ArrayList<>();
+
+    private long rowCount;
+
+    /** A directory in the command's argument, or above it, only supplies a column of the table that the file lacks. */
+    PartitionedFile(InputFile file, SourceFile source, TargetTable table, CsvDialect dialect, ZoneId timeZone) {
+        this.file = file;
+        this.timeZone = timeZone;
+        List<String> directoryNames = source.getDirectoryNames();
+        Map<ResultColumn, String> directoriesByColumn = new HashMap<>();
+        for (int index = 0; index < directoryNames.size(); index++) {
+            String directoryName = directoryNames.get(index);
+            String[] parts = directoryName.split("=", 2);
+            String name = decodeEscapes(parts[0]);
+            boolean isBelowArgument = index < source.directoryDepth();
+            if (parts.length < 2
+                    || table.isSkipped(name)
+                    || (!isBelowArgument
+                            && table.findColumn(name)
+                                    .map(file.getColumns()::contains)
+                                    .orElse(true))) {
+                continue;
+            }
+            ResultColumn column = table.getColumn(name);
+            String otherDirectory = directoriesByColumn.put(column, directoryName);
+            if (otherDirectory != null) {
+                throw new UsageException("the directories %s and %s both set column %s"
+                        .formatted(directoryName, otherDirectory, column.name()));
+            }
+            try {
+                Partition partition = new Partition(directoryName, column, convertValue(parts[1], column, dialect));
+                parseValue(partition.text(), column);
+                (file.getColumns().contains(column) ? storedPartitions : addedPartitions).add(partition);
+            } catch (UsageException | WharfException exception) {
+                throw InputFile.createValueError("directory " + directoryName, column, exception);
+            }
+        }
+    }
+
+    @Override
+    public List<ResultColumn> getColumns() {
+        return Stream.concat(
+                        file.getColumns().stream(), addedPartitions.stream().map(Partition::column))
+                .toList();
+    }
+
+    @Override
+    public double getProgress() {
+        return file.getProgress();
+    }
+
+    @Override
+    public String describeRow(long rowNumber) {
+        return file.describeRow(rowNumber);
+    }
+
+    @Override
+    public @Nullable RowBatch readBatch() {
+        RowBatch batch = file.readBatch();
+        if (batch == null) {
+            return null;
+        }
+        for (Partition partition : storedPartitions) {
+            verifyValues(batch.getColumn(file.getColumns().indexOf(partition.column())), partition);
+        }
+        rowCount += batch.rowCount();
+        List<ColumnVector> vectors = new ArrayList<>(batch.columns());
+        for (Partition partition : addedPartitions) {
+            vectors.add(ColumnVector.of(SqlType.TEXT, Collections.nCopies(batch.rowCount(), partition.text())));
+        }
+        return new RowBatch(vectors, batch.rowCount());
+    }
+
+    private void verifyValues(ColumnVector texts, Partition partition) {
+        Object expected = parseValue(partition.text(), partition.column());
+        for (int index = 0; index < texts.size(); index++) {
+            String text = (String) texts.getValue(index);
+            try {
+                if (!Objects.equals(parseValue(text, partition.column()), expected)) {
+                    throw new UsageException(
+                            "the value " + text + " contradicts the directory " + partition.directoryName()
+                                    + "; to load the files' values, pass the files instead of their directory");
+                }
+            } catch (UsageException | WharfException exception) {
+                throw InputFile.createValueError(describeRow(rowCount + index + 1), partition.column(), exception);
+            }
+        }
+    }
+
+    private @Nullable Object parseValue(@Nullable String text, ResultColumn column) {
+        return text == null ? null : Values.normalizeValue(TextFormat.parseValue(text, column.type(), timeZone));
+    }
+
+    private static @Nullable String convertValue(String encodedText, ResultColumn column, CsvDialect dialect) {
+        // Some versions of DuckDB write NULL for a null value, and every writer does so for that string.
+        if (encodedText.equals("NULL") && TypeFamily.classifyKind(column.type().kind()) == TypeFamily.TEXT) {
+            throw new UsageException("NULL is ambiguous; rename it to " + NULL_MARKER
+                    + " for a null value, or to %4EULL for the string");
+        }
+        if (encodedText.equals(NULL_MARKER) || encodedText.equals("NULL")) {
+            return null;
+        }
+        return new CsvDialect(dialect.encoding(), dialect.dateOrder(), null)
+                .convertField(decodeEscapes(encodedText), column.type());
+    }
+
+    /** A plus sign, and a percent sign that begins no escape, are literal. */
+    private static String decodeEscapes(String text) {
+        return URLDecoder.decode(
+                text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,71 @@
+package io.wharf.server.load;
+
+import io.wharf.server.UsageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A file to load.
+ *
+ * @param directoryDepth the number of directories between the command's argument and the file
+ */
+public record SourceFile(Path path, int directoryDepth) {
+    /** Hidden files, and markers and staging directories such as {@code _SUCCESS} and {@code _temporary}. */
+    private static final Pattern IGNORED_NAME = Pattern.compile("\\..*|_[^=]*|.*_\\$folder\\$");
+
+    private static final Pattern TABLE_LOG_NAME = Pattern.compile("_delta_log|\\.hoodie|.*\\.metadata\\.json");
+
+    /** Returns the file {@code argument}, or the files below that directory in the order of their names. */
+    public static List<SourceFile> findFiles(Path argument) throws IOException {
+        if (!Files.exists(argument)) {
+            throw new UsageException(argument + ": no such file or directory");
+        }
+        if (!Files.isDirectory(argument)) {
+            return List.of(new SourceFile(argument, 0));
+        }
+        List<SourceFile> files = listFiles(argument, 0);
+        if (files.isEmpty()) {
+            throw new UsageException(argument + ": the directory contains no data file");
+        }
+        return files;
+    }
+
+    /** Returns the names of the file's directories, innermost first. */
+    List<String> getDirectoryNames() {
+        List<String> names = new ArrayList<>();
+        Objects.requireNonNull(path.toAbsolutePath().normalize().getParent())
+                .forEach(name -> names.addFirst(name.toString()));
+        return names;
+    }
+
+    private static List<SourceFile> listFiles(Path directory, int depth) throws IOException {
+        List<Path> entries;
+        try (Stream<Path> listing = Files.list(directory)) {
+            entries = listing.sorted().toList();
+        }
+        List<SourceFile> files = new ArrayList<>();
+        for (Path entry : entries) {
+            String name = entry.getFileName().toString();
+            if (TABLE_LOG_NAME.matcher(name).matches()) {
+                throw new UsageException(entry + " belongs to a Delta Lake, Hudi or Iceberg table, whose data files"
+                        + " include deleted rows; export the table to Parquet files first");
+            }
+            if (IGNORED_NAME.matcher(name).matches()) {
+                continue;
+            }
+            if (Files.isDirectory(entry)) {
+                files.addAll(listFiles(entry, depth + 1));
+            } else if (Files.size(entry) > 0 || !name.endsWith(".csv")) {
+                // Spark writes an empty CSV file for a task without rows.
+                files.add(new SourceFile(entry, depth));
+            }
+        }
+        return files;
+    }
+}

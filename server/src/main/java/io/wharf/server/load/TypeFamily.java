@@ -1,0 +1,32 @@
+package io.wharf.server.load;
+
+import io.wharf.data.TypeKind;
+
+/** Types whose values are converted alike. */
+enum TypeFamily {
+    INTEGER,
+    FRACTIONAL,
+    DATE_TIME,
+    TEXT,
+    JSON,
+    BINARY,
+    ARRAY,
+    OTHER;
+
+    static TypeFamily classifyKind(TypeKind kind) {
+        return switch (kind) {
+            case SMALLINT, INTEGER, BIGINT, OID -> INTEGER;
+            case REAL, DOUBLE, NUMERIC -> FRACTIONAL;
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> DATE_TIME;
+            case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR -> TEXT;
+            case JSON, JSONB -> JSON;
+            case BYTEA -> BINARY;
+            case ARRAY -> ARRAY;
+            default -> OTHER;
+        };
+    }
+
+    boolean isNumber() {
+        return this == INTEGER || this == FRACTIONAL;
+    }
+}
