@@ -1,5 +1,6 @@
 package io.wharf.engine;
 
+import io.wharf.common.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
@@ -16,17 +17,18 @@ final class ModelDatabase {
     private static final int PRINTED_TRACE_LINE_COUNT = 80;
 
     private final List<TestSession> observers;
-    private final ModelScripts scripts;
+    private final TestSession unprivileged;
+private final ModelScripts scripts;
     private final SortedMap<Long, Map<Long, ModelTable>> history = new TreeMap<>();
     private final List<String> trace = new ArrayList<>();
     private final Multiset<String> events = TreeMultiset.create();
     private Map<Long, ModelTable> committed = Map.of();
     private int commitCount;
 
-    /** {@code observers} read the committed state in turn. */
-    ModelDatabase(List<TestSession> observers, Random random) {
+    /** {@code observers} read the committed state in turn. {@code unprivileged} has only the privileges of PUBLIC. */
+ ModelDatabase(List<TestSession> observers, TestSession unprivileged, ModelScripts scripts) { this.unprivileged = unprivileged;
         this.observers = observers;
-        this.scripts = new ModelScripts(random);
+        this.scripts = scripts;
         acceptCommit(List.of(committed));
     }
 
@@ -78,23 +80,31 @@ final class ModelDatabase {
         return String.join("\n", trace.subList(Math.max(0, trace.size() - PRINTED_TRACE_LINE_COUNT), trace.size()));
     }
 
-    private static List<String> readState(TestSession observer) {
+    private boolean isReadableByPublic(String tableName) {
+        try {
+            unprivileged.execute("SELECT id FROM %s WHERE id = 0".formatted(tableName));
+            return true;
+        } catch (WharfException error) {
+            assertThat(error.getSqlState().getCode()).isEqualTo("42501");
+            return false;
+        }
+    }
+
+    private List<String> readState(TestSession observer) {
         List<String> lines = new ArrayList<>();
         for (String name : observer.query("SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1")) {
-            lines.add(name);
-            observer.query("SELECT * FROM %s ORDER BY id".formatted(name)).forEach(row -> lines.add(name + ":" + row));
-        }
-        return lines;
+            lines.add(name + " readable: " + isReadableByPublic(name)); observer.query("SELECT * FROM %s ORDER BY id".formatted(name)).forEach(row -> lines.add(name + ":" + row)); }
+ lines.addAll(observer.query("SELECT object_name, privilege_type FROM wharf_privileges WHERE grantee = 'PUBLIC' AND privilege_type IN ('SELECT', 'INSERT')"));
+ return lines.stream().sorted().toList();
     }
 
     private static List<String> formatState(Map<Long, ModelTable> state) {
         List<String> lines = new ArrayList<>();
         for (String name : ModelScripts.TABLE_NAMES) {
             ModelTransaction.findTable(state, name).ifPresent(table -> {
-                lines.add(name);
-                table.formatRows().forEach(row -> lines.add(name + ":" + row));
+                lines.add(name + " readable: " + table.privileges().contains("SELECT"));
+ table.privileges().forEach(privilege -> lines.add(name + "|" + privilege)); table.formatRows().forEach(row -> lines.add(name + ":" + row));
             });
         }
-        return lines;
-    }
+        return lines.stream().sorted().toList(); }
 }

@@ -1,5 +1,8 @@
 package io.wharf.engine;
 
+import com.google.common.collect.Sets;
+import java.util.Optional;
+import java.util.Set;
 import static io.wharf.engine.ModelStatement.createCommand;
 
 import com.google.common.collect.Maps;
@@ -18,7 +21,7 @@ final class ModelDdl {
     ModelStatement createTable(String name, String columnName) {
         long id = nextId++;
         ModelTable table = new ModelTable(
-                id, new ModelTable.Definition(name, List.of(new Column(id, columnName, null)), id), new TreeMap<>());
+                id, new ModelTable.Definition(name, List.of(new Column(id, columnName, null)), id), new TreeMap<>(), Set.of());
         return createCommand(
                 "CREATE TABLE %s (id int PRIMARY KEY, %s int)".formatted(name, columnName),
                 "CREATE TABLE",
@@ -29,7 +32,7 @@ final class ModelDdl {
         long id = nextId++;
         return createCommand("CREATE TABLE %s CLONE %s".formatted(name, sourceName), "CREATE TABLE", transaction -> {
             ModelTable source = transaction.readTable(sourceName).withName(name);
-            transaction.putTable(new ModelTable(id, source.definition(), source.rows()));
+            transaction.putTable(new ModelTable(id, source.definition(), source.rows(), Set.of()));
         });
     }
 
@@ -39,9 +42,9 @@ final class ModelDdl {
                 "RESTORE TABLE %s TO VERSION AS OF %d".formatted(name, version), "RESTORE TABLE", transaction -> {
                     ModelTable past =
                             new ModelTransaction(pastState).getTable(name).withGeneration(id);
-                    boolean exists = ModelTransaction.findTable(transaction.changes.view(), name)
-                            .isPresent();
-                    transaction.putTable(exists ? past : new ModelTable(id, past.definition(), past.rows()));
+                    Optional<ModelTable> current = ModelTransaction.findTable(transaction.changes.view(), name)
+                            ;
+                    transaction.putTable(current.isPresent() ? past.withPrivileges(current.get().privileges()) : new ModelTable(id, past.definition(), past.rows(), Set.of()));
                 });
     }
 
@@ -56,6 +59,14 @@ final class ModelDdl {
                 "TRUNCATE TABLE",
                 transaction -> transaction.putTable(
                         transaction.getTable(name).withRows(Map.of()).withGeneration(id)));
+    }
+
+    ModelStatement changePrivilege(String tableName, String privilege, boolean grants) {
+        String tag = grants ? "GRANT" : "REVOKE";
+        return createCommand("%s %s ON %s %s PUBLIC".formatted(tag, privilege, tableName, grants ? "TO" : "FROM"), tag, transaction -> {
+            ModelTable table = transaction.getTable(tableName);
+            transaction.putTable(table.withPrivileges(grants ? Sets.union(table.privileges(), Set.of(privilege)) : Sets.difference(table.privileges(), Set.of(privilege))));
+        });
     }
 
     ModelStatement renameTable(String name, String newName) {

@@ -14,9 +14,10 @@ final class ModelScripts {
             List.of("smallint", "int", "bigint", "numeric(9)", "numeric(15)", "numeric(25)");
 
     private final Random random;
+private final int ddlPercent;
     private final ModelDdl ddl = new ModelDdl();
 
-    ModelScripts(Random random) {
+    ModelScripts(Random random, int ddlPercent) { this.ddlPercent = ddlPercent;
         this.random = random;
     }
 
@@ -35,15 +36,15 @@ final class ModelScripts {
         ModelDml copy = new ModelDml(random, newTable, column);
         String type = chooseElement(TYPES);
         ModelStatement addColumn =
-                ddl.addColumn(table, newColumn, type, random.nextBoolean() ? null : Long.valueOf(random.nextInt(4)));
+                ddl.addColumn(table, newColumn, random.nextInt(4) == 0 ? type : "int", random.nextBoolean() ? null : Long.valueOf(random.nextInt(4)));
         if (view.isEmpty()) {
             return List.of(ddl.createTable(table, column), target.createLoad());
         } else if (isTable.test(table) && COLUMN_NAMES.stream().noneMatch(name -> hasColumn(view, table, name))) {
             return List.of(addColumn);
-        } else if (random.nextInt(4) > 0) {
+        } else if (random.nextInt(100) >= ddlPercent) {
             return List.of(random.nextInt(3) == 0 ? target.generateQuery(other) : target.generateWrite(other));
         }
-        return switch (view.size() == TABLE_NAMES.size() && random.nextBoolean() ? 0 : random.nextInt(19)) {
+        return switch (view.size() == TABLE_NAMES.size() && random.nextBoolean() ? 0 : random.nextInt(26)) {
             case 0 -> List.of(ddl.dropTable(table));
             case 1 -> List.of(ddl.cloneTable(newTable, table));
             case 2 -> List.of(ddl.renameTable(table, newTable));
@@ -78,7 +79,8 @@ final class ModelScripts {
                         ddl.truncateTable(table),
                         target.createCopy(copy),
                         ddl.dropTable(newTable));
-            case 15 -> List.of(target.createLoad());
+            case 16, 17, 18, 19 -> List.of(ddl.changePrivilege(table, chooseElement(List.of("SELECT", "INSERT")), random.nextInt(3) > 0));
+case 15 -> List.of(target.createLoad());
             default -> List.of(addColumn, new ModelDml(random, table, newColumn).createSum());
         };
     }

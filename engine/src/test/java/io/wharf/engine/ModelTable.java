@@ -1,5 +1,7 @@
 package io.wharf.engine;
 
+import java.util.TreeSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A table of {@link SerialModelTest}: the primary key {@code id} and integer columns. Its collections are never modified.
  *
  * @param rows by key, the values by column id, without those that equal the column's default
+ * @param privileges those of PUBLIC
  */
-record ModelTable(long id, Definition definition, SortedMap<Long, Map<Long, @Nullable Long>> rows) {
+record ModelTable(long id, Definition definition, SortedMap<Long, Map<Long, @Nullable Long>> rows, Set<String> privileges) {
     record Column(long id, String name, @Nullable Long defaultValue) {
         @Nullable
         Long getValue(Map<Long, @Nullable Long> row) {
@@ -49,22 +52,24 @@ record ModelTable(long id, Definition definition, SortedMap<Long, Map<Long, @Nul
     }
 
     ModelTable withRows(Map<Long, Map<Long, @Nullable Long>> newRows) {
-        return new ModelTable(id, definition, new TreeMap<>(newRows));
+        return new ModelTable(id, definition, new TreeMap<>(newRows), privileges);
     }
 
     ModelTable withName(String name) {
-        return new ModelTable(id, new Definition(name, getColumns(), definition.generation), rows);
+        return new ModelTable(id, new Definition(name, getColumns(), definition.generation), rows, privileges);
     }
 
     ModelTable withColumns(List<Column> columns) {
         if (columns.stream().map(Column::name).distinct().count() < columns.size()) {
             throw new ModelTransaction.Failure("42701");
         }
-        return new ModelTable(id, new Definition(getName(), columns, definition.generation), rows);
+        return new ModelTable(id, new Definition(getName(), columns, definition.generation), rows, privileges);
     }
 
-    ModelTable withGeneration(long generation) {
-        return new ModelTable(id, new Definition(getName(), getColumns(), generation), rows);
+    ModelTable withPrivileges(Set<String> newPrivileges) { return new ModelTable(id, definition, rows, new TreeSet<>(newPrivileges)); }
+
+ModelTable withGeneration(long generation) {
+        return new ModelTable(id, new Definition(getName(), getColumns(), generation), rows, privileges);
     }
 
     /** Returns the result of {@code SELECT * ... ORDER BY id}, as {@link TestSession} renders it. */

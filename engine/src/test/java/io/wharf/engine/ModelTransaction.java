@@ -1,5 +1,6 @@
 package io.wharf.engine;
 
+import java.util.SortedMap;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.Map;
@@ -124,25 +125,32 @@ final class ModelTransaction {
                                 own.findColumn(column.name()).orElse(column).id() != column.id());
     }
 
-    private static ModelTable mergeTables(
-            @Nullable ModelTable base, @Nullable ModelTable own, @Nullable ModelTable other) {
-        if (base == null
-                || own == null
-                || other == null
-                || !(own.definition().equals(base.definition())
-                        || other.definition().equals(base.definition()))) {
+    private static @Nullable ModelTable mergeTables(ModelTable base, @Nullable ModelTable own, @Nullable ModelTable other) {
+        if (own == null || other == null) {
+            // Privileges end with their table, so dropping it loses no change of them.
+            ModelTable remaining = own == null ? other : own;
+            return mergeValues(base, null, remaining == null ? null : remaining.withPrivileges(base.privileges()));
+        }
+        return new ModelTable(
+                base.id(),
+                mergeValues(base.definition(), own.definition(), other.definition()),
+                mergeMaps(base.rows(), own.rows(), other.rows(), _ -> {
+                    throw new Failure(CONFLICT);
+                }),
+                mergeValues(base.privileges(), own.privileges(), other.privileges()));
+    }
+
+    private static <V> V mergeValues(V base, V own, V other) {
+        if (!base.equals(own) && !base.equals(other)) {
             throw new Failure(CONFLICT);
         }
-        return (own.definition().equals(base.definition()) ? other : own)
-                .withRows(mergeMaps(base.rows(), own.rows(), other.rows(), _ -> {
-                    throw new Failure(CONFLICT);
-                }));
+        return base.equals(own) ? other : own;
     }
 
     /** A three-way merge. {@code resolver} yields the value of a key that both sides changed. */
-    private static <V> Map<Long, V> mergeMaps(
+    private static <V> SortedMap<Long, V> mergeMaps(
             Map<Long, V> base, Map<Long, V> own, Map<Long, V> other, Function<Long, V> resolver) {
-        Map<Long, V> merged = new TreeMap<>(other);
+        SortedMap<Long, V> merged = new TreeMap<>(other);
         for (long key : Sets.union(base.keySet(), own.keySet())) {
             if (!Objects.equals(own.get(key), base.get(key))) {
                 merged.compute(

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class SerialModelTest extends EngineTestBase {
     private static final int CLIENT_COUNT = 3;
-    private static final int STEP_COUNT = 1000;
+    private static final int STEP_COUNT = 1500;
 
     /** With a group, writes of over 100 rows become files. */
     @Override
@@ -33,7 +33,10 @@ class SerialModelTest extends EngineTestBase {
     void transactionsMatchModel(long seed) {
         local.execute("DROP TABLE accounts");
         Random random = new Random(seed);
-        ModelDatabase database = new ModelDatabase(List.of(local, remote, openGeneralObserver()), random);
+        local.execute("CREATE USER reader_" + seed);
+ TestSession unprivileged = openSession(1, "reader_" + seed);
+ unprivileged.execute("SET read_consistency = strong");
+ ModelDatabase database = new ModelDatabase(List.of(local, remote, openGeneralObserver()), unprivileged, new ModelScripts(random, seed % 4 == 0 ? 10 : 50));
         List<ModelClient> clients = new ArrayList<>();
         for (int index = 0; index < CLIENT_COUNT; index++) {
             clients.add(new ModelClient(database, openSession(index % 2), "client " + index, random));

@@ -36,13 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the statements of one session that read or write its database. */
 final class CommandExecutor {
-    private static final Set<SqlState> MISSING_OBJECT_STATES = Set.of(
-            SqlState.UNDEFINED_TABLE,
-            SqlState.UNDEFINED_COLUMN,
-            SqlState.INVALID_SCHEMA_NAME,
-            SqlState.DUPLICATE_TABLE,
-            SqlState.DUPLICATE_COLUMN,
-            SqlState.DUPLICATE_SCHEMA);
+    /** The SQLSTATE classes of bind errors that depend on the catalog: literals, dependents, schemas, and names and types. */
+    private static final Set<String> CATALOG_ERROR_CLASSES = Set.of("22", "2B", "3F", "42");
 
     private final SessionState session;
 
@@ -59,7 +54,7 @@ final class CommandExecutor {
         try {
             return bindStatement(statement, transaction.peekCatalog(false), parameterTypes);
         } catch (WharfException e) {
-            if (!transaction.canAdvanceSnapshot() || !MISSING_OBJECT_STATES.contains(e.getSqlState())) {
+            if (!transaction.canAdvanceSnapshot() || !CATALOG_ERROR_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
                 throw e;
             }
         }
