@@ -22,12 +22,24 @@ final class Portal implements AutoCloseable {
     private @Nullable RowStream rows;
     private RowBatch batch = EMPTY_BATCH;
     private int nextRowIndex;
+private boolean describesOnStart;
 
     /** {@code statement} is null for an empty query. */
     Portal(@Nullable PreparedStatement statement, List<@Nullable Object> parameters, FormatCodes resultFormats) {
         this.statement = statement;
         this.parameters = parameters;
         this.resultFormats = resultFormats;
+    }
+
+    /** Returns the portal of a simple query, which describes its rows once the statement has started. */
+    static Portal createSimple(PreparedStatement statement) {
+        Portal portal = new Portal(statement, List.of(), FormatCodes.ALL_TEXT);
+        portal.describesOnStart = true;
+        return portal;
+    }
+
+    boolean isStarted() {
+        return result != null;
     }
 
     void writeDescription(MessageWriter writer) {
@@ -43,6 +55,9 @@ final class Portal implements AutoCloseable {
         if (result == null) {
             result = session.executeStatement(statement, parameters, endsImplicitTransaction);
             rows = result.getRows();
+            if (describesOnStart && statement.getResultColumns() != null) {
+                writeDescription(writer);
+            }
         } else if (statement.getResultColumns() == null) {
             throw new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
         }

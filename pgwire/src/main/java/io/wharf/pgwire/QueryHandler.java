@@ -57,19 +57,7 @@ final class QueryHandler implements AutoCloseable {
             writer.writeMessage('I');
         }
         for (int index = 0; index < parsedStatements.size(); index++) {
-            PreparedStatement statement = session.prepareStatement(parsedStatements.get(index), List.of());
-            if (!statement.getParameterTypes().isEmpty()) {
-                throw new WharfException(
-                        SqlState.UNDEFINED_PARAMETER,
-                        "there is no parameter $"
-                                + statement.getParameterTypes().size());
-            }
-            try (Portal portal = new Portal(statement, List.of(), FormatCodes.ALL_TEXT)) {
-                if (statement.getResultColumns() != null) {
-                    portal.writeDescription(writer);
-                }
-                executePortal(portal, Long.MAX_VALUE, index == parsedStatements.size() - 1);
-            }
+executeSimpleStatement(parsedStatements.get(index), index == parsedStatements.size() - 1);
         }
         finishRequest();
     }
@@ -195,6 +183,30 @@ final class QueryHandler implements AutoCloseable {
 
     private void closePortals() {
         portals.removeObjects(_ -> true);
+    }
+
+    /** DDL that commits between the preparation and the start can change the result type, which the client has not been told yet. */
+    private void executeSimpleStatement(ParsedStatement parsed, boolean endsImplicitTransaction) {
+        PreparedStatement statement = session.prepareStatement(parsed, List.of());
+        if (!statement.getParameterTypes().isEmpty()) {
+            throw new WharfException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + statement.getParameterTypes().size());
+        }
+        while (true) {
+            Portal portal = Portal.createSimple(statement);
+            try (portal) {
+                executePortal(portal, Long.MAX_VALUE, endsImplicitTransaction);
+                return;
+            } catch (WharfException e) {
+                List<ResultColumn> staleColumns = statement.getResultColumns();
+                if (portal.isStarted() || staleColumns == null || e.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
+                    throw e;
+                }
+                statement = session.prepareStatement(parsed, List.of());
+                if (staleColumns.equals(statement.getResultColumns())) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private void executePortal(Portal portal, long maxRowCount, boolean endsImplicitTransaction) {
