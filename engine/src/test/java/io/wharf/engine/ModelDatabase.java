@@ -1,5 +1,6 @@
 package io.wharf.engine;
 
+import io.wharf.sql.command.ResultColumn;
 import io.wharf.common.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,7 +94,8 @@ private final ModelScripts scripts;
     private List<String> readState(TestSession observer) {
         List<String> lines = new ArrayList<>();
         for (String name : observer.query("SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1")) {
-            lines.add(name + " readable: " + isReadableByPublic(name)); observer.query("SELECT * FROM %s ORDER BY id".formatted(name)).forEach(row -> lines.add(name + ":" + row)); }
+            lines.add(name + " readable: " + isReadableByPublic(name));
+lines.add(name + observer.prepare("TABLE " + name).getResultColumns().stream().skip(1).map(ResultColumn::name).toList()); observer.query("SELECT * FROM %s ORDER BY id".formatted(name)).forEach(row -> lines.add(name + ":" + row)); }
  lines.addAll(observer.query("SELECT object_name, privilege_type FROM wharf_privileges WHERE grantee = 'PUBLIC' AND privilege_type IN ('SELECT', 'INSERT')"));
  return lines.stream().sorted().toList();
     }
@@ -103,6 +105,7 @@ private final ModelScripts scripts;
         for (String name : ModelScripts.TABLE_NAMES) {
             ModelTransaction.findTable(state, name).ifPresent(table -> {
                 lines.add(name + " readable: " + table.privileges().contains("SELECT"));
+lines.add(name + table.getColumns().stream().map(ModelTable.Column::name).toList());
  table.privileges().forEach(privilege -> lines.add(name + "|" + privilege)); table.formatRows().forEach(row -> lines.add(name + ":" + row));
             });
         }
