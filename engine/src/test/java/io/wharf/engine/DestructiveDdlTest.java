@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -75,6 +76,14 @@ class DestructiveDdlTest extends EngineTestBase {
     }
 
     @Test
+    void abortsDropOfTableThatReplacedTheOneRead() {
+        local.execute("BEGIN ISOLATION LEVEL READ COMMITTED; " + COPY_TABLE);
+        remote.execute("DROP TABLE accounts; CREATE TABLE accounts (id int, balance int); " + INSERT);
+        local.expectError("DROP TABLE accounts; COMMIT", "40001");
+        assertThat(readAccounts()).containsExactly("3|300");
+    }
+
+    @Test
     void commitsMigrationThatSawCommit() {
         local.execute("BEGIN ISOLATION LEVEL READ COMMITTED; CREATE TABLE copied (LIKE accounts)");
         remote.execute(INSERT);
@@ -93,8 +102,14 @@ class DestructiveDdlTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"TRUNCATE accounts", "DROP TABLE accounts", "ALTER TABLE accounts DROP balance"})
-    void commitsSingleStatementAfterConcurrentCommit(String sql) {
+    @CsvSource({
+        "repeatable read, TRUNCATE accounts",
+        "read committed, TRUNCATE accounts",
+        "serializable, DROP TABLE accounts",
+        "repeatable read, ALTER TABLE accounts DROP balance"
+    })
+    void commitsSingleStatementAfterConcurrentCommit(String level, String sql) {
+        local.execute("SET default_transaction_isolation = '%s'".formatted(level));
         local.executeWithoutSync(sql);
         remote.execute(INSERT);
         local.sync();

@@ -1,15 +1,14 @@
 package io.wharf.engine;
 
-import io.wharf.sql.command.ResultColumn;
-import io.wharf.common.WharfException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import io.wharf.common.WharfException;
+import io.wharf.sql.command.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -19,7 +18,7 @@ final class ModelDatabase {
 
     private final List<TestSession> observers;
     private final TestSession unprivileged;
-private final ModelScripts scripts;
+    private final ModelScripts scripts;
     private final SortedMap<Long, Map<Long, ModelTable>> history = new TreeMap<>();
     private final List<String> trace = new ArrayList<>();
     private final Multiset<String> events = TreeMultiset.create();
@@ -27,7 +26,8 @@ private final ModelScripts scripts;
     private int commitCount;
 
     /** {@code observers} read the committed state in turn. {@code unprivileged} has only the privileges of PUBLIC. */
- ModelDatabase(List<TestSession> observers, TestSession unprivileged, ModelScripts scripts) { this.unprivileged = unprivileged;
+    ModelDatabase(List<TestSession> observers, TestSession unprivileged, ModelScripts scripts) {
+        this.unprivileged = unprivileged;
         this.observers = observers;
         this.scripts = scripts;
         acceptCommit(List.of(committed));
@@ -95,9 +95,17 @@ private final ModelScripts scripts;
         List<String> lines = new ArrayList<>();
         for (String name : observer.query("SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1")) {
             lines.add(name + " readable: " + isReadableByPublic(name));
-lines.add(name + observer.prepare("TABLE " + name).getResultColumns().stream().skip(1).map(ResultColumn::name).toList()); observer.query("SELECT * FROM %s ORDER BY id".formatted(name)).forEach(row -> lines.add(name + ":" + row)); }
- lines.addAll(observer.query("SELECT object_name, privilege_type FROM wharf_privileges WHERE grantee = 'PUBLIC' AND privilege_type IN ('SELECT', 'INSERT')"));
- return lines.stream().sorted().toList();
+            lines.add(name
+                    + observer.prepare("TABLE " + name).getResultColumns().stream()
+                            .skip(1)
+                            .map(ResultColumn::name)
+                            .toList());
+            observer.query("SELECT * FROM %s ORDER BY id".formatted(name)).forEach(row -> lines.add(name + ":" + row));
+        }
+        lines.addAll(
+                observer.query(
+                        "SELECT object_name, privilege_type FROM wharf_privileges WHERE grantee = 'PUBLIC' AND privilege_type IN ('SELECT', 'INSERT')"));
+        return lines.stream().sorted().toList();
     }
 
     private static List<String> formatState(Map<Long, ModelTable> state) {
@@ -105,9 +113,14 @@ lines.add(name + observer.prepare("TABLE " + name).getResultColumns().stream().s
         for (String name : ModelScripts.TABLE_NAMES) {
             ModelTransaction.findTable(state, name).ifPresent(table -> {
                 lines.add(name + " readable: " + table.privileges().contains("SELECT"));
-lines.add(name + table.getColumns().stream().map(ModelTable.Column::name).toList());
- table.privileges().forEach(privilege -> lines.add(name + "|" + privilege)); table.formatRows().forEach(row -> lines.add(name + ":" + row));
+                lines.add(name
+                        + table.getColumns().stream()
+                                .map(ModelTable.Column::name)
+                                .toList());
+                table.privileges().forEach(privilege -> lines.add(name + "|" + privilege));
+                table.formatRows().forEach(row -> lines.add(name + ":" + row));
             });
         }
-        return lines.stream().sorted().toList(); }
+        return lines.stream().sorted().toList();
+    }
 }

@@ -1,14 +1,14 @@
 package io.wharf.engine;
 
-import com.google.common.collect.Sets;
-import java.util.Optional;
-import java.util.Set;
 import static io.wharf.engine.ModelStatement.createCommand;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.wharf.engine.ModelTable.Column;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -21,7 +21,10 @@ final class ModelDdl {
     ModelStatement createTable(String name, String columnName) {
         long id = nextId++;
         ModelTable table = new ModelTable(
-                id, new ModelTable.Definition(name, List.of(new Column(id, columnName, null)), id), new TreeMap<>(), Set.of());
+                id,
+                new ModelTable.Definition(name, List.of(new Column(id, columnName, null)), id),
+                new TreeMap<>(),
+                Set.of());
         return createCommand(
                 "CREATE TABLE %s (id int PRIMARY KEY, %s int)".formatted(name, columnName),
                 "CREATE TABLE",
@@ -42,9 +45,11 @@ final class ModelDdl {
                 "RESTORE TABLE %s TO VERSION AS OF %d".formatted(name, version), "RESTORE TABLE", transaction -> {
                     ModelTable past =
                             new ModelTransaction(pastState).getTable(name).withGeneration(id);
-                    Optional<ModelTable> current = ModelTransaction.findTable(transaction.changes.view(), name)
-                            ;
-                    transaction.putTable(current.isPresent() ? past.withPrivileges(current.get().privileges()) : new ModelTable(id, past.definition(), past.rows(), Set.of()));
+                    Optional<ModelTable> current = ModelTransaction.findTable(transaction.changes.view(), name);
+                    transaction.putTable(
+                            current.isPresent()
+                                    ? past.withPrivileges(current.get().privileges())
+                                    : new ModelTable(id, past.definition(), past.rows(), Set.of()));
                 });
     }
 
@@ -63,10 +68,16 @@ final class ModelDdl {
 
     ModelStatement changePrivilege(String tableName, String privilege, boolean grants) {
         String tag = grants ? "GRANT" : "REVOKE";
-        return createCommand("%s %s ON %s %s PUBLIC".formatted(tag, privilege, tableName, grants ? "TO" : "FROM"), tag, transaction -> {
-            ModelTable table = transaction.getTable(tableName);
-            transaction.putTable(table.withPrivileges(grants ? Sets.union(table.privileges(), Set.of(privilege)) : Sets.difference(table.privileges(), Set.of(privilege))));
-        });
+        return createCommand(
+                "%s %s ON %s %s PUBLIC".formatted(tag, privilege, tableName, grants ? "TO" : "FROM"),
+                tag,
+                transaction -> {
+                    ModelTable table = transaction.getTable(tableName);
+                    transaction.putTable(table.withPrivileges(
+                            grants
+                                    ? Sets.union(table.privileges(), Set.of(privilege))
+                                    : Sets.difference(table.privileges(), Set.of(privilege))));
+                });
     }
 
     ModelStatement renameTable(String name, String newName) {

@@ -14,10 +14,11 @@ final class ModelScripts {
             List.of("smallint", "int", "bigint", "numeric(9)", "numeric(15)", "numeric(25)");
 
     private final Random random;
-private final int ddlPercent;
+    private final int ddlPercent;
     private final ModelDdl ddl = new ModelDdl();
 
-    ModelScripts(Random random, int ddlPercent) { this.ddlPercent = ddlPercent;
+    ModelScripts(Random random, int ddlPercent) {
+        this.ddlPercent = ddlPercent;
         this.random = random;
     }
 
@@ -35,8 +36,11 @@ private final int ddlPercent;
                 new ModelDml(random, otherTable, chooseName(COLUMN_NAMES, name -> hasColumn(view, otherTable, name)));
         ModelDml copy = new ModelDml(random, newTable, column);
         String type = chooseElement(TYPES);
-        ModelStatement addColumn =
-                ddl.addColumn(table, newColumn, random.nextInt(4) == 0 ? type : "int", random.nextBoolean() ? null : Long.valueOf(random.nextInt(4)));
+        ModelStatement addColumn = ddl.addColumn(
+                table,
+                newColumn,
+                random.nextInt(4) == 0 ? type : "int",
+                random.nextBoolean() ? null : Long.valueOf(random.nextInt(4)));
         if (view.isEmpty()) {
             return List.of(ddl.createTable(table, column), target.createLoad());
         } else if (isTable.test(table) && COLUMN_NAMES.stream().noneMatch(name -> hasColumn(view, table, name))) {
@@ -79,8 +83,9 @@ private final int ddlPercent;
                         ddl.truncateTable(table),
                         target.createCopy(copy),
                         ddl.dropTable(newTable));
-            case 16, 17, 18, 19 -> List.of(ddl.changePrivilege(table, chooseElement(List.of("SELECT", "INSERT")), random.nextInt(3) > 0));
-case 15 -> List.of(target.createLoad());
+            case 16, 17, 18, 19 ->
+                List.of(ddl.changePrivilege(table, chooseElement(List.of("SELECT", "INSERT")), random.nextInt(3) > 0));
+            case 15 -> List.of(target.createLoad());
             default -> List.of(addColumn, new ModelDml(random, table, newColumn).createSum());
         };
     }

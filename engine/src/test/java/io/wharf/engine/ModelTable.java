@@ -1,14 +1,14 @@
 package io.wharf.engine;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param rows by key, the values by column id, without those that equal the column's default
  * @param privileges those of PUBLIC
  */
-record ModelTable(long id, Definition definition, SortedMap<Long, Map<Long, @Nullable Long>> rows, Set<String> privileges) {
+record ModelTable(
+        long id, Definition definition, SortedMap<Long, Map<Long, @Nullable Long>> rows, Set<String> privileges) {
     record Column(long id, String name, @Nullable Long defaultValue) {
         @Nullable
         Long getValue(Map<Long, @Nullable Long> row) {
@@ -66,9 +67,11 @@ record ModelTable(long id, Definition definition, SortedMap<Long, Map<Long, @Nul
         return new ModelTable(id, new Definition(getName(), columns, definition.generation), rows, privileges);
     }
 
-    ModelTable withPrivileges(Set<String> newPrivileges) { return new ModelTable(id, definition, rows, new TreeSet<>(newPrivileges)); }
+    ModelTable withPrivileges(Set<String> newPrivileges) {
+        return new ModelTable(id, definition, rows, new TreeSet<>(newPrivileges));
+    }
 
-ModelTable withGeneration(long generation) {
+    ModelTable withGeneration(long generation) {
         return new ModelTable(id, new Definition(getName(), getColumns(), generation), rows, privileges);
     }
 

@@ -1,12 +1,12 @@
 package io.wharf.engine;
 
-import java.util.SortedMap;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +125,8 @@ final class ModelTransaction {
                                 own.findColumn(column.name()).orElse(column).id() != column.id());
     }
 
-    private static @Nullable ModelTable mergeTables(ModelTable base, @Nullable ModelTable own, @Nullable ModelTable other) {
+    private static @Nullable ModelTable mergeTables(
+            ModelTable base, @Nullable ModelTable own, @Nullable ModelTable other) {
         if (own == null || other == null) {
             // Privileges end with their table, so dropping it loses no change of them.
             ModelTable remaining = own == null ? other : own;

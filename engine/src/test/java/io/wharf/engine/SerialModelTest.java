@@ -34,9 +34,12 @@ class SerialModelTest extends EngineTestBase {
         local.execute("DROP TABLE accounts");
         Random random = new Random(seed);
         local.execute("CREATE USER reader_" + seed);
- TestSession unprivileged = openSession(1, "reader_" + seed);
- unprivileged.execute("SET read_consistency = strong");
- ModelDatabase database = new ModelDatabase(List.of(local, remote, openGeneralObserver()), unprivileged, new ModelScripts(random, seed % 4 == 0 ? 10 : 50));
+        TestSession unprivileged = openSession(1, "reader_" + seed);
+        unprivileged.execute("SET read_consistency = strong");
+        ModelDatabase database = new ModelDatabase(
+                List.of(local, remote, openGeneralObserver()),
+                unprivileged,
+                new ModelScripts(random, seed % 4 == 0 ? 10 : 50));
         List<ModelClient> clients = new ArrayList<>();
         for (int index = 0; index < CLIENT_COUNT; index++) {
             clients.add(new ModelClient(database, openSession(index % 2), "client " + index, random));

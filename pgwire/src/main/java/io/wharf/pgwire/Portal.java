@@ -22,7 +22,7 @@ final class Portal implements AutoCloseable {
     private @Nullable RowStream rows;
     private RowBatch batch = EMPTY_BATCH;
     private int nextRowIndex;
-private boolean describesOnStart;
+    private boolean describesOnStart;
 
     /** {@code statement} is null for an empty query. */
     Portal(@Nullable PreparedStatement statement, List<@Nullable Object> parameters, FormatCodes resultFormats) {

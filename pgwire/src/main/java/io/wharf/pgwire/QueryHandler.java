@@ -57,7 +57,7 @@ final class QueryHandler implements AutoCloseable {
             writer.writeMessage('I');
         }
         for (int index = 0; index < parsedStatements.size(); index++) {
-executeSimpleStatement(parsedStatements.get(index), index == parsedStatements.size() - 1);
+            executeSimpleStatement(parsedStatements.get(index), index == parsedStatements.size() - 1);
         }
         finishRequest();
     }
@@ -189,7 +189,9 @@ executeSimpleStatement(parsedStatements.get(index), index == parsedStatements.si
     private void executeSimpleStatement(ParsedStatement parsed, boolean endsImplicitTransaction) {
         PreparedStatement statement = session.prepareStatement(parsed, List.of());
         if (!statement.getParameterTypes().isEmpty()) {
-            throw new WharfException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + statement.getParameterTypes().size());
+            throw new WharfException(
+                    SqlState.UNDEFINED_PARAMETER,
+                    "there is no parameter $" + statement.getParameterTypes().size());
         }
         while (true) {
             Portal portal = Portal.createSimple(statement);

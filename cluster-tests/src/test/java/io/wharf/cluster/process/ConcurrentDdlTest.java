@@ -33,12 +33,15 @@ class ConcurrentDdlTest {
             long rowCount = 0;
             while (!alterations.isDone()) {
                 try {
-                    assertThat(TestCluster.queryLong(client, "INSERT INTO t VALUES (%d, 1) RETURNING *".formatted(rowCount))).isEqualTo(rowCount);
+                    assertThat(TestCluster.queryLong(
+                                    client, "INSERT INTO t VALUES (%d, 1) RETURNING *".formatted(rowCount)))
+                            .isEqualTo(rowCount);
                     rowCount++;
                 } catch (SQLException e) {
                     assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("40001");
                 }
-                assertThat(TestCluster.queryLong(client, "SELECT count(*), max(v) FROM t")).isEqualTo(rowCount);
+                assertThat(TestCluster.queryLong(client, "SELECT count(*), max(v) FROM t"))
+                        .isEqualTo(rowCount);
             }
             alterations.get();
             assertThat(rowCount).isPositive();

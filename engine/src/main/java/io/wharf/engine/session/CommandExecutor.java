@@ -54,7 +54,8 @@ final class CommandExecutor {
         try {
             return bindStatement(statement, transaction.peekCatalog(false), parameterTypes);
         } catch (WharfException e) {
-            if (!transaction.canAdvanceSnapshot() || !CATALOG_ERROR_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
+            if (!transaction.canAdvanceSnapshot()
+                    || !CATALOG_ERROR_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
                 throw e;
             }
         }
