@@ -175,8 +175,9 @@ class SuiteRunner {
         }
     }
 
-    private static void executeOnPostgres(String sql) throws SQLException {
-        try (Connection connection = postgres.connect("postgres")) {
+    /** Waits for the recovery that follows the crash of a backend. */
+private static void executeOnPostgres(String sql) throws SQLException {
+        try (Connection connection = await().pollDelay(Duration.ZERO).atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> postgres.connect("postgres"), _ -> true)) {
             TestCluster.executeSql(connection, sql);
         }
     }
