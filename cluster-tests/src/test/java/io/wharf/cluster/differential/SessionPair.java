@@ -1,4 +1,6 @@
 package io.wharf.cluster.differential;
+import java.sql.ResultSet;
+import java.sql.Statement;
 
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
@@ -9,7 +11,7 @@ import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
 /** Runs each step on both servers, and keeps its effects only if both succeed, so that their states stay equal. */
-record SessionPair(Connection postgres, Connection wharf) {
+record SessionPair(Connection postgres, Connection wharf) implements AutoCloseable {
     private static final Pattern TRANSACTION_CONTROL = Pattern.compile(
             "(?i)(begin|start|commit|end|rollback|abort|savepoint|release|(set|prepare)\\s+transaction)\\b");
 
@@ -26,7 +28,7 @@ record SessionPair(Connection postgres, Connection wharf) {
 
     record Result(Verdict verdict, String description) {}
 
-    boolean isOpen() throws SQLException {
+    private boolean isOpen() throws SQLException {
         return !postgres.isClosed() && !wharf.isClosed();
     }
 
@@ -61,7 +63,25 @@ record SessionPair(Connection postgres, Connection wharf) {
         return createResult(step, expected, actual);
     }
 
-    private Result compareTransactionControl(Step step) throws SQLException, IOException {
+    /** Returns whether both databases now hold only an empty schema public. */
+boolean dropAllObjects() throws SQLException, IOException {
+    String sql;
+    try (Statement statement = postgres.createStatement();
+         ResultSet rows = statement.executeQuery("""
+                SELECT concat('DROP SCHEMA ' || string_agg(quote_ident(nspname), ', ') || ' CASCADE;', 'CREATE SCHEMA public')
+                FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema)'""")) {
+        rows.next();
+        sql = rows.getString(1);
+    }
+    return compareStep(new Step(sql, connection -> Probes.runStatement(connection, sql))).verdict() == Verdict.SAME;
+}
+
+@Override
+public void close() throws SQLException {
+    try (postgres) { wharf.close(); }
+}
+
+private Result compareTransactionControl(Step step) throws SQLException, IOException {
         Outcome actual = Outcome.observeStep(step, wharf);
         boolean isRefused = actual.sqlState().equals("0A000");
         Outcome expected = isRefused ? actual : Outcome.observeStep(step, postgres);

@@ -1,4 +1,6 @@
 package io.wharf.cluster.differential;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -52,7 +54,8 @@ class SuiteRunner {
     private static TestCluster cluster;
     private static PostgresServer postgres;
 
-    private final AtomicInteger databaseCount = new AtomicInteger();
+    private final Queue<String> emptyDatabaseNames = new ConcurrentLinkedQueue<>();
+private final AtomicInteger databaseCount = new AtomicInteger();
     private final Map<String, Map<Verdict, Integer>> verdictCounts = new TreeMap<>();
 
     @BeforeAll
@@ -124,44 +127,47 @@ class SuiteRunner {
                 results.stream().filter(result -> result.verdict().isFailure()).count();
     }
 
-    /** Runs {@code file} in a new database on each server. The loss of a connection ends the file. */
-    private List<Result> runFile(SuiteFormat format, Path file, Variant variant) throws IOException, SQLException {
-        String databaseName = "suite_" + databaseCount.incrementAndGet();
-        Properties properties = new Properties();
-        properties.putAll(variant.getDriverProperties());
-        properties.setProperty("maxResultBuffer", "32M");
-        executeOnPostgres("CREATE DATABASE %s OWNER %s %s"
-                .formatted(databaseName, ORACLE_ROLE, Comparison.POSTGRES_DATABASE_OPTIONS));
-        List<Result> results = new ArrayList<>();
-        try {
-            cluster.executeSql(NODE, "CREATE DATABASE " + databaseName);
-            try (Connection expected = DriverManager.getConnection(
-                            "jdbc:postgresql://127.0.0.1:%d/%s?user=%s&password=%s"
-                                    .formatted(postgres.getPort(), databaseName, ORACLE_ROLE, postgres.getPassword()),
-                            properties);
-                    Connection actual = cluster.openConnection(NODE, databaseName, properties)) {
-                TestCluster.executeSql(expected, "SET TimeZone = 'UTC'");
-                TestCluster.executeSql(
-                        actual,
-                        "SET TimeZone = 'UTC'; SET statement_timeout = '20s'; SET enable_local_executor = "
-                                + variant.usesLocalExecutor());
-                SessionPair sessions = new SessionPair(expected, actual);
-                for (Step step : format.readSetupSteps(file)) {
-                    sessions.compareStep(step);
-                }
-                for (Step step : format.readSteps(file)) {
-                    results.add(sessions.compareStep(step));
-                }
-                TestCluster.executeSql(actual, "ROLLBACK; " + HEALTH_CHECK);
-            }
-            cluster.executeSql(NODE, "DROP DATABASE " + databaseName);
-        } catch (SQLException error) {
-            results.add(new Result(Verdict.CRASH, "after %d statements: %s".formatted(results.size(), error)));
-            restartUnusableNode();
+
+/** Runs {@code file} in an empty database on each server. The loss of a connection ends the file. */
+private List<Result> runFile(SuiteFormat format, Path file, Variant variant) throws IOException {
+    List<Result> results = new ArrayList<>();
+    try {
+        String emptyName = emptyDatabaseNames.poll();
+        String databaseName = emptyName == null ? createDatabases() : emptyName;
+        try (SessionPair sessions = openSessions(databaseName, variant)) {
+            for (Step step : format.readSetupSteps(file)) { sessions.compareStep(step); }
+            for (Step step : format.readSteps(file)) { results.add(sessions.compareStep(step)); }
         }
-        executeOnPostgres("DROP DATABASE " + databaseName + " (FORCE)");
-        return results;
+        try (SessionPair sessions = openSessions(databaseName, variant)) {
+            TestCluster.executeSql(sessions.wharf(), HEALTH_CHECK);
+            if (sessions.dropAllObjects()) { emptyDatabaseNames.add(databaseName); }
+        }
+    } catch (SQLException error) {
+        results.add(new Result(Verdict.CRASH, "after %d statements: %s".formatted(results.size(), error)));
+        restartUnusableNode();
     }
+    return results;
+}
+
+private String createDatabases() throws SQLException {
+    String databaseName = "suite_" + databaseCount.incrementAndGet();
+    executeOnPostgres("CREATE DATABASE %s OWNER %s %s".formatted(databaseName, ORACLE_ROLE, Comparison.POSTGRES_DATABASE_OPTIONS));
+    cluster.executeSql(NODE, "CREATE DATABASE " + databaseName);
+    return databaseName;
+}
+
+private static SessionPair openSessions(String databaseName, Variant variant) throws SQLException {
+    Properties properties = new Properties();
+    properties.putAll(variant.getDriverProperties());
+    properties.setProperty("maxResultBuffer", "32M");
+    Connection actual = cluster.openConnection(NODE, databaseName, properties);
+    TestCluster.executeSql(actual, "SET TimeZone = 'UTC'; SET statement_timeout = '20s'; SET enable_local_executor = " + variant.usesLocalExecutor());
+    Connection expected = DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/%s?user=%s&password=%s".formatted(postgres.getPort(), databaseName, ORACLE_ROLE, postgres.getPassword()),
+            properties);
+    TestCluster.executeSql(expected, "SET TimeZone = 'UTC'");
+    return new SessionPair(expected, actual);
+}
 
     private static synchronized void restartUnusableNode() throws IOException {
         try {
