@@ -91,3 +91,18 @@ SET TIME ZONE -3;
 SELECT tz, tz::date, date_trunc('day', tz) FROM samples;
 SET TimeZone = 'Asia/Kathmandu';
 SELECT tz, date_trunc('hour', tz), extract(minute FROM tz), date_bin('15 minutes', tz, '2020-01-01') FROM ordinary;
+-- Invalid statements that resemble valid ones.
+CHECKPOINT now;
+CREATE GLOBAL TABLE not_temporary (n int);
+CREATE UNLOGGED VIEW without_storage AS SELECT 1;
+CREATE TABLE overfull (n int) WITH (fillfactor = 101);
+CREATE TABLE half_full (n int, label text COLLATE "C", labels varchar[] COLLATE "C") WITH (fillfactor = 50);
+ALTER TABLE half_full ADD weight bigint COLLATE "C";
+DROP SCHEMA IF EXISTS absent.public;
+INSERT INTO half_full OVERRIDING SYSTEM VALUE DEFAULT VALUES;
+SELECT * FROM (half_full);
+WITH RECURSIVE s AS (SELECT 1 AS n) MERGE INTO half_full t USING s ON t.n = s.n WHEN MATCHED THEN DELETE;
+COPY half_full TO STDOUT (LOG_VERBOSITY loud);
+SELECT array_length('{1,2}', 1);
+SELECT cardinality(NULL);
+SELECT array_cat('{a}', '{b}'), array_append('{1}', 2), format_type(20, 8);

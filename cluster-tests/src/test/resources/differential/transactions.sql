@@ -136,3 +136,26 @@ RESET search_path;
 SELECT count(*), current_schema() FROM accounts;
 DROP SCHEMA reporting;
 DROP SCHEMA reporting CASCADE;
+-- A rollback to a savepoint closes the cursors that were declared after it, and no others.
+BEGIN;
+DECLARE earlier CURSOR FOR SELECT n FROM generate_series(1, 3) n ORDER BY n;
+SAVEPOINT before_cursor;
+CREATE TABLE discarded AS SELECT 7 AS n;
+DECLARE later CURSOR WITH HOLD FOR SELECT n FROM discarded;
+FETCH earlier;
+ROLLBACK TO before_cursor;
+FETCH earlier;
+COMMIT;
+FETCH later;
+-- The position of pg_temp in search_path decides which of two tables with one name a statement uses.
+CREATE TABLE shadowed AS SELECT 'permanent' AS origin;
+CREATE TEMPORARY TABLE shadowed AS SELECT 'temporary' AS origin;
+SELECT origin FROM shadowed;
+SET search_path = public, pg_temp;
+UPDATE shadowed SET origin = upper(origin) RETURNING origin;
+SELECT origin FROM pg_temp.shadowed;
+SET search_path = pg_temp, public;
+SELECT origin FROM shadowed;
+CREATE TABLE implicitly_temporary (n int); -- refused
+RESET search_path;
+RESET SESSION AUTHORIZATION;

@@ -20,7 +20,9 @@ enum Verdict {
     OTHER_SQLSTATE(false),
     /** The same rows in another order, which is valid if the sort keys have ties. */
     OTHER_ORDER(false),
-    OTHER_COLUMNS(true),
+    /** PostgreSQL reports the statement as unsupported, and Wharf runs it. */
+EXTENSION(false),
+OTHER_COLUMNS(true),
     OTHER_ROWS(true),
     /** Only PostgreSQL fails. */
     ACCEPTED(true),
@@ -30,7 +32,7 @@ enum Verdict {
     private static final Set<String> REFUSAL_STATES = Set.of("0A000", "42883", "42P01", "42704");
     private static final Pattern SERVER_SPECIFIC_SQL = Pattern.compile(
             "(?i)^(explain|show)\\b|\\b(random\\w*|now|\\w+(?<!to|make)_timestamp|timeofday|gen_random_uuid|uuidv\\d|version)\\s*\\("
-                    + "|\\b(current_(?!schema)\\w+|session_user|localtime\\w*|pg_(?!typeof|input_)\\w+|information_schema)\\b");
+                    + "|\\b(current_(?!schema)\\w+|session_user|(?<=select )user|localtime\\w*|pg_(?!typeof|input_)\\w+|information_schema)\\b");
 
     private final boolean isFailure;
 
@@ -55,7 +57,7 @@ enum Verdict {
                     : expected.isError() ? OTHER_SQLSTATE : REJECTED;
         }
         if (expected.isError()) {
-            return ACCEPTED;
+            return expected.sqlState().equals("0A000") ? EXTENSION : ACCEPTED;
         }
         if (SERVER_SPECIFIC_SQL.matcher(sql).find()) {
             return SERVER_SPECIFIC;

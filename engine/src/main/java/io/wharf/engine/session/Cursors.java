@@ -22,7 +22,8 @@ final class Cursors {
     private static final int MAX_CURSOR_COUNT = 1000;
 
     private static final class Cursor {
-        final List<ResultColumn> columns;
+        final long number;
+final List<ResultColumn> columns;
         final boolean withHold;
         RowStream rows;
         /** Present once the cursor has outlived its transaction. */
@@ -32,7 +33,8 @@ final class Cursors {
         RowBatch batch = new RowBatch(List.of(), 0);
         int nextRowIndex;
 
-        Cursor(List<ResultColumn> columns, boolean withHold, RowStream rows) {
+        Cursor(long number, List<ResultColumn> columns, boolean withHold, RowStream rows) {
+this.number = number;
             this.columns = columns;
             this.withHold = withHold;
             this.rows = rows;
@@ -66,6 +68,7 @@ final class Cursors {
     private final WriteAdmission admission;
     private final Map<String, Cursor> cursorsByName = new HashMap<>();
     private final Set<Cursor> uncommittedCursors = new HashSet<>();
+private long declaredCount;
 
     Cursors(WriteAdmission admission) {
         this.admission = admission;
@@ -79,7 +82,7 @@ final class Cursors {
             throw new WharfException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_CURSOR_COUNT + " cursors");
         }
-        Cursor cursor = new Cursor(columns, withHold, query.get());
+        Cursor cursor = new Cursor(++declaredCount, columns, withHold, query.get());
         cursorsByName.put(name, cursor);
         uncommittedCursors.add(cursor);
     }
@@ -120,9 +123,14 @@ final class Cursors {
         cursor.close();
     }
 
-    void closeAllCursors() {
-        List.copyOf(cursorsByName.keySet()).forEach(this::closeCursor);
-    }
+    void closeAllCursors() { closeCursorsAfter(0); }
+
+long getDeclaredCount() { return declaredCount; }
+
+/** Closes the cursors that were declared since {@link #getDeclaredCount} returned {@code cursorCount}. */
+void closeCursorsAfter(long cursorCount) {
+Map.copyOf(cursorsByName).forEach((name, cursor) -> { if (cursor.number > cursorCount) { closeCursor(name); } });
+}
 
     void prepareCommit() {
         if (uncommittedCursors.isEmpty()) {

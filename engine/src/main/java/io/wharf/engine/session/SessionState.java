@@ -1,4 +1,6 @@
 package io.wharf.engine.session;
+import io.wharf.sql.system.SystemCatalog;
+import java.util.ArrayList;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -88,11 +90,12 @@ final class SessionState implements TransactionManager.Listener {
         return new BindEnvironment(catalog, getDatabaseName(), getSearchPath(values), values.getTimeZone());
     }
 
-    private List<String> getSearchPath(SettingValues values) {
-        return temporarySchemaName == null
-                ? values.getSearchPath()
-                : Stream.concat(Stream.of(temporarySchemaName), values.getSearchPath().stream())
-                        .toList();
+/** The temporary schema comes first, or directly before its alias if the setting lists that. */
+private List<String> getSearchPath(SettingValues values) {
+if (temporarySchemaName == null) { return values.getSearchPath(); }
+List<String> schemaNames = new ArrayList<>(values.getSearchPath());
+schemaNames.add(Math.max(0, schemaNames.indexOf(SystemCatalog.TEMPORARY_SCHEMA_ALIAS)), temporarySchemaName);
+return List.copyOf(schemaNames);
     }
 
     boolean isOwnTemporarySchema(String schemaName) {
@@ -157,7 +160,13 @@ final class SessionState implements TransactionManager.Listener {
     }
 
     @Override
-    public void prepareCommit() {
+public Runnable createRollbackAction() {
+long cursorCount = cursors.getDeclaredCount();
+return () -> cursors.closeCursorsAfter(cursorCount);
+}
+
+@Override
+public void prepareCommit() {
         cursors.prepareCommit();
         commitDrops.dropTables();
     }

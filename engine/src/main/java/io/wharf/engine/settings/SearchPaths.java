@@ -1,4 +1,5 @@
 package io.wharf.engine.settings;
+import io.wharf.sql.system.SystemCatalog;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,7 @@ final class SearchPaths {
         return value;
     }
 
-    /** Returns the schema names in {@code value}, with {@code $user} replaced by {@code userName}, except temporary ones. */
+    /** Returns the schema names in {@code value}, with {@code $user} replaced by {@code userName}, except {@code pg_temp_*}. */
     static List<String> parsePath(String value, String userName) {
         List<String> schemaNames = new ArrayList<>();
         Matcher matcher = ELEMENT.matcher(value);
@@ -29,7 +30,7 @@ final class SearchPaths {
             String quotedName = matcher.group(1);
             String schemaName =
                     quotedName == null ? matcher.group(2).toLowerCase(Locale.ROOT) : quotedName.replace("\"\"", "\"");
-            if (!schemaName.startsWith("pg_temp")) {
+            if (schemaName.equals(SystemCatalog.TEMPORARY_SCHEMA_ALIAS) || !SystemCatalog.isTemporarySchema(schemaName)) {
                 schemaNames.add(schemaName.equals("$user") ? userName : schemaName);
             }
             endIndex = matcher.end();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** PostgreSQL's transaction states for one session: implicit transactions, blocks, failed blocks and savepoints. */
 public final class TransactionManager {
     private record Savepoint(
-            String name, @Nullable Workspace changes, boolean readOnly, SessionSettings.State settings) {}
+            String name, @Nullable Workspace changes, boolean readOnly, SessionSettings.State settings, Runnable rollbackAction) {}
 
     /** Learns how each transaction ends. */
     public interface Listener {
@@ -24,6 +24,9 @@ public final class TransactionManager {
         void prepareCommit();
 
         void finishTransaction(boolean committed);
+
+/** Returns the action to run on each rollback to the savepoint that is being created. */
+Runnable createRollbackAction();
     }
 
     private final SessionDatabase database;
@@ -110,7 +113,7 @@ public final class TransactionManager {
     public void createSavepoint(String name) {
         requireBlock("SAVEPOINT");
         Transaction current = getTransaction();
-        savepoints.add(new Savepoint(name, current.getChanges(), current.isReadOnly(), settings.getState()));
+        savepoints.add(new Savepoint(name, current.getChanges(), current.isReadOnly(), settings.getState(), listener.createRollbackAction()));
     }
 
     public void releaseSavepoint(String name) {
@@ -122,6 +125,7 @@ public final class TransactionManager {
         requireBlock("ROLLBACK TO SAVEPOINT");
         savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
         Savepoint savepoint = savepoints.getLast();
+savepoint.rollbackAction().run();
         status = TransactionStatus.IN_TRANSACTION;
         getTransaction().restoreChanges(savepoint.changes(), savepoint.readOnly());
         settings.restoreState(savepoint.settings());

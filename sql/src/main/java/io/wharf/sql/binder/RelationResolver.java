@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of tables and views along the search path, and expands views. */
 final class RelationResolver {
-    private static final String TEMPORARY_SCHEMA_ALIAS = "pg_temp";
-
     private final BindContext context;
     private final BindEnvironment environment;
     private final Set<RelationDefinition> scannedRelations = new LinkedHashSet<>();
@@ -120,7 +118,7 @@ final class RelationResolver {
         if (schemaName == null || !SystemCatalog.isTemporarySchema(schemaName)) {
             return schemaName;
         }
-        if (!schemaName.equals(TEMPORARY_SCHEMA_ALIAS)
+        if (!schemaName.equals(SystemCatalog.TEMPORARY_SCHEMA_ALIAS)
                 && !environment.searchPath().contains(schemaName)) {
             throw context.createError(
                     SqlState.FEATURE_NOT_SUPPORTED, "cannot access temporary tables of other sessions", name.offset());
@@ -132,7 +130,7 @@ final class RelationResolver {
         return environment.searchPath().stream()
                 .filter(SystemCatalog::isTemporarySchema)
                 .findFirst()
-                .orElse(TEMPORARY_SCHEMA_ALIAS);
+                .orElse(SystemCatalog.TEMPORARY_SCHEMA_ALIAS);
     }
 
     /** Returns the fields under which the {@code columns} of {@code relation}, written as {@code name}, are visible. */

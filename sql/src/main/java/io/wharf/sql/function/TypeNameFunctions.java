@@ -77,7 +77,8 @@ final class TypeNameFunctions {
         SqlType type = switch (kind) {
             case NUMERIC -> SqlType.createNumeric(payload >> Short.SIZE, (short) payload);
             case VARCHAR, CHAR -> SqlType.of(kind, payload);
-            default -> SqlType.of(kind, modifiers);
+            case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE -> SqlType.of(kind);
+default -> SqlType.of(kind, modifiers);
         };
         return type.toString();
     }

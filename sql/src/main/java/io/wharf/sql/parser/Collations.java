@@ -1,4 +1,8 @@
 package io.wharf.sql.parser;
+import io.wharf.common.SqlState;
+import java.util.Objects;
+import io.wharf.data.TypeKind;
+import io.wharf.data.SqlType;
 
 import io.wharf.common.WharfException;
 import java.util.Set;
@@ -8,10 +12,17 @@ public final class Collations {
     private static final Set<String> BYTEWISE_NAMES =
             Set.of("default", "C", "POSIX", "ucs_basic", "pg_c_utf8", "C.utf8");
 
-    private Collations() {}
+    private static final Set<TypeKind> COLLATABLE_KINDS = Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR, TypeKind.NAME);
 
-    /** Throws 0A000 unless {@code collationName} orders text bytewise. */
-    public static void checkCollation(String collationName) {
+private Collations() {}
+
+    /** Throws 0A000 unless {@code collationName} orders text bytewise, and 42804 unless {@code type} holds text. */
+public static void checkCollation(String collationName, SqlType type) {
+if (!COLLATABLE_KINDS.contains(Objects.requireNonNullElse(type.elementType(), type).kind())) {
+throw new WharfException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type); }
+checkCollation(collationName); }
+
+public static void checkCollation(String collationName) {
         if (!BYTEWISE_NAMES.contains(collationName)) {
             throw WharfException.createUnsupported("collation \"" + collationName + "\"");
         }

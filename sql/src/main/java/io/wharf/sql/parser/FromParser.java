@@ -95,7 +95,10 @@ final class FromParser {
             return new TableSyntax.DerivedTable(tokens.parseParenthesized(queries::parseQuery), lateral, parseAlias());
         }
         if (tokens.isAt("(")) {
-            TableSyntax join = tokens.parseParenthesized(this::parseTable);
+            TableSyntax join = tokens.parseParenthesized(() -> {
+TableSyntax table = parseTable();
+if (!(table instanceof TableSyntax.JoinedTable)) { throw tokens.createSyntaxError(); }
+return table; });
             TableSyntax.Alias alias = parseAlias();
             return alias == null ? join : new TableSyntax.AliasedJoin(join, alias);
         }

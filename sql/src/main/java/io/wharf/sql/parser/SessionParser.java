@@ -52,7 +52,8 @@ final class SessionParser {
             }
             case "close" -> new Command.CloseCursor(parseNameOrAll());
             case "fetch", "move" -> parseFetch(keyword.equals("move"));
-            case "vacuum", "analyze", "analyse", "checkpoint" -> {
+            case "checkpoint" -> new Command.Housekeeping("CHECKPOINT");
+case "vacuum", "analyze", "analyse" -> {
                 while (!tokens.isAtStatementEnd()) {
                     tokens.next();
                 }

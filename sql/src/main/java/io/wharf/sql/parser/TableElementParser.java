@@ -128,7 +128,7 @@ final class TableElementParser {
             } else if (tokens.accept("null")) {
                 nullable = true;
             } else if (tokens.accept("collate")) {
-                Collations.checkCollation(tokens.parseQualifiedName().getLastPart());
+                parseCollation(type);
             } else if (tokens.accept("default")) {
                 if (defaultClause != null) {
                     throw tokens.createError(
@@ -159,7 +159,11 @@ final class TableElementParser {
                 name, type, notNull || identity != null, primaryKey, defaultClause, identity, checks);
     }
 
-    private SchemaSyntax.SourceExpression parseDefault() {
+    private void parseCollation(SqlType type) {
+Collations.checkCollation(tokens.parseQualifiedName().getLastPart(), type);
+}
+
+private SchemaSyntax.SourceExpression parseDefault() {
         int offset = tokens.getOffset();
         return new SchemaSyntax.SourceExpression(expressions.parseDefault(), tokens.getTextSince(offset));
     }
@@ -213,7 +217,7 @@ final class TableElementParser {
         } else if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
             SqlType type = new TypeParser(tokens).parseType();
             if (tokens.accept("collate")) {
-                Collations.checkCollation(tokens.parseQualifiedName().getLastPart());
+                parseCollation(type);
             }
             return new SchemaSyntax.SetType(
                     columnName, type, tokens.accept("using") ? expressions.parseExpression() : null);

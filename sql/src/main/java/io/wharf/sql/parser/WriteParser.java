@@ -46,6 +46,7 @@ final class WriteParser {
             target = parseTarget(true);
             operation = new WriteSyntax.Delete(tables.parseOptionalTables("using"), parseWhere());
         } else if (tokens.accept("merge")) {
+if (with != null && with.recursive()) { throw tokens.createError(SqlState.SYNTAX_ERROR, "MERGE does not allow WITH RECURSIVE", tokens.getOffset()); }
             tokens.expect("into");
             target = parseTarget(true);
             operation = parseMerge();
@@ -102,7 +103,7 @@ final class WriteParser {
     private WriteSyntax.Insert parseInsert() {
         List<Identifier> columnNames = parseInsertColumns();
         boolean overridesIdentity = parseOverriding();
-        QuerySyntax source = columnNames.isEmpty() && tokens.accept("default", "values") ? null : queries.parseQuery();
+        QuerySyntax source = columnNames.isEmpty() && !overridesIdentity && tokens.accept("default", "values") ? null : queries.parseQuery();
         return new WriteSyntax.Insert(
                 columnNames, overridesIdentity, source, tokens.isAt("on") ? parseOnConflict() : null);
     }
@@ -201,7 +202,7 @@ final class WriteParser {
             tokens.expect("insert");
             List<Identifier> columnNames = parseInsertColumns();
             boolean overridesIdentity = parseOverriding();
-            if (columnNames.isEmpty() && tokens.accept("default", "values")) {
+            if (columnNames.isEmpty() && !overridesIdentity && tokens.accept("default", "values")) {
                 return new WriteSyntax.Insert(columnNames, overridesIdentity, null, null);
             }
             tokens.expect("values");

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 public final class SystemCatalog {
     public static final String CATALOG_SCHEMA = "pg_catalog";
     public static final String INFORMATION_SCHEMA = "information_schema";
+public static final String TEMPORARY_SCHEMA_ALIAS = "pg_temp";
 
     /** The OIDs of the rows of {@code pg_am} that describe index methods. */
     public static final Map<String, Long> INDEX_METHOD_OIDS =
@@ -113,7 +114,7 @@ public final class SystemCatalog {
     }
 
     public static boolean isTemporarySchema(String schemaName) {
-        return schemaName.startsWith("pg_temp");
+        return schemaName.startsWith(TEMPORARY_SCHEMA_ALIAS);
     }
 
     /** Returns the system relations. A view lists no columns; they are those of its query. */
