@@ -1,11 +1,11 @@
 package io.wharf.cluster.differential;
-import java.sql.ResultSet;
-import java.sql.Statement;
 
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.regex.Pattern;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
@@ -64,24 +64,28 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
     }
 
     /** Returns whether both databases now hold only an empty schema public. */
-boolean dropAllObjects() throws SQLException, IOException {
-    String sql;
-    try (Statement statement = postgres.createStatement();
-         ResultSet rows = statement.executeQuery("""
+    boolean dropAllObjects() throws SQLException, IOException {
+        String sql;
+        try (Statement statement = postgres.createStatement();
+                ResultSet rows = statement.executeQuery("""
                 SELECT concat('DROP SCHEMA ' || string_agg(quote_ident(nspname), ', ') || ' CASCADE;', 'CREATE SCHEMA public')
                 FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema)'""")) {
-        rows.next();
-        sql = rows.getString(1);
+            rows.next();
+            sql = rows.getString(1);
+        }
+        return compareStep(new Step(sql, connection -> Probes.runStatement(connection, sql)))
+                        .verdict()
+                == Verdict.SAME;
     }
-    return compareStep(new Step(sql, connection -> Probes.runStatement(connection, sql))).verdict() == Verdict.SAME;
-}
 
-@Override
-public void close() throws SQLException {
-    try (postgres) { wharf.close(); }
-}
+    @Override
+    public void close() throws SQLException {
+        try (postgres) {
+            wharf.close();
+        }
+    }
 
-private Result compareTransactionControl(Step step) throws SQLException, IOException {
+    private Result compareTransactionControl(Step step) throws SQLException, IOException {
         Outcome actual = Outcome.observeStep(step, wharf);
         boolean isRefused = actual.sqlState().equals("0A000");
         Outcome expected = isRefused ? actual : Outcome.observeStep(step, postgres);

@@ -1,6 +1,4 @@
 package io.wharf.cluster.differential;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -22,8 +20,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -55,7 +55,7 @@ class SuiteRunner {
     private static PostgresServer postgres;
 
     private final Queue<String> emptyDatabaseNames = new ConcurrentLinkedQueue<>();
-private final AtomicInteger databaseCount = new AtomicInteger();
+    private final AtomicInteger databaseCount = new AtomicInteger();
     private final Map<String, Map<Verdict, Integer>> verdictCounts = new TreeMap<>();
 
     @BeforeAll
@@ -127,47 +127,59 @@ private final AtomicInteger databaseCount = new AtomicInteger();
                 results.stream().filter(result -> result.verdict().isFailure()).count();
     }
 
-
-/** Runs {@code file} in an empty database on each server. The loss of a connection ends the file. */
-private List<Result> runFile(SuiteFormat format, Path file, Variant variant) throws IOException {
-    List<Result> results = new ArrayList<>();
-    try {
-        String emptyName = emptyDatabaseNames.poll();
-        String databaseName = emptyName == null ? createDatabases() : emptyName;
-        try (SessionPair sessions = openSessions(databaseName, variant)) {
-            for (Step step : format.readSetupSteps(file)) { sessions.compareStep(step); }
-            for (Step step : format.readSteps(file)) { results.add(sessions.compareStep(step)); }
+    /** Runs {@code file} in an empty database on each server. The loss of a connection ends the file. */
+    private List<Result> runFile(SuiteFormat format, Path file, Variant variant) throws IOException {
+        List<Result> results = new ArrayList<>();
+        try {
+            String emptyName = emptyDatabaseNames.poll();
+            String databaseName = emptyName == null ? createDatabases() : emptyName;
+            try (SessionPair sessions = openSessions(databaseName, variant)) {
+                for (Step step : format.readSetupSteps(file)) {
+                    sessions.compareStep(step);
+                }
+                for (Step step : format.readSteps(file)) {
+                    results.add(sessions.compareStep(step));
+                }
+            }
+            try (SessionPair sessions = openSessions(databaseName, variant)) {
+                TestCluster.executeSql(sessions.wharf(), HEALTH_CHECK);
+                if (sessions.dropAllObjects()) {
+                    emptyDatabaseNames.add(databaseName);
+                }
+            }
+        } catch (SQLException error) {
+            results.add(new Result(Verdict.CRASH, "after %d statements: %s".formatted(results.size(), error)));
+            restartUnusableNode();
         }
-        try (SessionPair sessions = openSessions(databaseName, variant)) {
-            TestCluster.executeSql(sessions.wharf(), HEALTH_CHECK);
-            if (sessions.dropAllObjects()) { emptyDatabaseNames.add(databaseName); }
-        }
-    } catch (SQLException error) {
-        results.add(new Result(Verdict.CRASH, "after %d statements: %s".formatted(results.size(), error)));
-        restartUnusableNode();
+        return results;
     }
-    return results;
-}
 
-private String createDatabases() throws SQLException {
-    String databaseName = "suite_" + databaseCount.incrementAndGet();
-    executeOnPostgres("CREATE DATABASE %s OWNER %s %s".formatted(databaseName, ORACLE_ROLE, Comparison.POSTGRES_DATABASE_OPTIONS));
-    cluster.executeSql(NODE, "CREATE DATABASE " + databaseName);
-    return databaseName;
-}
+    private String createDatabases() throws SQLException {
+        String databaseName = "suite_" + databaseCount.incrementAndGet();
+        executeOnPostgres("CREATE DATABASE %s OWNER %s %s"
+                .formatted(databaseName, ORACLE_ROLE, Comparison.POSTGRES_DATABASE_OPTIONS));
+        cluster.executeSql(NODE, "CREATE DATABASE " + databaseName);
+        return databaseName;
+    }
 
-private static SessionPair openSessions(String databaseName, Variant variant) throws SQLException {
-    Properties properties = new Properties();
-    properties.putAll(variant.getDriverProperties());
-    properties.setProperty("maxResultBuffer", "32M");
-    Connection actual = cluster.openConnection(NODE, databaseName, properties);
-    TestCluster.executeSql(actual, "SET TimeZone = 'UTC'; SET statement_timeout = '20s'; SET enable_local_executor = " + variant.usesLocalExecutor());
-    Connection expected = DriverManager.getConnection(
-            "jdbc:postgresql://127.0.0.1:%d/%s?user=%s&password=%s".formatted(postgres.getPort(), databaseName, ORACLE_ROLE, postgres.getPassword()),
-            properties);
-    TestCluster.executeSql(expected, "SET TimeZone = 'UTC'");
-    return new SessionPair(expected, actual);
-}
+    private static SessionPair openSessions(String databaseName, Variant variant) throws SQLException {
+        Properties properties = new Properties();
+        properties.putAll(variant.getDriverProperties());
+        // The driver closes the named statement of a plain Statement only after a garbage collection.
+        properties.setProperty("prepareThreshold", "0");
+        properties.setProperty("maxResultBuffer", "32M");
+        Connection actual = cluster.openConnection(NODE, databaseName, properties);
+        TestCluster.executeSql(
+                actual,
+                "SET TimeZone = 'UTC'; SET statement_timeout = '20s'; SET enable_local_executor = "
+                        + variant.usesLocalExecutor());
+        Connection expected = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/%s?user=%s&password=%s"
+                        .formatted(postgres.getPort(), databaseName, ORACLE_ROLE, postgres.getPassword()),
+                properties);
+        TestCluster.executeSql(expected, "SET TimeZone = 'UTC'");
+        return new SessionPair(expected, actual);
+    }
 
     private static synchronized void restartUnusableNode() throws IOException {
         try {
@@ -182,8 +194,11 @@ private static SessionPair openSessions(String databaseName, Variant variant) th
     }
 
     /** Waits for the recovery that follows the crash of a backend. */
-private static void executeOnPostgres(String sql) throws SQLException {
-        try (Connection connection = await().pollDelay(Duration.ZERO).atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> postgres.connect("postgres"), _ -> true)) {
+    private static void executeOnPostgres(String sql) throws SQLException {
+        try (Connection connection = await().pollDelay(Duration.ZERO)
+                .atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> postgres.connect("postgres"), _ -> true)) {
             TestCluster.executeSql(connection, sql);
         }
     }

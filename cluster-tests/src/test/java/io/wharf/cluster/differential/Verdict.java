@@ -21,8 +21,8 @@ enum Verdict {
     /** The same rows in another order, which is valid if the sort keys have ties. */
     OTHER_ORDER(false),
     /** PostgreSQL reports the statement as unsupported, and Wharf runs it. */
-EXTENSION(false),
-OTHER_COLUMNS(true),
+    EXTENSION(false),
+    OTHER_COLUMNS(true),
     OTHER_ROWS(true),
     /** Only PostgreSQL fails. */
     ACCEPTED(true),

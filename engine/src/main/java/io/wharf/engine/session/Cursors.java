@@ -23,7 +23,7 @@ final class Cursors {
 
     private static final class Cursor {
         final long number;
-final List<ResultColumn> columns;
+        final List<ResultColumn> columns;
         final boolean withHold;
         RowStream rows;
         /** Present once the cursor has outlived its transaction. */
@@ -34,7 +34,7 @@ final List<ResultColumn> columns;
         int nextRowIndex;
 
         Cursor(long number, List<ResultColumn> columns, boolean withHold, RowStream rows) {
-this.number = number;
+            this.number = number;
             this.columns = columns;
             this.withHold = withHold;
             this.rows = rows;
@@ -68,7 +68,7 @@ this.number = number;
     private final WriteAdmission admission;
     private final Map<String, Cursor> cursorsByName = new HashMap<>();
     private final Set<Cursor> uncommittedCursors = new HashSet<>();
-private long declaredCount;
+    private long declaredCount;
 
     Cursors(WriteAdmission admission) {
         this.admission = admission;
@@ -123,14 +123,22 @@ private long declaredCount;
         cursor.close();
     }
 
-    void closeAllCursors() { closeCursorsAfter(0); }
+    void closeAllCursors() {
+        closeCursorsAfter(0);
+    }
 
-long getDeclaredCount() { return declaredCount; }
+    long getDeclaredCount() {
+        return declaredCount;
+    }
 
-/** Closes the cursors that were declared since {@link #getDeclaredCount} returned {@code cursorCount}. */
-void closeCursorsAfter(long cursorCount) {
-Map.copyOf(cursorsByName).forEach((name, cursor) -> { if (cursor.number > cursorCount) { closeCursor(name); } });
-}
+    /** Closes the cursors that were declared since {@link #getDeclaredCount} returned {@code cursorCount}. */
+    void closeCursorsAfter(long cursorCount) {
+        Map.copyOf(cursorsByName).forEach((name, cursor) -> {
+            if (cursor.number > cursorCount) {
+                closeCursor(name);
+            }
+        });
+    }
 
     void prepareCommit() {
         if (uncommittedCursors.isEmpty()) {

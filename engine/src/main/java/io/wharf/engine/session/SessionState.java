@@ -1,6 +1,4 @@
 package io.wharf.engine.session;
-import io.wharf.sql.system.SystemCatalog;
-import java.util.ArrayList;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -17,11 +15,12 @@ import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.command.Command.TransactionMode;
+import io.wharf.sql.system.SystemCatalog;
 import io.wharf.store.StoreUnavailableException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,12 +89,14 @@ final class SessionState implements TransactionManager.Listener {
         return new BindEnvironment(catalog, getDatabaseName(), getSearchPath(values), values.getTimeZone());
     }
 
-/** The temporary schema comes first, or directly before its alias if the setting lists that. */
-private List<String> getSearchPath(SettingValues values) {
-if (temporarySchemaName == null) { return values.getSearchPath(); }
-List<String> schemaNames = new ArrayList<>(values.getSearchPath());
-schemaNames.add(Math.max(0, schemaNames.indexOf(SystemCatalog.TEMPORARY_SCHEMA_ALIAS)), temporarySchemaName);
-return List.copyOf(schemaNames);
+    /** The temporary schema comes first, or directly before its alias if the setting lists that. */
+    private List<String> getSearchPath(SettingValues values) {
+        if (temporarySchemaName == null) {
+            return values.getSearchPath();
+        }
+        List<String> schemaNames = new ArrayList<>(values.getSearchPath());
+        schemaNames.add(Math.max(0, schemaNames.indexOf(SystemCatalog.TEMPORARY_SCHEMA_ALIAS)), temporarySchemaName);
+        return List.copyOf(schemaNames);
     }
 
     boolean isOwnTemporarySchema(String schemaName) {
@@ -160,13 +161,13 @@ return List.copyOf(schemaNames);
     }
 
     @Override
-public Runnable createRollbackAction() {
-long cursorCount = cursors.getDeclaredCount();
-return () -> cursors.closeCursorsAfter(cursorCount);
-}
+    public Runnable createRollbackAction() {
+        long cursorCount = cursors.getDeclaredCount();
+        return () -> cursors.closeCursorsAfter(cursorCount);
+    }
 
-@Override
-public void prepareCommit() {
+    @Override
+    public void prepareCommit() {
         cursors.prepareCommit();
         commitDrops.dropTables();
     }

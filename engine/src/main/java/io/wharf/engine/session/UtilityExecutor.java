@@ -112,7 +112,8 @@ final class UtilityExecutor {
             case Command.ResetSetting(String name) -> {
                 if (name == null) {
                     session.settings.resetAllValues();
-                } else if (!name.equals(Settings.SESSION_AUTHORIZATION)) { session.changeSetting(Settings.getSetting(name), null, false);
+                } else if (!name.equals(Settings.SESSION_AUTHORIZATION)) {
+                    session.changeSetting(Settings.getSetting(name), null, false);
                 }
                 yield "RESET";
             }

@@ -1,6 +1,6 @@
 package io.wharf.engine.settings;
-import io.wharf.sql.system.SystemCatalog;
 
+import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -30,7 +30,8 @@ final class SearchPaths {
             String quotedName = matcher.group(1);
             String schemaName =
                     quotedName == null ? matcher.group(2).toLowerCase(Locale.ROOT) : quotedName.replace("\"\"", "\"");
-            if (schemaName.equals(SystemCatalog.TEMPORARY_SCHEMA_ALIAS) || !SystemCatalog.isTemporarySchema(schemaName)) {
+            if (schemaName.equals(SystemCatalog.TEMPORARY_SCHEMA_ALIAS)
+                    || !SystemCatalog.isTemporarySchema(schemaName)) {
                 schemaNames.add(schemaName.equals("$user") ? userName : schemaName);
             }
             endIndex = matcher.end();

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** PostgreSQL's transaction states for one session: implicit transactions, blocks, failed blocks and savepoints. */
 public final class TransactionManager {
     private record Savepoint(
-            String name, @Nullable Workspace changes, boolean readOnly, SessionSettings.State settings, Runnable rollbackAction) {}
+            String name,
+            @Nullable Workspace changes,
+            boolean readOnly,
+            SessionSettings.State settings,
+            Runnable rollbackAction) {}
 
     /** Learns how each transaction ends. */
     public interface Listener {
@@ -25,8 +29,8 @@ public final class TransactionManager {
 
         void finishTransaction(boolean committed);
 
-/** Returns the action to run on each rollback to the savepoint that is being created. */
-Runnable createRollbackAction();
+        /** Returns the action to run on each rollback to the savepoint that is being created. */
+        Runnable createRollbackAction();
     }
 
     private final SessionDatabase database;
@@ -113,7 +117,12 @@ Runnable createRollbackAction();
     public void createSavepoint(String name) {
         requireBlock("SAVEPOINT");
         Transaction current = getTransaction();
-        savepoints.add(new Savepoint(name, current.getChanges(), current.isReadOnly(), settings.getState(), listener.createRollbackAction()));
+        savepoints.add(new Savepoint(
+                name,
+                current.getChanges(),
+                current.isReadOnly(),
+                settings.getState(),
+                listener.createRollbackAction()));
     }
 
     public void releaseSavepoint(String name) {
@@ -125,7 +134,7 @@ Runnable createRollbackAction();
         requireBlock("ROLLBACK TO SAVEPOINT");
         savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
         Savepoint savepoint = savepoints.getLast();
-savepoint.rollbackAction().run();
+        savepoint.rollbackAction().run();
         status = TransactionStatus.IN_TRANSACTION;
         getTransaction().restoreChanges(savepoint.changes(), savepoint.readOnly());
         settings.restoreState(savepoint.settings());

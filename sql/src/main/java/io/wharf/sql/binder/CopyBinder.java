@@ -169,8 +169,12 @@ final class CopyBinder {
                 SqlState.FEATURE_NOT_SUPPORTED,
                 "with an encoding other than UTF8 is not supported");
         String verbosity = getText("log_verbosity", "default");
-checkOption(verbosity.matches("(?i)default|verbose|silent"), SqlState.INVALID_PARAMETER_VALUE, "LOG_VERBOSITY \"" + verbosity + "\" not recognized");
-checkOption( getText("on_error", "stop").equalsIgnoreCase("stop"),
+        checkOption(
+                verbosity.matches("(?i)default|verbose|silent"),
+                SqlState.INVALID_PARAMETER_VALUE,
+                "LOG_VERBOSITY \"" + verbosity + "\" not recognized");
+        checkOption(
+                getText("on_error", "stop").equalsIgnoreCase("stop"),
                 SqlState.FEATURE_NOT_SUPPORTED,
                 "with ON_ERROR other than stop is not supported");
     }

@@ -85,14 +85,17 @@ final class CreateBinder {
         }
         if (schemaName == null) {
             String firstName = context.getEnvironment().searchPath().stream()
- .filter(candidate -> SystemCatalog.isTemporarySchema(candidate) ? candidate.equals(SystemCatalog.TEMPORARY_SCHEMA_ALIAS) : catalog.getSchemaNames().contains(candidate))
+                    .filter(candidate -> SystemCatalog.isTemporarySchema(candidate)
+                            ? candidate.equals(SystemCatalog.TEMPORARY_SCHEMA_ALIAS)
+                            : catalog.getSchemaNames().contains(candidate))
                     .findFirst()
                     .orElseThrow(() -> context.createError(
                             SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in", name.offset()));
-if (SystemCatalog.isTemporarySchema(firstName)) {
-throw WharfException.createUnsupported("creating a relation without TEMPORARY or a schema while search_path starts with pg_temp");
-}
-return firstName;
+            if (SystemCatalog.isTemporarySchema(firstName)) {
+                throw WharfException.createUnsupported(
+                        "creating a relation without TEMPORARY or a schema while search_path starts with pg_temp");
+            }
+            return firstName;
         }
         RelationResolver.checkUserSchema(schemaName);
         if (!catalog.getSchemaNames().contains(schemaName)) {

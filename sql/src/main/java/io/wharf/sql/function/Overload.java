@@ -1,7 +1,7 @@
 package io.wharf.sql.function;
-import io.wharf.common.WharfException;
-import io.wharf.common.SqlState;
 
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import java.util.ArrayList;
@@ -42,9 +42,11 @@ record Overload(
     }
 
     Binding bindTypes(List<SqlType> types) {
-if (hasUntypedArray(types)) {
-throw new WharfException(SqlState.DATATYPE_MISMATCH, "could not determine the array type of the argument of " + name).withHint("Cast the argument to an array type.");
-}
+        if (hasUntypedArray(types)) {
+            throw new WharfException(
+                            SqlState.DATATYPE_MISMATCH, "could not determine the array type of the argument of " + name)
+                    .withHint("Cast the argument to an array type.");
+        }
         SqlType elementType = findElementType(types).orElseThrow();
         List<SqlType> argumentTypes = new ArrayList<>(types.size());
         for (int index = 0; index < types.size(); index++) {
@@ -54,12 +56,16 @@ throw new WharfException(SqlState.DATATYPE_MISMATCH, "could not determine the ar
     }
 
     /** Returns whether the first argument is an array of unknown type, and no other argument determines that type. */
-private boolean hasUntypedArray(List<SqlType> types) {
-return !types.isEmpty() && types.getFirst().kind() == TypeKind.UNKNOWN && getParameter(0).category() == ParameterType.Category.ANYARRAY
- && parameters.stream().skip(1).allMatch(parameter -> parameter.category() == ParameterType.Category.CONCRETE);
-}
+    private boolean hasUntypedArray(List<SqlType> types) {
+        return !types.isEmpty()
+                && types.getFirst().kind() == TypeKind.UNKNOWN
+                && getParameter(0).category() == ParameterType.Category.ANYARRAY
+                && parameters.stream()
+                        .skip(1)
+                        .allMatch(parameter -> parameter.category() == ParameterType.Category.CONCRETE);
+    }
 
-private static SqlType bindType(ParameterType parameter, SqlType actualType, SqlType elementType) {
+    private static SqlType bindType(ParameterType parameter, SqlType actualType, SqlType elementType) {
         return switch (parameter.category()) {
             case CONCRETE -> TypeResolution.widenType(actualType, Objects.requireNonNull(parameter.concreteType()));
             case ANY, ANYNONARRAY -> actualType.kind() == TypeKind.UNKNOWN ? SqlType.TEXT : actualType;

@@ -78,7 +78,7 @@ final class TypeNameFunctions {
             case NUMERIC -> SqlType.createNumeric(payload >> Short.SIZE, (short) payload);
             case VARCHAR, CHAR -> SqlType.of(kind, payload);
             case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE -> SqlType.of(kind);
-default -> SqlType.of(kind, modifiers);
+            default -> SqlType.of(kind, modifiers);
         };
         return type.toString();
     }

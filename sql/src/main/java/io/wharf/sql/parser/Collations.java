@@ -1,10 +1,10 @@
 package io.wharf.sql.parser;
-import io.wharf.common.SqlState;
-import java.util.Objects;
-import io.wharf.data.TypeKind;
-import io.wharf.data.SqlType;
 
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import java.util.Objects;
 import java.util.Set;
 
 /** All text compares bytewise, so only the collations with that order exist. */
@@ -12,17 +12,21 @@ public final class Collations {
     private static final Set<String> BYTEWISE_NAMES =
             Set.of("default", "C", "POSIX", "ucs_basic", "pg_c_utf8", "C.utf8");
 
-    private static final Set<TypeKind> COLLATABLE_KINDS = Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR, TypeKind.NAME);
+    private static final Set<TypeKind> COLLATABLE_KINDS =
+            Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR, TypeKind.NAME);
 
-private Collations() {}
+    private Collations() {}
 
     /** Throws 0A000 unless {@code collationName} orders text bytewise, and 42804 unless {@code type} holds text. */
-public static void checkCollation(String collationName, SqlType type) {
-if (!COLLATABLE_KINDS.contains(Objects.requireNonNullElse(type.elementType(), type).kind())) {
-throw new WharfException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type); }
-checkCollation(collationName); }
+    public static void checkCollation(String collationName, SqlType type) {
+        if (!COLLATABLE_KINDS.contains(
+                Objects.requireNonNullElse(type.elementType(), type).kind())) {
+            throw new WharfException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type);
+        }
+        checkCollation(collationName);
+    }
 
-public static void checkCollation(String collationName) {
+    public static void checkCollation(String collationName) {
         if (!BYTEWISE_NAMES.contains(collationName)) {
             throw WharfException.createUnsupported("collation \"" + collationName + "\"");
         }

@@ -96,9 +96,12 @@ final class FromParser {
         }
         if (tokens.isAt("(")) {
             TableSyntax join = tokens.parseParenthesized(() -> {
-TableSyntax table = parseTable();
-if (!(table instanceof TableSyntax.JoinedTable)) { throw tokens.createSyntaxError(); }
-return table; });
+                TableSyntax table = parseTable();
+                if (!(table instanceof TableSyntax.JoinedTable)) {
+                    throw tokens.createSyntaxError();
+                }
+                return table;
+            });
             TableSyntax.Alias alias = parseAlias();
             return alias == null ? join : new TableSyntax.AliasedJoin(join, alias);
         }

@@ -54,10 +54,13 @@ final class SchemaParser {
             return new IndexParser(tokens, queries).parseCreate();
         }
         boolean orReplace = tokens.accept("or", "replace");
-        if (tokens.acceptAny("global", "local") && !tokens.isAt("temporary") && !tokens.isAt("temp")) { throw tokens.createSyntaxError(); }
+        if (tokens.acceptAny("global", "local") && !tokens.isAt("temporary") && !tokens.isAt("temp")) {
+            throw tokens.createSyntaxError();
+        }
         // An unlogged table is allowed to lose its rows in a crash; keeping them is always correct.
         boolean unlogged = tokens.accept("unlogged");
-boolean temporary = !unlogged && tokens.acceptAny("temporary", "temp"); if (!unlogged && tokens.accept("view")) {
+        boolean temporary = !unlogged && tokens.acceptAny("temporary", "temp");
+        if (!unlogged && tokens.accept("view")) {
             return parseView(new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, false), orReplace);
         }
         if (orReplace || !tokens.accept("table")) {
@@ -147,10 +150,12 @@ boolean temporary = !unlogged && tokens.acceptAny("temporary", "temp"); if (!unl
                     throw tokens.createUnsupported("storage parameter \"" + name + "\"");
                 }
                 String value = tokens.accept("=") ? tokens.parseOptionValue() : "true";
-if (name.equals("fillfactor") && !value.matches("[1-9]\\d(\\.\\d*)?|100")) {
-throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "fillfactor must be between 10 and 100, but was " + value);
-}
-return value;
+                if (name.equals("fillfactor") && !value.matches("[1-9]\\d(\\.\\d*)?|100")) {
+                    throw new WharfException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "fillfactor must be between 10 and 100, but was " + value);
+                }
+                return value;
             });
         }
         boolean dropOnCommit =
@@ -179,12 +184,16 @@ return value;
         ObjectKind kind = tokens.accept("schema") ? ObjectKind.SCHEMA : parseRelationKind("DROP");
         boolean ifExists = tokens.accept("if", "exists");
         return new SchemaSyntax.Drop(
-                kind, tokens.parseList(kind == ObjectKind.SCHEMA ? this::parseSchemaName : tokens::parseQualifiedName), ifExists, elements.parseCascade()); }
+                kind,
+                tokens.parseList(kind == ObjectKind.SCHEMA ? this::parseSchemaName : tokens::parseQualifiedName),
+                ifExists,
+                elements.parseCascade());
+    }
 
-private QualifiedName parseSchemaName() {
-Identifier name = tokens.parseIdentifier();
-return new QualifiedName(List.of(name.name()), name.offset());
-}
+    private QualifiedName parseSchemaName() {
+        Identifier name = tokens.parseIdentifier();
+        return new QualifiedName(List.of(name.name()), name.offset());
+    }
 
     private ObjectKind parseRelationKind(String verb) {
         if (tokens.accept("table")) {

@@ -53,7 +53,7 @@ final class SessionParser {
             case "close" -> new Command.CloseCursor(parseNameOrAll());
             case "fetch", "move" -> parseFetch(keyword.equals("move"));
             case "checkpoint" -> new Command.Housekeeping("CHECKPOINT");
-case "vacuum", "analyze", "analyse" -> {
+            case "vacuum", "analyze", "analyse" -> {
                 while (!tokens.isAtStatementEnd()) {
                     tokens.next();
                 }

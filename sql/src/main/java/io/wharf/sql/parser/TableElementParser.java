@@ -160,10 +160,10 @@ final class TableElementParser {
     }
 
     private void parseCollation(SqlType type) {
-Collations.checkCollation(tokens.parseQualifiedName().getLastPart(), type);
-}
+        Collations.checkCollation(tokens.parseQualifiedName().getLastPart(), type);
+    }
 
-private SchemaSyntax.SourceExpression parseDefault() {
+    private SchemaSyntax.SourceExpression parseDefault() {
         int offset = tokens.getOffset();
         return new SchemaSyntax.SourceExpression(expressions.parseDefault(), tokens.getTextSince(offset));
     }

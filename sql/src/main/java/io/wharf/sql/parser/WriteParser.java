@@ -46,7 +46,10 @@ final class WriteParser {
             target = parseTarget(true);
             operation = new WriteSyntax.Delete(tables.parseOptionalTables("using"), parseWhere());
         } else if (tokens.accept("merge")) {
-if (with != null && with.recursive()) { throw tokens.createError(SqlState.SYNTAX_ERROR, "MERGE does not allow WITH RECURSIVE", tokens.getOffset()); }
+            if (with != null && with.recursive()) {
+                throw tokens.createError(
+                        SqlState.SYNTAX_ERROR, "MERGE does not allow WITH RECURSIVE", tokens.getOffset());
+            }
             tokens.expect("into");
             target = parseTarget(true);
             operation = parseMerge();
@@ -103,7 +106,9 @@ if (with != null && with.recursive()) { throw tokens.createError(SqlState.SYNTAX
     private WriteSyntax.Insert parseInsert() {
         List<Identifier> columnNames = parseInsertColumns();
         boolean overridesIdentity = parseOverriding();
-        QuerySyntax source = columnNames.isEmpty() && !overridesIdentity && tokens.accept("default", "values") ? null : queries.parseQuery();
+        QuerySyntax source = columnNames.isEmpty() && !overridesIdentity && tokens.accept("default", "values")
+                ? null
+                : queries.parseQuery();
         return new WriteSyntax.Insert(
                 columnNames, overridesIdentity, source, tokens.isAt("on") ? parseOnConflict() : null);
     }

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 public final class SystemCatalog {
     public static final String CATALOG_SCHEMA = "pg_catalog";
     public static final String INFORMATION_SCHEMA = "information_schema";
-public static final String TEMPORARY_SCHEMA_ALIAS = "pg_temp";
+    public static final String TEMPORARY_SCHEMA_ALIAS = "pg_temp";
 
     /** The OIDs of the rows of {@code pg_am} that describe index methods. */
     public static final Map<String, Long> INDEX_METHOD_OIDS =
