@@ -6,14 +6,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a stream of Java vectors to DuckDB, which it does not close. Thread-safe. */
-final class BatchSource implements ChunkSource {
+public final class BatchSource implements ChunkSource {
     private record Slice(RowBatch batch, int start, int count) {}
 
     private final RowStream rows;
     private @Nullable RowBatch batch = new RowBatch(List.of(), 0);
     private int position;
 
-    BatchSource(RowStream rows) {
+    public BatchSource(RowStream rows) {
         this.rows = rows;
     }
 

@@ -32,6 +32,10 @@ import io.wharf.data.SqlType;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** Rows that queries scan through a table function. Close it after the last such query has ended. */
@@ -49,7 +53,8 @@ public final class DuckDbRelation implements AutoCloseable {
 
     private static final String FUNCTION_NAME = "wharf_relation";
     private static final long ROWS_PER_WORKER = 100_000;
-    private static final HandleTable<DuckDbRelation> RELATIONS = new HandleTable<>();
+    private static final Map<Long, DuckDbRelation> RELATIONS = new ConcurrentHashMap<>();
+    private static final AtomicLong NEXT_ID = new AtomicLong(1);
     private static final HandleTable<Scan> SCANS = new HandleTable<>();
     private static final long DESTROY_SCAN_CALLBACK = NativeLibrary.exportCallback((scan, _, _) -> {
         ChunkSource source = SCANS.getEntry(scan).source;
@@ -74,20 +79,35 @@ public final class DuckDbRelation implements AutoCloseable {
 
     /** @param openRows called once for each scan; it returns a thread-safe source, which the end of the scan closes */
     public DuckDbRelation(List<SqlType> types, long rowCount, Supplier<ChunkSource> openRows) {
+        this(allocateId(), types, rowCount, openRows);
+    }
+
+    /** @param id from {@link #allocateId} of the process that prints the SQL for all relations of this process */
+    public DuckDbRelation(long id, List<SqlType> types, long rowCount, Supplier<ChunkSource> openRows) {
         this.types = List.copyOf(types);
         this.rowCount = rowCount;
         this.openRows = openRows;
-        this.handle = RELATIONS.addEntry(this);
+        this.handle = id;
+        RELATIONS.put(id, this);
+    }
+
+    public static long allocateId() {
+        return NEXT_ID.getAndIncrement();
+    }
+
+    /** Returns the result of {@link #getSql} for the relation with {@code id}. */
+    public static String formatSql(long id) {
+        return FUNCTION_NAME + "(" + id + ")";
     }
 
     /** Returns a FROM item whose columns are named {@code c0}, {@code c1} and so on. */
     public String getSql() {
-        return FUNCTION_NAME + "(" + handle + ")";
+        return formatSql(handle);
     }
 
     @Override
     public void close() {
-        RELATIONS.removeEntry(handle);
+        RELATIONS.remove(handle);
     }
 
     static void registerTableFunction(long connection) {
@@ -109,7 +129,7 @@ public final class DuckDbRelation implements AutoCloseable {
         long parameter = BIND_GET_PARAMETER.call(info, 0);
         long handle = GET_INT64.call(parameter);
         DESTROY_VALUE.destroyHandle(parameter);
-        DuckDbRelation relation = RELATIONS.getEntry(handle);
+        DuckDbRelation relation = Objects.requireNonNull(RELATIONS.get(handle));
         // DuckDB requires at least one column.
         List<SqlType> types = relation.types.isEmpty() ? List.of(SqlType.BIGINT) : relation.types;
         try (Arena arena = Arena.ofConfined()) {
@@ -126,7 +146,7 @@ public final class DuckDbRelation implements AutoCloseable {
     }
 
     private static void startScan(long info) {
-        DuckDbRelation relation = RELATIONS.getEntry(INIT_GET_BIND_DATA.call(info));
+        DuckDbRelation relation = Objects.requireNonNull(RELATIONS.get(INIT_GET_BIND_DATA.call(info)));
         long[] columnIndexes = new long[(int) INIT_GET_COLUMN_COUNT.call(info)];
         Arrays.setAll(columnIndexes, outputIndex -> INIT_GET_COLUMN_INDEX.call(info, outputIndex));
         Scan scan = new Scan(relation.types, columnIndexes, relation.openRows.get());

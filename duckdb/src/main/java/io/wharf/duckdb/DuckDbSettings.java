@@ -19,11 +19,16 @@ public record DuckDbSettings(
         Path spillDirectory,
         List<Path> allowedDirectories,
         boolean idlePriority) {
+    private static final int MAX_ASYNC_THREAD_COUNT = 8;
+
     /** Returns the options that must be known when the instance opens. */
     Map<String, String> getOpenOptions() {
         return Map.of(
                 "threads",
                 Integer.toString(threadCount),
+                // The default is 4 threads for each core of the machine. They only read ahead in local files.
+                "async_threads",
+                Integer.toString(Math.min(threadCount - 1, MAX_ASYNC_THREAD_COUNT)),
                 "memory_limit",
                 memoryLimitBytes + "B",
                 "autoinstall_known_extensions",

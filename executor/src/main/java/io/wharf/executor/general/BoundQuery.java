@@ -1,6 +1,5 @@
 package io.wharf.executor.general;
 
-import io.wharf.common.Cancellation;
 import io.wharf.data.SessionContext;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -14,7 +13,6 @@ import io.wharf.executor.pruning.FilePruner;
 import io.wharf.executor.pruning.ScanConditions;
 import io.wharf.executor.rewrite.DecimalNarrowing;
 import io.wharf.executor.rewrite.SumRewriter;
-import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -48,14 +46,12 @@ final class BoundQuery {
     private final List<Plan.TableScan> scans = new ArrayList<>();
     private final Set<Plan.TableScan> streamedScans = Collections.newSetFromMap(new IdentityHashMap<>());
     private final DatabaseSnapshot snapshot;
-    private final Cancellation cancellation;
     private double rowCount;
     private boolean callsSleep;
 
     BoundQuery(Plan preparedPlan, ExecutionContext context) {
         session = context.session();
         snapshot = context.snapshot();
-        cancellation = context.cancellation();
         plan = new ConstantFolder(context.parameters(), session).foldPlan(preparedPlan);
         ScanConditions conditions = new ScanConditions(plan);
         Plans.forEachNode(plan, node -> {
@@ -130,14 +126,13 @@ final class BoundQuery {
                 .toList();
     }
 
-    /** @param fileLane the lane that decodes the files of streamed scans */
-    String printSql(QueryResources resources, LocalFiles files, Lane fileLane) {
+    String printSql(QueryResources resources, LocalFiles files) {
         PrintTarget target = new PrintTarget() {
             @Override
             public String printScan(Plan.TableScan scan, List<Symbol> symbols) {
                 ScanPrinter printer = new ScanPrinter(scan, symbols, resources);
                 return streamedScans.contains(scan)
-                        ? printer.printStreamedSegments(getSegments(scan), files.getCache(), fileLane, cancellation)
+                        ? printer.printStreamedSegments(getSegments(scan), files.getCache())
                         : printer.printSegments(getSegments(scan), files::getPath);
             }
 
@@ -155,12 +150,7 @@ final class BoundQuery {
 
             @Override
             public String printJavaCall(JavaCall call, List<String> arguments) {
-                return resources.addCallback(
-                        call.argumentTypes(),
-                        call.body().type(),
-                        Expressions.getVolatility(call.body()) == Volatility.VOLATILE,
-                        arguments,
-                        rows -> call.evaluateBatch(rows, QueryResources.FIRST_ARGUMENT_INDEX, session));
+                return resources.addJavaCall(call, arguments, session);
             }
         };
         return PlanPrinter.printPlan(

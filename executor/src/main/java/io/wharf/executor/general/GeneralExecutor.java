@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs any plan by printing it as DuckDB SQL. A query that scans few rows starts in the light lane, on one thread. Other
- * queries, and those that turn out to be slow or large, run in the heavy lane: on all cores, at idle priority.
+ * queries, and those that turn out to be slow or large, run in the heavy lane: on all cores, at idle priority. Each
+ * lane has a worker process, which starts with its first query.
  */
 public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     private static final long TIMER_PERIOD_MILLIS = 100;
@@ -53,6 +54,12 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
                 TIMER_PERIOD_MILLIS,
                 TIMER_PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    /** Starts the worker processes in the background, so that the first queries need not wait for them. */
+    public void startWorkers() {
+        lightLane.startWorker();
+        heavyLane.startWorker();
     }
 
     @Override
@@ -129,8 +136,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         try {
             query.reserveFiles(files);
             files.downloadFiles(cancellation);
-            Function<QueryResources, String> printer =
-                    resources -> prefix + query.printSql(resources, files, lightLane);
+            Function<QueryResources, String> printer = resources -> prefix + query.printSql(resources, files);
             ResultStream result =
                     isLight(query) ? tryLightLane(printer, types, query.needsInputOrder(), cancellation) : null;
             if (result == null) {

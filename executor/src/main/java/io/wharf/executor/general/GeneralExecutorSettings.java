@@ -22,9 +22,11 @@ public record GeneralExecutorSettings(
         Duration lightTimeout,
         Duration stalledResultTimeout) {
     private static final long MIN_HEAVY_QUERY_BYTES = 1L << 30;
+    private static final long MIN_WORKER_HEAP_BYTES = 256L << 20;
+    private static final long MIN_DEFAULT_MEMORY_BYTES = 512L << 20;
 
     /**
-     * The limits of one DuckDB instance.
+     * The limits of one worker process.
      *
      * @param threadCount the threads that one query may use
      * @param maxRunningCount the queries that compute at one time
@@ -38,7 +40,28 @@ public record GeneralExecutorSettings(
             int maxRunningCount,
             int guaranteedWaitingCount,
             int maxOpenResultCount,
-            Duration retryAfter) {}
+            Duration retryAfter) {
+        /** Returns the limit of the worker's Java heap, which is additional to DuckDB's {@code memoryLimitBytes}. */
+        public long computeHeapBytes() {
+            return Math.max(MIN_WORKER_HEAP_BYTES, memoryLimitBytes / 3);
+        }
+    }
+
+    /**
+     * Returns the default DuckDB memory of a node with a heap of {@code heapBytes}. Together with their own heaps, the
+     * workers get as much as that heap, but no more than it leaves of 80% of {@code machineBytes}.
+     */
+    public static long computeDefaultMemoryBytes(long heapBytes, long machineBytes) {
+        return Math.max(MIN_DEFAULT_MEMORY_BYTES, Math.min(heapBytes, machineBytes / 5 * 4 - heapBytes) / 4 * 3);
+    }
+
+    /** Returns the sum of the memory limits of both workers. */
+    public long computeTotalBytes() {
+        return light.memoryLimitBytes()
+                + light.computeHeapBytes()
+                + heavy.memoryLimitBytes()
+                + heavy.computeHeapBytes();
+    }
 
     /** Returns the settings for the cores of this process, with a quarter of the machine's memory for DuckDB. */
     public static GeneralExecutorSettings createDefault(Path fileDirectory, Path spillDirectory) {

@@ -1,35 +1,29 @@
 package io.wharf.executor.general;
 
 import com.google.common.base.Ticker;
+import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
-import io.wharf.data.SqlType;
-import io.wharf.duckdb.ChunkSource;
-import io.wharf.duckdb.DuckDbConnection;
-import io.wharf.duckdb.DuckDbInstance;
-import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.executor.worker.PrintedQuery;
+import io.wharf.executor.worker.WorkerConnection;
+import io.wharf.executor.worker.WorkerLostException;
+import io.wharf.executor.worker.WorkerSettings;
+import io.wharf.executor.worker.WorkerSupervisor;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.stream.Stream;
 
-/** One DuckDB instance with its admission queue, pooled connections and registered callbacks. */
+/** One worker process with its admission queue. */
 final class Lane implements AutoCloseable {
-    private record Signature(List<SqlType> argumentTypes, SqlType resultType, boolean isVolatile) {}
-
     private final String name;
     private final GeneralExecutorSettings.LaneSettings settings;
     private final Duration stalledResultTimeout;
-    private final DuckDbInstance instance;
+    private final WorkerSupervisor worker;
     private final AdmissionQueue admission;
-    private final ConcurrentLinkedDeque<DuckDbConnection> idleConnections = new ConcurrentLinkedDeque<>();
+    private final AdmissionQueue reruns;
     private final Set<ResultStream> openResults = ConcurrentHashMap.newKeySet();
-    private final Map<Signature, String> callbackNames = new ConcurrentHashMap<>();
+    private final Map<PrintedQuery.Signature, String> callbackNames = new ConcurrentHashMap<>();
     private final AtomicInteger callbackCount = new AtomicInteger();
 
     Lane(String name, GeneralExecutorSettings.LaneSettings settings, GeneralExecutorSettings executorSettings) {
@@ -41,61 +35,57 @@ final class Lane implements AutoCloseable {
                 settings.guaranteedWaitingCount(),
                 settings.retryAfter(),
                 Ticker.systemTicker());
-        this.instance = DuckDbInstance.open(new DuckDbSettings(
-                settings.threadCount(),
-                settings.memoryLimitBytes(),
-                executorSettings.spillDirectory().resolve(name),
-                List.of(executorSettings.fileDirectory()),
-                settings.idlePriority()));
+        this.reruns = new AdmissionQueue(1, 0, settings.retryAfter(), Ticker.systemTicker());
+        this.worker = new WorkerSupervisor(
+                new WorkerSettings(
+                        name,
+                        settings.threadCount(),
+                        settings.memoryLimitBytes(),
+                        settings.computeHeapBytes(),
+                        settings.idlePriority(),
+                        executorSettings.fileDirectory().toAbsolutePath().toString()),
+                executorSettings.spillDirectory());
     }
 
     String getName() {
         return name;
     }
 
-    DuckDbInstance getInstance() {
-        return instance;
+    void startWorker() {
+        worker.startProcess();
     }
 
     int getThreadCount() {
         return settings.threadCount();
     }
 
-    /** Starts the query that {@code printer} returns, for a query of any lane that already holds a permit. */
-    ChunkSource startNestedQuery(Function<QueryResources, String> printer, List<SqlType> types) {
-        QueryResources resources = new QueryResources(this);
-        DuckDbConnection connection = instance.connect();
-        try {
-            connection.setFunctionContext(resources);
-            return connection.queryChunks(printer.apply(resources), types);
-        } catch (RuntimeException failure) {
-            connection.close();
-            throw failure;
-        }
-    }
-
     AdmissionQueue getAdmission() {
         return admission;
     }
 
-    /** Returns the DuckDB function that calls the {@link QueryResources} callback whose index is its first argument. */
-    String getCallbackFunction(List<SqlType> argumentTypes, SqlType resultType, boolean isVolatile) {
-        return callbackNames.computeIfAbsent(new Signature(argumentTypes, resultType, isVolatile), _ -> {
-            String functionName = "java" + callbackCount.getAndIncrement();
-            instance.registerFunction(
-                    functionName,
-                    Stream.concat(Stream.of(SqlType.BIGINT), argumentTypes.stream())
-                            .toList(),
-                    resultType,
-                    isVolatile,
-                    (arguments, resources) ->
-                            ((QueryResources) Objects.requireNonNull(resources)).runCallback(arguments));
-            return functionName;
-        });
+    /** Returns the name of the DuckDB function for the callbacks with {@code signature}. */
+    String getCallbackName(PrintedQuery.Signature signature) {
+        return callbackNames.computeIfAbsent(signature, _ -> "java" + callbackCount.getAndIncrement());
+    }
+
+    /**
+     * Runs {@code start}, and once more if the worker exits meanwhile. Reruns go one at a time, so that the query that
+     * crashed the worker does not also fail the reruns of the others.
+     */
+    void runWithRerun(Cancellation cancellation, Runnable start) {
+        try {
+            start.run();
+        } catch (WorkerLostException firstLoss) {
+            try {
+                reruns.runWithPermit(true, cancellation, start);
+            } catch (WorkerLostException secondLoss) {
+                throw secondLoss.getError();
+            }
+        }
     }
 
     /** Returns a connection for {@code result}. At the limit of open results, it aborts a stalled one or throws 53000. */
-    DuckDbConnection acquireConnection(ResultStream result) {
+    WorkerConnection acquireConnection(ResultStream result, Cancellation cancellation) {
         if (openResults.size() >= settings.maxOpenResultCount() + settings.maxRunningCount()
                 && openResults.stream()
                         .noneMatch(other -> other.abortIfStalled(stalledResultTimeout, settings.retryAfter()))) {
@@ -103,15 +93,13 @@ final class Lane implements AutoCloseable {
                     "this compute group is overloaded: " + openResults.size() + " results are being read",
                     settings.retryAfter());
         }
-        DuckDbConnection idleConnection = idleConnections.pollFirst();
-        DuckDbConnection connection = idleConnection == null ? instance.connect() : idleConnection;
+        WorkerConnection connection = worker.acquireConnection(cancellation);
         openResults.add(result);
         return connection;
     }
 
-    void releaseConnection(ResultStream result, DuckDbConnection connection) {
-        connection.setFunctionContext(null);
-        idleConnections.addFirst(connection);
+    void releaseConnection(ResultStream result, WorkerConnection connection) {
+        connection.releaseConnection();
         openResults.remove(result);
     }
 
@@ -127,11 +115,6 @@ final class Lane implements AutoCloseable {
 
     @Override
     public void close() {
-        for (DuckDbConnection connection = idleConnections.poll();
-                connection != null;
-                connection = idleConnections.poll()) {
-            connection.close();
-        }
-        instance.close();
+        worker.close();
     }
 }

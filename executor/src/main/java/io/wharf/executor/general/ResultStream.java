@@ -7,12 +7,17 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.BatchQueue;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
-import io.wharf.duckdb.DuckDbConnection;
+import io.wharf.executor.worker.PrintedQuery;
+import io.wharf.executor.worker.WorkerConnection;
+import io.wharf.executor.worker.WorkerLostException;
+import io.wharf.executor.worker.WorkerMessage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * reads slowly, or not at all, delays nobody. A small result releases its connection before the client reads it.
  */
 final class ResultStream implements RowStream {
-    private static final long READ_AHEAD_BYTES = 4 << 20;
-    private static final int READ_AHEAD_BATCH_COUNT = 64;
-
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final Lane lane;
@@ -32,8 +34,10 @@ final class ResultStream implements RowStream {
     /** Undoes what {@link #startQuery} has acquired, last first. */
     private final ArrayDeque<Runnable> releaseActions = new ArrayDeque<>();
 
-    private @Nullable RowStream source;
-    private @Nullable DuckDbConnection connection;
+    /** Sends a request for rows to the worker. Null unless the query is running. */
+    private @Nullable Function<WorkerMessage, WorkerMessage.Rows> source;
+
+    private @Nullable WorkerConnection connection;
     private @Nullable WharfException abortReason;
     private boolean timedOut;
     private volatile long deadlineNanos = NO_DEADLINE;
@@ -47,30 +51,29 @@ final class ResultStream implements RowStream {
     /**
      * Starts the query that {@code printer} returns and reads its first batches. A failure closes the stream.
      *
-     * @param timeout how long this may take, not counting the wait for a permit; null for no limit
+     * @param timeout how long this may take, not counting the wait for a permit or for the worker's start; null for no limit
      */
     void startQuery(
             Function<QueryResources, String> printer,
             List<SqlType> types,
             boolean orderPreserved,
             @Nullable Duration timeout) {
-        runWithPermit(false, () -> {
-            QueryResources resources = new QueryResources(lane);
+        Supplier<WorkerMessage> prepareRequest = () -> {
+            QueryResources resources = new QueryResources(lane, new SharedVectors());
             releaseActions.push(resources::close);
-            String sql = printer.apply(resources);
-            DuckDbConnection acquired = lane.acquireConnection(this);
+            PrintedQuery query = resources.createQuery(printer.apply(resources), types);
+            WorkerConnection acquired = lane.acquireConnection(this, cancellation);
+            deadlineNanos = timeout == null ? NO_DEADLINE : System.nanoTime() + timeout.toNanos();
             setConnection(acquired);
             releaseActions.push(() -> {
                 setConnection(null);
                 lane.releaseConnection(this, acquired);
             });
-            acquired.setFunctionContext(resources);
-            acquired.setOrderPreserved(orderPreserved);
-            deadlineNanos = timeout == null ? NO_DEADLINE : System.nanoTime() + timeout.toNanos();
             releaseActions.push(cancellation.addListener(this::interruptIfDue)::close);
-            source = acquired.query(sql, types);
-            releaseActions.push(source::close);
-        });
+            source = request -> acquired.requestRows(request, resources);
+            return new WorkerMessage.StartQuery(query, orderPreserved);
+        };
+        lane.runWithRerun(cancellation, () -> fillBuffer(false, prepareRequest));
         if (clearDeadline() && source != null) {
             close();
             throw new WharfException(SqlState.QUERY_CANCELED, "the query exceeded the timeout " + timeout);
@@ -95,12 +98,12 @@ final class ResultStream implements RowStream {
         }
     }
 
-    /** Interrupts DuckDB if the query is cancelled or past its deadline. Repeat it: a starting statement misses it. */
+    /** Closes the connection, which interrupts DuckDB, if the query is cancelled or past its deadline. */
     synchronized void interruptIfDue() {
         if (connection != null) {
             timedOut |= deadlineNanos != NO_DEADLINE && System.nanoTime() - deadlineNanos > 0;
             if (timedOut || cancellation.isCancelled()) {
-                connection.interrupt();
+                connection.close();
             }
         }
     }
@@ -114,10 +117,13 @@ final class ResultStream implements RowStream {
                 throw abortReason;
             }
             if (buffer.getBatchCount() == 0 && source != null) {
-                runWithPermit(true, () -> {});
+                fillBuffer(true, WorkerMessage.FetchRows::new);
             }
             lastReadNanos = System.nanoTime();
             return buffer.readBatch();
+        } catch (WorkerLostException loss) {
+            abortReason = loss.getError();
+            throw abortReason;
         } finally {
             lock.unlock();
         }
@@ -127,7 +133,7 @@ final class ResultStream implements RowStream {
     public long getBufferedBytes() {
         lock.lock();
         try {
-            return buffer.getBufferedBytes() + (source == null ? 0 : source.getBufferedBytes());
+            return buffer.getBufferedBytes();
         } finally {
             lock.unlock();
         }
@@ -163,12 +169,18 @@ final class ResultStream implements RowStream {
         }
     }
 
-    private void runWithPermit(boolean isAdmitted, Runnable prepare) {
+    private void fillBuffer(boolean isAdmitted, Supplier<WorkerMessage> prepareRequest) {
+        // The JVM interrupts a thread that reads a column while it is unmapped, and that status would close the socket.
+        Thread.interrupted();
         lock.lock();
         try {
             lane.getAdmission().runWithPermit(isAdmitted, cancellation, () -> {
-                prepare.run();
-                fillBuffer();
+                WorkerMessage request = prepareRequest.get();
+                WorkerMessage.Rows rows = Objects.requireNonNull(source).apply(request);
+                rows.batches().forEach(buffer::addBatch);
+                if (rows.isLast()) {
+                    releaseQuery();
+                }
             });
             lastReadNanos = System.nanoTime();
         } catch (RuntimeException | StackOverflowError failure) {
@@ -180,19 +192,6 @@ final class ResultStream implements RowStream {
         }
     }
 
-    private void fillBuffer() {
-        while (source != null
-                && buffer.getBufferedBytes() < READ_AHEAD_BYTES
-                && buffer.getBatchCount() < READ_AHEAD_BATCH_COUNT) {
-            RowBatch batch = source.readBatch();
-            if (batch == null) {
-                releaseQuery();
-            } else {
-                buffer.addBatch(batch);
-            }
-        }
-    }
-
     private void releaseQuery() {
         source = null;
         while (!releaseActions.isEmpty()) {
@@ -201,7 +200,7 @@ final class ResultStream implements RowStream {
     }
 
     /** The monitor keeps a late interrupt from reaching the next user of the pooled connection. */
-    private synchronized void setConnection(@Nullable DuckDbConnection connection) {
+    private synchronized void setConnection(@Nullable WorkerConnection connection) {
         this.connection = connection;
     }
 

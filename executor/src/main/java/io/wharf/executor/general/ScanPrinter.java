@@ -1,12 +1,7 @@
 package io.wharf.executor.general;
 
-import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
-import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.LongVector;
-import io.wharf.data.vector.RowBatch;
-import io.wharf.duckdb.DuckDbRelation;
 import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.executor.printer.ConstantPrinter;
@@ -15,7 +10,6 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
-import io.wharf.table.DeletionMask;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import java.nio.file.Path;
@@ -62,23 +56,15 @@ final class ScanPrinter {
                         .collect(Collectors.joining(" UNION ALL ")));
     }
 
-    /** Prints {@code segments}, whose files a {@link StreamedScan} reads with one query each in {@code fileLane}. */
-    String printStreamedSegments(
-            List<Segment> segments, DataFileCache cache, Lane fileLane, Cancellation cancellation) {
-        List<SqlType> types = listTypes(needsAddress);
-        StreamedScan.FileQuery fileQuery = (segment, path) ->
-                fileLane.startNestedQuery(nested -> printFiles(List.of(segment), _ -> path, nested), types);
+    /** Prints {@code segments}, whose files the worker reads with one query each as they are downloaded. */
+    String printStreamedSegments(List<Segment> segments, DataFileCache cache) {
+        QueryResources.FilePrinter filePrinter =
+                (segment, path, fileResources) -> printFiles(List.of(segment), _ -> path, fileResources);
         return printUnion(
                 segments,
                 files -> printSelect(
                         listOutputNames(),
-                        resources.addRelation(new DuckDbRelation(
-                                types,
-                                files.stream()
-                                        .mapToLong(file -> file.data().getRowCount())
-                                        .sum(),
-                                () -> new StreamedScan(
-                                        cache, files, resources.getThreadCount(), fileQuery, cancellation)))));
+                        resources.addStreamedFiles(listTypes(needsAddress), files, cache, filePrinter)));
     }
 
     private String printUnion(List<Segment> segments, Function<List<Segment>, String> filePrinter) {
@@ -123,8 +109,10 @@ final class ScanPrinter {
         }
         String paths = printList(
                 segments,
-                segment -> DuckDbTypes.quoteString(
-                        localPaths.apply((DataFile) segment.data()).toString()));
+                segment -> DuckDbTypes.quoteString(localPaths
+                        .apply((DataFile) segment.data())
+                        .toAbsolutePath()
+                        .toString()));
         // Only with union_by_name does DuckDB plan with the row counts and statistics of all files. It then opens them
         // first.
         boolean mergesStatistics = segments.size() > 1 && segments.size() <= MAX_PLANNED_FILE_COUNT;
@@ -134,32 +122,7 @@ final class ScanPrinter {
         if (!group.hasDeletions) {
             return sql;
         }
-        DeletionMask[] masks = segments.stream().map(Segment::deletions).toArray(DeletionMask[]::new);
-        return sql + " WHERE "
-                + fileResources.addCallback(
-                        List.of(SqlType.BIGINT, SqlType.BIGINT),
-                        SqlType.BOOLEAN,
-                        false,
-                        List.of(FILE_INDEX, "file_row_number"),
-                        arguments -> testLiveness(masks, arguments));
-    }
-
-    private static ColumnVector testLiveness(DeletionMask[] masks, RowBatch arguments) {
-        long[] fileIndexes = ((LongVector) arguments.getColumn(QueryResources.FIRST_ARGUMENT_INDEX)).getValues();
-        long[] positions = ((LongVector) arguments.getColumn(QueryResources.FIRST_ARGUMENT_INDEX + 1)).getValues();
-        long[] flags = new long[arguments.rowCount()];
-        int index = 0;
-        while (index < flags.length) {
-            long fileIndex = fileIndexes[index];
-            long wordIndex = positions[index] >>> 6;
-            long liveFlags = ~masks[(int) fileIndex].getWord((int) wordIndex);
-            for (;
-                    index < flags.length && positions[index] >>> 6 == wordIndex && fileIndexes[index] == fileIndex;
-                    index++) {
-                flags[index] = liveFlags >>> positions[index] & 1;
-            }
-        }
-        return new LongVector(SqlType.BOOLEAN, flags.length, null, flags);
+        return sql + " WHERE " + fileResources.addLivenessTest(segments, FILE_INDEX, "file_row_number");
     }
 
     private static String printColumn(ColumnDefinition column, FileGroup group) {
@@ -173,22 +136,12 @@ final class ScanPrinter {
                 : "CAST(" + sql + " AS " + DuckDbTypes.formatType(column.type()) + ")";
     }
 
-    /** Scans the vectors in place. If needed, an extra column holds each row's address, or -1 for a deleted row. */
+    /** If needed, an extra column holds each row's address, or -1 for a deleted row. */
     private String printMemoryRows(List<Segment> segments) {
         boolean hasDeletions = segments.stream().anyMatch(ScanPrinter::hasDeletions);
         boolean hasAddressColumn = needsAddress || hasDeletions || columns.isEmpty();
-
-        List<RowBatch> batches = new ArrayList<>();
-        for (Segment segment : segments) {
-            MemoryRows rows = (MemoryRows) segment.data();
-            List<ColumnVector> vectors =
-                    new ArrayList<>(columns.stream().map(rows::getColumn).toList());
-            if (hasAddressColumn) {
-                vectors.add(createAddresses(segment));
-            }
-            batches.add(new RowBatch(vectors, rows.getRowCount()));
-        }
-        return printSelect(listOutputNames(), resources.addRelation(listTypes(hasAddressColumn), batches))
+        return printSelect(
+                        listOutputNames(), resources.addMemorySegments(listTypes(hasAddressColumn), segments, columns))
                 + (hasDeletions ? " WHERE c" + columns.size() + " <> -1" : "");
     }
 
@@ -205,19 +158,6 @@ final class ScanPrinter {
         return IntStream.range(0, columns.size() + (needsAddress ? 1 : 0))
                 .mapToObj(index -> "c" + index)
                 .toList();
-    }
-
-    private static ColumnVector createAddresses(Segment segment) {
-        long firstRowId = segment.data().getFirstRowId();
-        long[] addresses = new long[segment.data().getRowCount()];
-        long deletedFlags = 0;
-        for (int position = 0; position < addresses.length; position++) {
-            if (position % Long.SIZE == 0) {
-                deletedFlags = segment.deletions().getWord(position / Long.SIZE);
-            }
-            addresses[position] = (deletedFlags >>> position & 1) == 0 ? firstRowId + position : -1;
-        }
-        return new LongVector(SqlType.BIGINT, addresses.length, null, addresses);
     }
 
     private static boolean hasDeletions(Segment segment) {

@@ -9,6 +9,8 @@ import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.FixedSession;
+import io.wharf.executor.general.GeneralExecutor;
+import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.MutatingDatabase;
 import io.wharf.executor.local.QueryGenerator;
 import io.wharf.executor.local.TestQueries;
@@ -40,14 +42,18 @@ class DistributedExecutorTest {
     private static Path directory;
 
     private static MutatingDatabase database;
+    private static GeneralExecutor general;
 
     private final List<Plan> localPlans = new CopyOnWriteArrayList<>();
-    private final TestGroup group = new TestGroup(database, directory);
+    private final TestGroup group = new TestGroup(database, general);
     private ScanSettings settings = createSettings(1 << 30, LONG_TIMEOUT, LONG_TIMEOUT);
 
     @BeforeAll
     static void loadDatabase() {
         database = new MutatingDatabase(directory, 1);
+        general = new GeneralExecutor(
+                database.getFileCache(),
+                GeneralExecutorSettings.createDefault(directory, directory.resolve("general"), 4, 4L << 30));
         for (int round = 0; round < 8; round++) {
             database.insertFacts(12_000);
             database.applyRandomChange();
@@ -59,6 +65,7 @@ class DistributedExecutorTest {
 
     @AfterAll
     static void closeDatabase() {
+        general.close();
         database.close();
     }
 

@@ -6,13 +6,11 @@ import io.wharf.common.rpc.RpcTransport;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.general.GeneralExecutor;
-import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.MutatingDatabase;
 import io.wharf.executor.local.ObservedExecutor;
 import io.wharf.sql.plan.Plan;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,11 +24,9 @@ final class TestGroup implements AutoCloseable {
     private final MutatingDatabase database;
     private final GeneralExecutor general;
 
-    TestGroup(MutatingDatabase database, Path directory) {
+    TestGroup(MutatingDatabase database, GeneralExecutor general) {
         this.database = database;
-        this.general = new GeneralExecutor(
-                database.getFileCache(),
-                GeneralExecutorSettings.createDefault(directory, directory.resolve("general"), 4, 4L << 30));
+        this.general = general;
     }
 
     QueryExecutor getSingleNode() {
@@ -64,6 +60,5 @@ final class TestGroup implements AutoCloseable {
     @Override
     public void close() {
         transport.close();
-        general.close();
     }
 }

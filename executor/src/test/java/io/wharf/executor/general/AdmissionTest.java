@@ -33,12 +33,15 @@ class AdmissionTest {
 
     @BeforeEach
     void openDatabase(@TempDir Path directory) {
+        database = createDatabase(directory, Duration.ofMinutes(1));
+    }
+
+    private static TestDatabase createDatabase(Path directory, Duration lightTimeout) {
         GeneralExecutorSettings.LaneSettings lane =
                 new GeneralExecutorSettings.LaneSettings(1, 1 << 28, false, 1, 1, 1, Duration.ofMillis(70));
-        database = new TestDatabase(
+        return new TestDatabase(
                 directory,
-                _ -> new GeneralExecutorSettings(
-                        directory, directory, lane, lane, 1000, Duration.ofMillis(50), Duration.ZERO));
+                _ -> new GeneralExecutorSettings(directory, directory, lane, lane, 1000, lightTimeout, Duration.ZERO));
     }
 
     @AfterEach
@@ -81,7 +84,9 @@ class AdmissionTest {
     }
 
     @Test
-    void restartsSlowLightQueryInHeavyLane() {
+    void restartsSlowLightQueryInHeavyLane(@TempDir Path directory) {
+        database.close();
+        database = createDatabase(directory, Duration.ofMillis(50));
         String sql =
                 "SELECT count(*) FROM generate_series(1, 300) a, generate_series(1, 300) b, generate_series(1, 300) c WHERE md5((a * b * c % 11)::text) < '' AND a < 50";
         assertThat(database.explainQuery(sql).getFirst()).contains("light");

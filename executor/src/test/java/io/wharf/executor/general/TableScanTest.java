@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.data.SqlType;
 import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,11 +15,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scans a table of three files, with ids 1 to 30,000, and a tail with ids 30,001 to 30,100. */
 class TableScanTest {
-    private TestDatabase database;
+    private static TestDatabase database;
+
+    @BeforeAll
+    static void openDatabase(@TempDir Path directory) {
+        database = new TestDatabase(directory, settings -> settings);
+    }
 
     @BeforeEach
-    void createTable(@TempDir Path directory) {
-        database = new TestDatabase(directory, settings -> settings);
+    void createTable() {
+        database.dropAllTables();
+        database.setTimeZone("UTC");
         database.executeStatement("CREATE TABLE t (id int PRIMARY KEY, code text, day date)");
         for (int first = 1; first <= 30_001; first += TestDatabase.FILE_ROW_COUNT) {
             database.executeStatement(
@@ -27,8 +34,8 @@ class TableScanTest {
         }
     }
 
-    @AfterEach
-    void closeDatabase() {
+    @AfterAll
+    static void closeDatabase() {
         database.close();
     }
 

@@ -32,6 +32,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -60,6 +61,10 @@ final class TestDatabase implements AutoCloseable {
                 storage.getFileCache(),
                 adjustSettings.apply(GeneralExecutorSettings.createDefault(directory, directory, 2, 1 << 30)));
         state = DatabaseState.createEmpty(storage, "database/");
+    }
+
+    void dropAllTables() {
+        state = DatabaseState.createEmpty(storage, UUID.randomUUID() + "/");
     }
 
     long getCacheSizeBytes() {

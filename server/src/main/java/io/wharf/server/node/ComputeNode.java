@@ -1,5 +1,6 @@
 package io.wharf.server.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -35,6 +36,7 @@ import io.wharf.server.console.ConsoleHandler;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +66,10 @@ public record ComputeNode(
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
         Path cacheDirectory = Directories.resetDirectory(directory.resolve("cache"));
         TableStorage tableStorage = openTableStorage(connection.getStore(), cacheDirectory);
-        QueryExecutor general = openGeneralExecutor(tableStorage, cacheDirectory);
+        GeneralExecutor general = openGeneralExecutor(tableStorage, cacheDirectory);
+        if (WarmupThread.isWarmupEnabled()) {
+            general.startWorkers();
+        }
         KeyJoinExecutor keyJoins = runtime.addService(
                 new KeyJoinExecutor(general, tableStorage.getFileCache(), KeyJoinExecutor.Settings.createDefault()));
         GroupScans scans = runtime.addService(new GroupScans(
@@ -141,13 +146,18 @@ public record ComputeNode(
                 1, Runtime.getRuntime().maxMemory(), cacheDirectory.resolve("spill"), List.of(cacheDirectory), false));
     }
 
-    private QueryExecutor openGeneralExecutor(TableStorage tableStorage, Path cacheDirectory) throws IOException {
+    private GeneralExecutor openGeneralExecutor(TableStorage tableStorage, Path cacheDirectory) throws IOException {
         long configuredBytes = configuration.compute().queryMemoryMb() << 20;
         GeneralExecutorSettings settings = GeneralExecutorSettings.createDefault(
                 cacheDirectory,
                 Directories.resetDirectory(directory.resolve("spill")),
                 Runtime.getRuntime().availableProcessors(),
-                configuredBytes > 0 ? configuredBytes : Runtime.getRuntime().maxMemory());
+                configuredBytes > 0
+                        ? configuredBytes
+                        : GeneralExecutorSettings.computeDefaultMemoryBytes(
+                                Runtime.getRuntime().maxMemory(),
+                                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                                        .getTotalMemorySize()));
         return runtime.addService(new GeneralExecutor(tableStorage.getFileCache(), settings));
     }
 

@@ -28,12 +28,17 @@ final class WarmupThread {
 
     private WarmupThread() {}
 
-    /** Does nothing if the JVM has no optimizing compiler. {@code directory} is deleted at the end. */
-    static void startWarmup(Path directory) {
-        if (ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+    /** Returns false if the JVM has no optimizing compiler, which is the setting for a quick start of a short-lived node. */
+    static boolean isWarmupEnabled() {
+        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("TieredStopAtLevel")
                 .getValue()
-                .equals("4")) {
+                .equals("4");
+    }
+
+    /** Does nothing unless {@link #isWarmupEnabled}. {@code directory} is deleted at the end. */
+    static void startWarmup(Path directory) {
+        if (isWarmupEnabled()) {
             Thread.ofPlatform().name("bulk-warmup").daemon().start(() -> {
                 long startNanos = System.nanoTime();
                 try {

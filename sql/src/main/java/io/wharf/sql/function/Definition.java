@@ -1,10 +1,15 @@
 package io.wharf.sql.function;
 
+import com.google.common.base.Preconditions;
+import com.google.common.reflect.Reflection;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import java.io.Serializable;
 import java.time.DateTimeException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +31,28 @@ final class Definition {
         String findTemplate(CallSite site);
     }
 
+    /** Holds a Java form for a closure. It is serialized as the key of its definition. */
+    private static final class FormReference implements Serializable {
+        private static final long serialVersionUID = 1;
+
+        private final String key;
+        private final transient JavaForm form;
+
+        FormReference(String key, JavaForm form) {
+            this.key = key;
+            this.form = form;
+        }
+
+        private Object readResolve() {
+            Reflection.initialize(FunctionCatalog.class);
+            return new FormReference(
+                    key, Objects.requireNonNull(Objects.requireNonNull(DEFINITIONS_BY_KEY.get(key)).javaForm));
+        }
+    }
+
+    private static final Map<String, Definition> DEFINITIONS_BY_KEY = new ConcurrentHashMap<>();
+
+    private final String key;
     private Volatility volatility = Volatility.IMMUTABLE;
     private boolean usesTimeZone;
     private boolean strict = true;
@@ -33,6 +60,18 @@ final class Definition {
     private TemplateRule templateRule = site -> null;
     private @Nullable JavaForm javaForm;
     private Function<CallSite, List<AggregateForm.Part>> partsRule = site -> List.of();
+
+    private Definition(String key) {
+        this.key = key;
+    }
+
+    /** @param key identifies the definition in every process */
+    static Definition createDefinition(String key) {
+        Definition definition = new Definition(key);
+        Preconditions.checkArgument(
+                DEFINITIONS_BY_KEY.putIfAbsent(key, definition) == null, "%s is defined twice", key);
+        return definition;
+    }
 
     /** Returns a template that leaves the rows for which {@code condition} holds to the Java form. */
     static String guardTemplate(String template, String condition) {
@@ -116,9 +155,10 @@ final class Definition {
         }
         boolean isUnconstrained =
                 NumericTypes.isUnconstrained(resultType) || types.stream().anyMatch(NumericTypes::isUnconstrained);
+        FormReference reference = new FormReference(key, form);
         ScalarImplementation implementation = (values, session) -> {
             try {
-                Object result = form.compute(new Arguments(values, types, session));
+                Object result = reference.form.compute(new Arguments(values, types, session));
                 return result == null ? null : Results.fitResult(result, resultType);
             } catch (ArithmeticException | DateTimeException exception) {
                 throw Results.createOverflow(resultType);

@@ -23,7 +23,7 @@ final class Registry {
      * together with the later ones, and a last one that ends in {@code ...} may repeat.
      */
     Definition define(String... signatures) {
-        Definition definition = new Definition();
+        Definition definition = Definition.createDefinition(String.join("; ", signatures));
         for (String signature : signatures) {
             Matcher matcher = SIGNATURE.matcher(signature);
             if (!matcher.matches()) {

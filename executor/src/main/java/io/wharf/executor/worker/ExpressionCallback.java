@@ -1,0 +1,49 @@
+package io.wharf.executor.worker;
+
+import com.google.common.reflect.Reflection;
+import io.wharf.data.SessionContext;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.printer.JavaCall;
+
+/**
+ * Evaluates a {@link JavaCall} in the worker, which knows only the session's time zone. A call that uses more of the
+ * session is evaluated by the node, a batch at a time. All side effects go through the session, so none is repeated.
+ */
+final class ExpressionCallback {
+    private static final class SessionRequiredException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final JavaCall call;
+    private final int callbackIndex;
+    private final NodeClient node;
+    private final SessionContext session;
+    private volatile boolean requiresSession;
+
+    ExpressionCallback(PrintedQuery.JavaExpression expression, int callbackIndex, NodeClient node) {
+        this.call = expression.call();
+        this.callbackIndex = callbackIndex;
+        this.node = node;
+        // Unlike a class, a proxy also intercepts every default method.
+        this.session = Reflection.newProxy(SessionContext.class, (_, method, _) -> {
+            if (method.getName().equals("getTimeZone")) {
+                return expression.timeZone();
+            }
+            throw new SessionRequiredException();
+        });
+    }
+
+    ColumnVector evaluateBatch(RowBatch arguments) {
+        if (!requiresSession) {
+            try {
+                return call.evaluateBatch(arguments, PrintedQuery.FIRST_ARGUMENT_INDEX, session);
+            } catch (SessionRequiredException exception) {
+                requiresSession = true;
+            }
+        }
+        return node.callNode(new WorkerMessage.EvaluateCall(callbackIndex, arguments), WorkerMessage.Vectors.class)
+                .vectors()
+                .getFirst();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.worker;
+
+import org.jspecify.annotations.NullMarked;
