@@ -1,6 +1,7 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,43 @@ class TransactionalAccessTest extends AccessTestBase {
         local.execute(
                 "CREATE OR REPLACE VIEW visible AS SELECT * FROM accounts WHERE id = 1; GRANT SELECT ON visible TO PUBLIC");
         first.expectError("TABLE visible", "40001");
+    }
+
+    @Test
+    void revokeAppliesToWritesOfOpenTransaction() {
+        local.execute("CREATE TABLE notes (id int); GRANT INSERT ON notes TO PUBLIC");
+        first.execute("BEGIN; INSERT INTO notes VALUES (1)");
+        local.execute("REVOKE INSERT ON notes FROM PUBLIC");
+        awaitDenial(first, "INSERT INTO notes VALUES (1)");
+    }
+
+    @Test
+    void droppedTableFailsOpenTransactionWithRetryableError() {
+        local.execute("GRANT SELECT ON accounts TO PUBLIC");
+        first.execute("BEGIN; TABLE accounts");
+        remote.execute("REVOKE SELECT ON accounts FROM PUBLIC; DROP TABLE accounts");
+        await().untilAsserted(() -> first.expectError("TABLE accounts", "40001"));
+    }
+
+    @Test
+    void publicSchemaFollowsDatabaseOwner() {
+        local.execute(expandNames("ALTER DATABASE :database OWNER TO :first"));
+        first.execute("GRANT USAGE ON SCHEMA public TO admin; DROP OWNED BY CURRENT_USER CASCADE");
+        assertThat(readAccounts()).hasSize(2);
+        remote.execute(expandNames("ALTER DATABASE :database OWNER TO :second"));
+        first.expectError("DROP TABLE accounts", "42501");
+        second.execute("DROP TABLE accounts");
+    }
+
+    @Test
+    void revokeAppliesAtOnceOnItsOwnNode() {
+        first.execute("RESET read_consistency");
+        for (int round = 0; round < 100; round++) {
+            local.execute("GRANT SELECT ON accounts TO PUBLIC");
+            assertThat(first.query("TABLE accounts")).hasSize(2);
+            remote.execute("REVOKE SELECT ON accounts FROM PUBLIC");
+            first.expectError("TABLE accounts", "42501");
+        }
     }
 
     @Test

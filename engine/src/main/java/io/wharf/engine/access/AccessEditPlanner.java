@@ -168,7 +168,7 @@ final class AccessEditPlanner {
     private void dropOwned(AccessEdit.DropOwned edit) {
         Set<String> roleIds = resolveOwnRoleIds(edit.roleNames());
         Map<AccessKey, AccessList> lists = new HashMap<>(catalog.getAccessLists());
-        database.listObjects(catalog).forEach((key, object) -> lists.put(key, object.getAccessList(user.getPolicy())));
+        database.listObjects(catalog).forEach((key, object) -> lists.put(key, object.getOwnList(user.getPolicy())));
         lists.forEach((key, list) -> {
             if (roleIds.stream().anyMatch(list::referencesRole)) {
                 updatedLists.put(
@@ -212,14 +212,14 @@ final class AccessEditPlanner {
     }
 
     private boolean isOwnedBy(Securable object, Set<String> roleIds) {
-        return roleIds.contains(object.getAccessList(user.getPolicy()).owner());
+        return roleIds.contains(object.getOwnList(user.getPolicy()).owner());
     }
 
     private void updateRelation(RelationDefinition relation, UnaryOperator<AccessList> update) {
         checker.requireOwnership(relation);
         updatedLists.put(
                 new AccessKey.Relation(relation.id()),
-                update.apply(database.getRelation(catalog, relation).getAccessList(user.getPolicy())));
+                update.apply(database.getRelation(catalog, relation).getOwnList(user.getPolicy())));
         if (session.isTemporary(relation.schemaName())) {
             // A temporary view has no stored owner, so another role would read through it as a superuser.
             user.requireSuperuser("change the owner or grants of a temporary relation");
@@ -231,7 +231,7 @@ final class AccessEditPlanner {
         checker.requireSchemaOwnership(name);
         updatedLists.put(
                 new AccessKey.Schema(name),
-                update.apply(database.getSchema(catalog, name).getAccessList(user.getPolicy())));
+                update.apply(database.getSchema(catalog, name).getOwnList(user.getPolicy())));
         if (session.isTemporary(name)) {
             user.requireSuperuser("change the owner or grants of a temporary schema");
         }

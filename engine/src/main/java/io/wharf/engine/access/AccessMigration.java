@@ -63,7 +63,7 @@ public final class AccessMigration {
         List<SchemaChange> changes = new ArrayList<>();
         database.listObjects(state.getCatalog()).forEach((key, object) -> {
             if (object.catalogList() == null && policy.accessLists().containsKey(object.key())) {
-                changes.add(new SchemaChange.ReplaceAccessList(key, null, object.getAccessList(policy)));
+                changes.add(new SchemaChange.ReplaceAccessList(key, null, object.getOwnList(policy)));
             }
         });
         return Workspace.begin(state).applySchemaChanges(changes);

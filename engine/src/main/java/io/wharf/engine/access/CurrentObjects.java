@@ -33,6 +33,11 @@ record CurrentObjects(Securable database, SchemaCatalog snapshot, SchemaCatalog 
         return !base.equals(latest) && !base.findRelation(relation.id()).equals(latest.findRelation(relation.id()));
     }
 
+    boolean isDroppedConcurrently(RelationDefinition relation) {
+        return isChangedConcurrently(relation)
+                && latest.findRelation(relation.id()).isEmpty();
+    }
+
     private SchemaCatalog selectCatalog(AccessKey key) {
         return base.equals(latest)
                         || Objects.equals(

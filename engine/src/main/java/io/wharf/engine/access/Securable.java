@@ -88,16 +88,20 @@ public record Securable(
         return objects;
     }
 
-    /** Returns the stored list, or else the default one. */
+    /** Returns the list in effect. Unless the schema {@code public} has an owner of its own, the database's owner owns it. */
     public AccessList getAccessList(AccessPolicy policy) {
+        AccessList own = getOwnList(policy);
+        AccessList databaseList = databaseKey == null || own.owner() != null
+                ? null
+                : policy.accessLists().get(databaseKey);
+        return databaseList == null ? own : own.withOwner(databaseList.owner());
+    }
+
+    /** Returns the stored list, or else the default one. */
+    AccessList getOwnList(AccessPolicy policy) {
         AccessList stored =
                 catalogList != null ? catalogList : policy.accessLists().get(key);
-        if (stored != null) {
-            return stored;
-        }
-        AccessList databaseList =
-                databaseKey == null ? null : policy.accessLists().get(databaseKey);
-        return new AccessList(databaseList == null ? null : databaseList.owner(), getDefaultPrivileges());
+        return stored != null ? stored : new AccessList(null, getDefaultPrivileges());
     }
 
     /** Returns the grants of a new object, as in PostgreSQL. Every role may use a compute group. */

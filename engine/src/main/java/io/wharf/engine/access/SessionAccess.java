@@ -95,7 +95,7 @@ public final class SessionAccess {
         if (user.isSuperuser()) {
             return;
         }
-        CurrentObjects objects = transaction.canAdvanceSnapshot() && !predatesMigration
+        CurrentObjects objects = !transaction.reusesSnapshot() && !predatesMigration
                 ? new CurrentObjects(database, catalog, catalog, catalog)
                 : readCurrentObjects(catalog, transaction, false);
         try {
@@ -194,7 +194,7 @@ public final class SessionAccess {
         return new SchemaChange.RequireOwner(
                 new AccessKey.Schema(schemaName),
                 database.getSchema(catalog, schemaName)
-                        .getAccessList(principal.getPolicy())
+                        .getOwnList(principal.getPolicy())
                         .owner());
     }
 

@@ -108,9 +108,7 @@ final class StatementChecker {
         if (objects.isChangedConcurrently(view)
                 && !reader.hasPrivilege(database.getRelation(catalog, view), Privilege.SELECT)) {
             // The grant is for the new definition, which may expose less than the one in the snapshot.
-            throw new WharfException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent change of view " + view.name());
+            throw createConflict(view);
         }
         String ownerId = isOwnedBySession(view)
                 ? principal.getRoleId()
@@ -155,6 +153,12 @@ final class StatementChecker {
         }
     }
 
+    private static WharfException createConflict(RelationDefinition relation) {
+        return new WharfException(
+                SqlState.SERIALIZATION_FAILURE,
+                "could not serialize access due to a concurrent change of relation " + relation.name());
+    }
+
     private boolean ownsSchema(String schemaName) {
         return session.isTemporary(schemaName) || principal.isOwner(objects.getSchema(schemaName));
     }
@@ -182,6 +186,12 @@ final class StatementChecker {
     }
 
     private void requireRelationPrivilege(Principal user, RelationDefinition relation, Privilege privilege) {
+        if (objects.isDroppedConcurrently(relation)
+                && !user.isSuperuser()
+                && user.hasPrivilege(database.getRelation(catalog, relation), privilege)) {
+            // The grants ended with the relation, so a revocation before the drop cannot be ruled out.
+            throw createConflict(relation);
+        }
         if (!(user.getRoleName().equals(principal.getRoleName()) && isOwnedBySession(relation))) {
             user.requirePrivilege(objects.getRelation(relation), privilege);
         }

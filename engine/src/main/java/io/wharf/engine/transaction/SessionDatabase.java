@@ -3,9 +3,11 @@ package io.wharf.engine.transaction;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.Rebaser;
+import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.engine.write.WriteStatement;
+import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.Workspace;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,15 @@ public final class SessionDatabase {
 
     public void commitWorkspace(Workspace workspace, Rebaser rebaser) {
         observeVersion(database.commitTransaction(workspace, rebaser));
+    }
+
+    /** Waits until this node has applied the session's commits, unless it cannot follow the log. */
+    void awaitOwnCommits() {
+        try {
+            acquireSnapshot(false).close();
+        } catch (WharfException | StoreUnavailableException _) {
+            // The commits are durable, so the client must not get an error.
+        }
     }
 
     /** Returns false if {@link WriteCombiners} did not apply {@code statements}. */

@@ -44,7 +44,9 @@ public final class Transaction {
 
     private int openStreamCount;
     private boolean triedCombining;
+    private boolean snapshotReused;
     private boolean stagedOnlyAccessEdits = true;
+    private boolean stagedAccessEdit;
     private @Nullable Workspace workspace;
     private @Nullable WriteReservation reservation;
     /** By table id, the committed state in which the transaction first read the table. */
@@ -111,6 +113,11 @@ public final class Transaction {
         return pin == null || isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0;
     }
 
+    /** Returns whether the current statement has the snapshot of an earlier one, which can be of any age. */
+    public boolean reusesSnapshot() {
+        return snapshotReused;
+    }
+
     /** Returns the catalog for preparing a statement. It does not fix the snapshot of the transaction. */
     public SchemaCatalog peekCatalog(boolean confirmHead) {
         return pin == null
@@ -120,6 +127,7 @@ public final class Transaction {
 
     /** Returns the snapshot of a statement that starts now, with the transaction's own changes. */
     public DatabaseSnapshot getStatementSnapshot(boolean confirmHead) {
+        snapshotReused = !canAdvanceSnapshot();
         if (canAdvanceSnapshot()) {
             advanceSnapshot(confirmHead || settings.getValues().hasStrongReads());
         }
@@ -154,7 +162,10 @@ public final class Transaction {
 
     /** Runs {@code statement} and keeps its changes. If {@code endsTransaction}, it may already commit them. */
     public void stageStatement(WriteStatement statement, boolean endsTransaction) {
-        stagedOnlyAccessEdits &= statement.getPlan().getCommand() instanceof AccessEdit;
+        snapshotReused = !canAdvanceSnapshot();
+        boolean accessEdit = statement.getPlan().getCommand() instanceof AccessEdit;
+        stagedOnlyAccessEdits &= accessEdit;
+        stagedAccessEdit |= accessEdit;
         try {
             boolean combinable = endsTransaction && workspace == null && isCombinable(List.of(statement));
             if (combinable && commitCombined(statement)) {
@@ -195,6 +206,10 @@ public final class Transaction {
         }
         Rebaser rebaser = replayLog == null ? Workspace::rebase : new ReplayRebaser(replayLog, this::addReplayedReads);
         database.commitWorkspace(addReads(workspace), rebaser);
+        if (stagedAccessEdit) {
+            // A revocation applies to the other sessions of this node before it is acknowledged.
+            database.awaitOwnCommits();
+        }
     }
 
     /** Releases the snapshots and the admitted memory, and forgets the changes. */
