@@ -135,6 +135,12 @@
         <version>1.5.7-6</version>
       </dependency>
       <dependency>
+        <groupId>joda-time</groupId>
+        <artifactId>joda-time</artifactId>
+        <!-- Supplies the time zone rules: IANA release 2026c. -->
+        <version>2.14.3</version>
+      </dependency>
+      <dependency>
         <groupId>com.dynatrace.hash4j</groupId>
         <artifactId>hash4j</artifactId>
         <version>0.31.0</version>

@@ -1,4 +1,7 @@
 package io.wharf.data;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.math.BigInteger;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -34,7 +37,9 @@ public final class Casts {
     private static final Set<TypeKind> STRING_KINDS =
             EnumSet.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR, TypeKind.NAME);
 
-    private Casts() {}
+    private static final Set<TypeKind> INTEGER_KINDS = EnumSet.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
+
+private Casts() {}
 
     /** Returns the least context that allows the cast, or empty if there is no such cast. Modifiers do not matter. */
     public static Optional<CastContext> findCastContext(SqlType from, SqlType to) {
@@ -51,7 +56,8 @@ public final class Casts {
             return null;
         }
         if (to.elementType() == null) {
-            return TypeModifiers.enforceModifiers(convertValue(value, from, to.kind(), timeZone), to, context);
+Object converted = convertValue(value, from, to.kind(), timeZone);
+return converted == null ? null : TypeModifiers.enforceModifiers(converted, to, context);
         }
         if (from.elementType() == null) {
             SqlType textArray = SqlType.createArray(SqlType.TEXT);
@@ -78,12 +84,12 @@ public final class Casts {
             boolean implicit = STRING_KINDS.contains(from) && (from != TypeKind.NAME || to == TypeKind.TEXT);
             return implicit ? CastContext.IMPLICIT : CastContext.ASSIGNMENT;
         }
-        return switch (from) {
-            case TEXT, NAME -> CastContext.EXPLICIT;
+        if ((from == TypeKind.BYTEA && INTEGER_KINDS.contains(to)) || (to == TypeKind.BYTEA && INTEGER_KINDS.contains(from))) { return CastContext.EXPLICIT; }
+return switch (from) { case TEXT, NAME -> CastContext.EXPLICIT;
             case VARCHAR, CHAR -> to == TypeKind.INTERNAL_CHAR ? CastContext.ASSIGNMENT : CastContext.EXPLICIT;
             case SMALLINT -> to == TypeKind.OID ? CastContext.IMPLICIT : null;
-            case INTEGER -> to == TypeKind.BOOLEAN ? CastContext.EXPLICIT : null;
-            case BOOLEAN -> to == TypeKind.INTEGER ? CastContext.EXPLICIT : null;
+            case INTEGER -> to == TypeKind.BOOLEAN || to == TypeKind.INTERNAL_CHAR ? CastContext.EXPLICIT : null;
+case BOOLEAN, INTERNAL_CHAR -> to == TypeKind.INTEGER ? CastContext.EXPLICIT : null;
             case TIMESTAMP, TIMESTAMPTZ -> to == TypeKind.TIME ? CastContext.ASSIGNMENT : null;
             case JSON -> to == TypeKind.JSONB ? CastContext.ASSIGNMENT : null;
             case JSONB ->
@@ -96,7 +102,7 @@ public final class Casts {
         };
     }
 
-    private static Object convertValue(Object value, SqlType from, TypeKind to, ZoneId timeZone) {
+    private static @Nullable Object convertValue(Object value, SqlType from, TypeKind to, ZoneId timeZone) {
         if (from.kind() == to) {
             return value;
         }
@@ -116,7 +122,9 @@ public final class Casts {
                 convertLocalTimestamp(DateTimes.convertUtcToLocal((Long) value, timeZone), to, timeZone);
             case TIME -> new Interval(0, 0, (Long) value);
             case INTERVAL -> Math.floorMod(((Interval) value).microseconds(), DateTimes.MICROS_PER_DAY);
-            case JSONB -> convertJsonb((String) value, to);
+            case BYTEA -> decodeInteger((byte[]) value, to);
+case INTERNAL_CHAR -> ((String) value).isEmpty() ? 0L : (long) ((String) value).charAt(0);
+case JSONB -> convertJsonb((String) value, to);
             default -> TextFormat.parseValue((String) value, SqlType.of(to), timeZone);
         };
     }
@@ -124,6 +132,11 @@ public final class Casts {
     private static Object convertInteger(long value, TypeKind from, TypeKind to) {
         return switch (to) {
             case BOOLEAN -> value != 0;
+case BYTEA -> Arrays.copyOfRange(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), Long.BYTES - from.getStorageLength(), Long.BYTES);
+case INTERNAL_CHAR -> {
+if (value != (byte) value) { throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "\"char\" out of range"); }
+yield "\\%03o".formatted(value & 0xFF);
+}
             case REAL -> (double) (float) value;
             case DOUBLE -> (double) value;
             case NUMERIC -> BigDecimal.valueOf(value);
@@ -132,7 +145,13 @@ public final class Casts {
         };
     }
 
-    private static Object convertFloat(double value, TypeKind from, TypeKind to) {
+    /** Reads big-endian two's complement. Missing leading bytes are zero. */
+private static long decodeInteger(byte[] bytes, TypeKind to) {
+if (bytes.length > to.getStorageLength()) { throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, to.getDisplayName() + " out of range"); }
+return (bytes.length == to.getStorageLength() ? new BigInteger(bytes) : new BigInteger(1, bytes)).longValue();
+}
+
+private static Object convertFloat(double value, TypeKind from, TypeKind to) {
         return switch (to) {
             case REAL -> Numerics.roundToReal(value);
             case DOUBLE -> value;
@@ -156,26 +175,20 @@ public final class Casts {
         };
     }
 
-    private static long convertLocalTimestamp(long timestamp, TypeKind to, ZoneId timeZone) {
-        return switch (to) {
-            case DATE -> DateTimes.convertTimestampToDate(timestamp);
-            case TIMESTAMPTZ -> DateTimes.convertLocalToUtc(timestamp, timeZone);
-            case TIME -> {
-                if (DateTimes.isInfiniteTimestamp(timestamp)) {
-                    throw WharfException.createUnsupported("casting an infinite timestamp to time");
-                }
-                yield Math.floorMod(timestamp, DateTimes.MICROS_PER_DAY);
-            }
-            default -> timestamp;
-        };
+    private static @Nullable Long convertLocalTimestamp(long timestamp, TypeKind to, ZoneId timeZone) {
+        if (to == TypeKind.DATE) { return DateTimes.convertTimestampToDate(timestamp); }
+        if (DateTimes.isInfiniteTimestamp(timestamp)) { return to == TypeKind.TIME ? null : timestamp; }
+        return to == TypeKind.TIME ? Math.floorMod(timestamp, DateTimes.MICROS_PER_DAY)
+            : DateTimes.checkTimestamp(to == TypeKind.TIMESTAMPTZ ? DateTimes.convertLocalToUtc(timestamp, timeZone) : timestamp);
     }
 
-    private static Object convertJsonb(String text, TypeKind to) {
+    private static @Nullable Object convertJsonb(String text, TypeKind to) {
         if (to == TypeKind.JSON) {
             return text;
         }
         String jsonType = JsonText.getTypeName(text);
-        if (!jsonType.equals(to == TypeKind.BOOLEAN ? "boolean" : "number")) {
+        if (jsonType.equals("null")) { return null; }
+if (!jsonType.equals(to == TypeKind.BOOLEAN ? "boolean" : "number")) {
             throw new WharfException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "cannot cast jsonb " + jsonType + " to type " + to.getDisplayName());

@@ -40,7 +40,10 @@ public record SqlType(
     public static final SqlType JSONB = of(TypeKind.JSONB);
     public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
 
-    public static SqlType of(TypeKind kind) {
+    /** The name of a type in a query result: text whose modifier is the OID of {@code regtype}, as which clients see it. */
+public static final SqlType REGTYPE_NAME = of(TypeKind.TEXT, 2206);
+
+public static SqlType of(TypeKind kind) {
         return of(kind, UNSPECIFIED);
     }
 
@@ -75,7 +78,7 @@ public record SqlType(
         if (elementType != null) {
             return elementType.encodeModifiers();
         }
-        if (precision == UNSPECIFIED || kind == TypeKind.OID) {
+        if (precision == UNSPECIFIED || kind == TypeKind.OID || kind == TypeKind.TEXT) {
             return -1;
         }
         return switch (kind) {
@@ -104,7 +107,7 @@ public record SqlType(
             return elementType + "[]";
         }
         String name = kind.getDisplayName();
-        if (precision == UNSPECIFIED || kind == TypeKind.OID) {
+        if (precision == UNSPECIFIED || kind == TypeKind.OID || kind == TypeKind.TEXT) {
             return name;
         }
         String modifier = scale == UNSPECIFIED ? "(" + precision + ")" : "(" + precision + "," + scale + ")";

@@ -1,4 +1,5 @@
 package io.wharf.pgwire;
+import io.wharf.data.TypeKind;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -101,8 +102,9 @@ final class MessageWriter {
             writeString(columns.get(index).name());
             buffer.writeInt(0); // source table
             buffer.writeShort(0); // source column
-            buffer.writeInt(type.getOid());
-            buffer.writeShort(type.kind().getStorageLength());
+            boolean isRegtype = type.equals(SqlType.REGTYPE_NAME);
+buffer.writeInt(isRegtype ? type.precision() : type.getOid());
+buffer.writeShort((isRegtype ? TypeKind.OID : type.kind()).getStorageLength());
             buffer.writeInt(type.encodeModifiers());
             buffer.writeShort(formats.isBinary(index) ? 1 : 0);
         }

@@ -1,4 +1,6 @@
 package io.wharf.data.format;
+import java.time.temporal.JulianFields;
+import io.wharf.data.ZoneReference;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -23,43 +25,51 @@ import org.jspecify.annotations.Nullable;
 /** Parses one date, time or timestamp in any of PostgreSQL's usual spellings, with the field order MDY. */
 final class DateTimeParser {
     private static final int MAX_TEXT_LENGTH = 200;
-    private static final int MAX_OFFSET_HOURS = 15;
-    private static final Pattern TOKEN = Pattern.compile("[\\s,]*+(?:"
+    private static final Pattern TOKEN = Pattern.compile("[\\s,()\"]*+(?:"
             + "(?<date>(?:\\d+|[a-z]{3,})(?<separator>[-/.])(?:\\d+|[a-z]{3,})\\k<separator>\\d+)"
-            + "|t?(?<hour>\\d+):(?<minute>\\d+)(?::(?<second>\\d+)(?<fraction>\\.\\d*)?)?"
-            + "|t?(?<number>\\d+)(?<numberFraction>\\.\\d*)?"
-            + "|(?<sign>[+-])\\s*(?:(?<offsetHour>\\d+):(?<offsetMinute>\\d+)(?::(?<offsetSecond>\\d+))?|(?<offset>\\d+))"
-            + "|(?<word>[a-z]+/[a-z0-9_/+-]+|(?:utc|gmt)[+-][\\d:]+|[a-z]{3}\\d[a-z]{3}|[a-z]+)\\.?"
+            + "|(?<ordinalYear>\\d{4})[-/.](?<ordinalDay>\\d{3})(?![\\d:])"
+            + "|(?:julian|jd|j)\\s*(?<julianDay>\\d+)(?<dayFraction>\\.\\d*)?"
+            + "|(?:t\\s*)?(?<hour>\\d+):(?<minute>\\d+)(?::(?<second>\\d+))?(?<fraction>\\.\\d*)?"
+            + "|(?:t\\s*)?(?<number>\\d+)(?<numberFraction>\\.\\d*)?"
+            + "|(?<offset>[+-]\\s*\\d[\\d:]*)"
+            + "|(?<word>[a-z]+/[a-z0-9_/+-]+|(?!jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{3,}[+-]?\\d[\\d:]*[a-z]*"
+            + "|[a-z]+(?:-[a-z]+)?)\\.?"
             + "|$)");
-    private static final Set<String> CLOCK_WORDS = Set.of("now", "today", "tomorrow", "yesterday");
+    private static final Set<String> WEEKDAY_ALIASES = Set.of("tues", "weds", "thur", "thurs");
+private static final Set<String> CLOCK_WORDS = Set.of("now", "today", "tomorrow", "yesterday");
 
     private final String text;
     private final TypeKind kind;
+private final ZoneId timeZone;
     /** The numeric date fields in input order. Their digit counts decide which is the year. */
     private final List<String> dateFields = new ArrayList<>();
 
     private int namedMonth;
+private boolean isCompactDate;
     private long timeMicros = -1;
     private @Nullable String meridiem;
-    private @Nullable ZoneId zone;
-    private boolean beforeCommonEra;
+    private @Nullable ZoneReference zone;
+private @Nullable String era;
+private @Nullable String weekday;
+private @Nullable LocalDate julianDate;
 
-    private DateTimeParser(String text, TypeKind kind) {
+    private DateTimeParser(String text, TypeKind kind, ZoneId timeZone) {
+this.timeZone = timeZone;
         this.text = text;
         this.kind = kind;
     }
 
     /** Returns the value of type {@code kind}. {@code timeZone} applies to a timestamptz that names no zone. */
     static long parseValue(String text, TypeKind kind, ZoneId timeZone) {
-        DateTimeParser parser = new DateTimeParser(text, kind);
+        DateTimeParser parser = new DateTimeParser(text, kind, timeZone);
         try {
-            return parser.parseText(timeZone);
+            return parser.parseText();
         } catch (NumberFormatException | DateTimeException exception) {
             throw parser.createOverflowError();
         }
     }
 
-    private long parseText(ZoneId timeZone) {
+    private long parseText() {
         String normalized = text.trim().toLowerCase(Locale.ROOT);
         if (normalized.length() > MAX_TEXT_LENGTH) {
             throw createSyntaxError();
@@ -86,18 +96,20 @@ final class DateTimeParser {
             }
             readToken(token);
         }
-        return computeValue(timeZone);
+        return computeValue();
     }
 
-    private long computeValue(ZoneId timeZone) {
+    private long computeValue() {
         long time = computeTime();
         if (kind == TypeKind.TIME) {
             if (timeMicros < 0) {
                 throw createSyntaxError();
             }
-            if (!dateFields.isEmpty()) {
-                computeDate();
-            }
+            if (hasDateFields()) {
+ computeDate();
+ } else if (zone != null && zone.offsetHistory() == null && !zone.zone().getRules().isFixedOffset()) {
+ throw createSyntaxError().withHint("A time zone whose offset varies needs a date.");
+ }
             return time;
         }
         long date = DateTimes.checkDate(computeDate());
@@ -105,10 +117,22 @@ final class DateTimeParser {
             return date;
         }
         long timestamp = DateTimes.convertDateToTimestamp(date) + time;
-        return DateTimes.checkTimestamp(
-                kind == TypeKind.TIMESTAMP
-                        ? timestamp
-                        : DateTimes.convertLocalToUtc(timestamp, zone == null ? timeZone : zone));
+        return kind == TypeKind.TIMESTAMP
+                ? DateTimes.checkTimestamp(timestamp)
+                : (zone == null ? new ZoneReference(timeZone) : zone).convertLocalToUtc(timestamp);
+    }
+
+    private boolean hasDateFields() {
+        return !dateFields.isEmpty() || namedMonth != 0 || julianDate != null;
+    }
+
+    /** Returns whether the date is a year and a three-digit day of the year. */
+    private boolean isOrdinalDate() {
+        return namedMonth == 0 && dateFields.size() == 2 && dateFields.getFirst().length() > 2 && dateFields.getLast().length() == 3;
+    }
+
+    private boolean expectsTime() {
+        return kind == TypeKind.TIME || julianDate != null || isOrdinalDate() || dateFields.size() + Integer.signum(namedMonth) >= 3;
     }
 
     private void readToken(Matcher token) {
@@ -120,12 +144,27 @@ final class DateTimeParser {
                     throw createSyntaxError();
                 }
             }
+        } else if (token.group("ordinalYear") != null) {
+            if (expectsTime() && token.group().contains(".")) {
+                readNumber(token.group("ordinalYear"), "." + token.group("ordinalDay"));
+            } else {
+                dateFields.addAll(List.of(token.group("ordinalYear"), token.group("ordinalDay")));
+            }
+        } else if (token.group("julianDay") != null) {
+            julianDate = assignOnce(julianDate, LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, Integer.parseInt(token.group("julianDay"))));
+            if (token.group("dayFraction") != null) {
+                readTime("0", "0", null, null);
+                timeMicros += (long) (Double.parseDouble("0" + token.group("dayFraction")) * DateTimes.MICROS_PER_DAY);
+            }
+        } else if (token.group("fraction") != null && token.group("second") == null) {
+            // Two fields and a fraction are minutes and seconds.
+            readTime("0", token.group("hour"), token.group("minute"), token.group("fraction"));
         } else if (token.group("hour") != null) {
             readTime(token.group("hour"), token.group("minute"), token.group("second"), token.group("fraction"));
         } else if (token.group("number") != null) {
             readNumber(token.group("number"), token.group("numberFraction"));
-        } else if (token.group("sign") != null) {
-            readOffset(token);
+        } else if (token.group("offset") != null) {
+zone = assignOnce(zone, new ZoneReference(TimeZones.findIsoOffset(token.group("offset")).orElseThrow(this::createSyntaxError)));
         } else if (token.group("word") != null) {
             readWord(token.group("word"));
         }
@@ -133,16 +172,14 @@ final class DateTimeParser {
 
     private void readNumber(String digits, @Nullable String fraction) {
         int length = digits.length();
-        boolean expectsTime = kind == TypeKind.TIME || dateFields.size() + Integer.signum(namedMonth) >= 3;
+        boolean expectsTime = expectsTime();
         if (expectsTime && (length == 4 || length == 6)) {
             readTime(
                     digits.substring(0, 2), digits.substring(2, 4), length == 6 ? digits.substring(4) : null, fraction);
         } else if (expectsTime || fraction != null) {
             throw createSyntaxError();
         } else if (length >= 6 && dateFields.isEmpty() && namedMonth == 0) {
-            String year =
-                    length == 6 ? Integer.toString(parseYear(digits.substring(0, 2))) : digits.substring(0, length - 4);
-            dateFields.addAll(List.of(year, digits.substring(length - 4, length - 2), digits.substring(length - 2)));
+            isCompactDate = true; dateFields.addAll(List.of(digits.substring(0, length - 4), digits.substring(length - 4, length - 2), digits.substring(length - 2)));
         } else {
             dateFields.add(digits);
         }
@@ -164,41 +201,25 @@ final class DateTimeParser {
         }
     }
 
-    private void readOffset(Matcher token) {
-        String digits = token.group("offset");
-        int hours = Integer.parseInt(digits == null ? token.group("offsetHour") : digits);
-        int minutes = parseOptionalField(token.group("offsetMinute"));
-        int seconds = parseOptionalField(token.group("offsetSecond"));
-        if (digits != null && digits.length() > 2) {
-            minutes = hours % 100;
-            hours /= 100;
-        }
-        if (hours > MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
-            throw new WharfException(
-                    SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
-                    "time zone displacement out of range: \"" + text + "\"");
-        }
-        int magnitude = (hours * 60 + minutes) * 60 + seconds;
-        setZone(ZoneOffset.ofTotalSeconds(token.group("sign").equals("-") ? -magnitude : magnitude));
-    }
-
     private void readWord(String word) {
         if (CLOCK_WORDS.contains(word)) {
             throw WharfException.createUnsupported("the date/time input \"" + word + "\"")
                     .withHint("Use now() or current_date.");
         }
         switch (word) {
-            case "am", "pm" -> meridiem = word;
-            case "bc" -> beforeCommonEra = true;
+            case "am", "pm" -> meridiem = assignOnce(meridiem, word);
+            case "ad", "bc" -> era = assignOnce(era, word);
             case "allballs" -> readTime("0", "0", null, null);
-            case "ad", "at", "on", "t" -> {}
+            case "dst" -> throw WharfException.createUnsupported("the time zone modifier DST");
+            case "at", "on" -> {}
             default -> {
-                if (!readMonthName(word)
-                        && Arrays.stream(DayOfWeek.values()).noneMatch(day -> matchesName(word, day))) {
-                    setZone(
+                if (WEEKDAY_ALIASES.contains(word) || Arrays.stream(DayOfWeek.values()).anyMatch(day -> matchesName(word, day))) {
+                    weekday = assignOnce(weekday, word);
+                } else if (!readMonthName(word)) {
+                    zone = assignOnce(zone,
                             word.contains("/")
-                                    ? TimeZones.parseZone(word)
-                                    : TimeZones.findZone(word).orElseThrow(this::createSyntaxError));
+                                    ? TimeZones.parseReference(word, timeZone)
+                                    : TimeZones.findReference(word, timeZone).orElseThrow(this::createSyntaxError));
                 }
             }
         }
@@ -207,7 +228,8 @@ final class DateTimeParser {
     private boolean readMonthName(String word) {
         for (Month month : Month.values()) {
             if (namedMonth == 0 && (matchesName(word, month) || (month == Month.SEPTEMBER && word.equals("sept")))) {
-                namedMonth = month.getValue();
+                if (dateFields.size() > 1 && dateFields.getFirst().length() <= 2) { throw createSyntaxError(); }
+namedMonth = month.getValue();
                 return true;
             }
         }
@@ -219,11 +241,11 @@ final class DateTimeParser {
                 || constant.name().substring(0, 3).equalsIgnoreCase(word);
     }
 
-    private void setZone(ZoneId newZone) {
-        if (zone != null) {
+    private <T> T assignOnce(@Nullable T currentValue, T newValue) {
+        if (currentValue != null) {
             throw createSyntaxError();
         }
-        zone = newZone;
+        return newValue;
     }
 
     private long computeTime() {
@@ -239,22 +261,32 @@ final class DateTimeParser {
     }
 
     private long computeDate() {
+        if (julianDate != null && dateFields.isEmpty() && namedMonth == 0) {
+            return julianDate.toEpochDay();
+        }
         List<String> fields = new ArrayList<>(dateFields);
-        if (fields.size() != (namedMonth == 0 ? 3 : 2)) {
+        if (julianDate != null || (fields.size() != (namedMonth == 0 ? 3 : 2) && !isOrdinalDate())) {
             throw createSyntaxError();
         }
-        int year = parseYear(fields.getFirst().length() > 2 ? fields.removeFirst() : fields.removeLast());
+        if (fields.size() == 3 && fields.get(1).length() == 3) { throw createSyntaxError(); }
+int year = parseYear(isCompactDate || fields.getFirst().length() > 2 ? fields.removeFirst() : fields.removeLast());
         if (year == 0) {
             throw createOverflowError();
         }
-        int month = namedMonth == 0 ? Integer.parseInt(fields.getFirst()) : namedMonth;
-        return LocalDate.of(beforeCommonEra ? 1 - year : year, month, Integer.parseInt(fields.getLast()))
+        int prolepticYear = "bc".equals(era) ? 1 - year : year;
+if (isOrdinalDate()) {
+int dayOfYear = Integer.parseInt(fields.getFirst());
+if (dayOfYear < 1 || dayOfYear > 366) { throw createSyntaxError(); }
+return LocalDate.ofYearDay(prolepticYear, 1).toEpochDay() + dayOfYear - 1;
+}
+int month = namedMonth == 0 ? Integer.parseInt(fields.getFirst()) : namedMonth;
+        return LocalDate.of(prolepticYear, month, Integer.parseInt(fields.getLast()))
                 .toEpochDay();
     }
 
     private int parseYear(String digits) {
         int year = Integer.parseInt(digits);
-        return digits.length() > 2 || beforeCommonEra ? year : year + (year < 70 ? 2000 : 1900);
+        return digits.length() > 2 || "bc".equals(era) ? year : year + (year < 70 ? 2000 : 1900);
     }
 
     private static int parseOptionalField(@Nullable String digits) {

@@ -17,15 +17,15 @@ final class DateTimeWriter {
         }
     }
 
-    /** Writes the non-negative {@code micros} as hours, minutes and seconds. */
+    /** Writes the absolute value of {@code micros} as hours, minutes and seconds. */
     static void writeTime(long micros, OutputBuffer output) {
-        long seconds = micros / DateTimes.MICROS_PER_SECOND;
+        long seconds = Math.abs(micros / DateTimes.MICROS_PER_SECOND);
         output.writeDigits(seconds / 3600, 2);
         output.writeByte(':');
         output.writeDigits(seconds / 60 % 60, 2);
         output.writeByte(':');
         output.writeDigits(seconds % 60, 2);
-        long fraction = micros % DateTimes.MICROS_PER_SECOND;
+        long fraction = Math.abs(micros % DateTimes.MICROS_PER_SECOND);
         if (fraction != 0) {
             int digitCount = 6;
             for (; fraction % 10 == 0; fraction /= 10) {

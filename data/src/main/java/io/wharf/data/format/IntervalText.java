@@ -52,12 +52,15 @@ final class IntervalText {
     private static final String NUMBER = "[+-]?\\s*(?:\\d+\\.?\\d*|\\.\\d+)";
     private static final Pattern TOKEN = Pattern.compile("[\\s,@]*+(?:"
             + "(?<sign>[+-]?)\\s*(?:(?<hour>\\d+):(?<minute>\\d+)(?::(?<second>\\d+\\.?\\d*)|(?<fraction>\\.\\d+))?|(?<year>\\d+)-(?<month>\\d+))"
++ "(?:\\s*(?<ignoredUnit>(?!ago)[a-z]+))?"
             + "|(?<number>" + NUMBER + ")\\s*(?<unit>(?!ago)[a-z]+)?"
             + "|(?<ago>ago$))");
-    private static final Pattern ISO_DURATION = Pattern.compile(
-            "p(?=.)(?:(#)y)?(?:(#)m)?(?:(#)w)?(?:(#)d)?(?:t(?:(#)h)?(?:(#)m)?(?:(#)s)?)?".replace("#", NUMBER));
-    private static final List<Unit> ISO_UNITS =
-            List.of(Unit.YEAR, Unit.MONTH, Unit.WEEK, Unit.DAY, Unit.HOUR, Unit.MINUTE, Unit.SECOND);
+    private static final String ISO_NUMBER = "-?(?:\\d+\\.?\\d*|\\.\\d+)(?:[eE][+-]?\\d{1,3})?";
+    private static final Pattern ISO_QUANTITY = Pattern.compile("(" + ISO_NUMBER + ")([A-Z])");
+    private static final Pattern ISO_BASIC_DATE = Pattern.compile("(\\d{4})(\\d\\d)(\\d\\d(?:\\.\\d*)?)");
+    private static final Pattern ISO_BASIC_TIME = Pattern.compile("(\\d\\d)(\\d\\d)(\\d\\d)(\\.\\d*)?");
+    private static final Pattern ISO_EXTENDED_DATE = Pattern.compile("(#)(?:-(#)(?:-(#))?)?".replace("#", ISO_NUMBER));
+    private static final Pattern ISO_EXTENDED_TIME = Pattern.compile("(#)(?::(#)(?::(#))?)?".replace("#", ISO_NUMBER));
 
     private final String text;
     private final Set<Unit> seenUnits = EnumSet.noneOf(Unit.class);
@@ -97,7 +100,7 @@ final class IntervalText {
         long micros = interval.microseconds();
         if (micros != 0 || output.size() == startSize) {
             output.writeText((output.size() > startSize ? " " : "") + (micros < 0 ? "-" : afterNegative ? "+" : ""));
-            DateTimeWriter.writeTime(Math.abs(Math.max(micros, -Long.MAX_VALUE)), output);
+            DateTimeWriter.writeTime(micros, output);
         }
     }
 
@@ -109,11 +112,12 @@ final class IntervalText {
         if (normalized.length() > MAX_TEXT_LENGTH) {
             throw createSyntaxError();
         }
-        Matcher duration = ISO_DURATION.matcher(normalized);
         int sign = 1;
-        if (duration.matches()) {
-            for (int index = 0; index < ISO_UNITS.size(); index++) {
-                addQuantity(duration.group(index + 1), ISO_UNITS.get(index));
+        if (text.startsWith("P") && text.length() > 1) {
+            String[] parts = text.substring(1).split("T", 2);
+            readIsoPart(parts[0], List.of(ISO_BASIC_DATE, ISO_EXTENDED_DATE), "YMDW", Unit.YEAR, Unit.MONTH, Unit.DAY, Unit.WEEK);
+            if (parts.length > 1) {
+                readIsoPart(parts[1], List.of(ISO_BASIC_TIME, ISO_EXTENDED_TIME), "HMS", Unit.HOUR, Unit.MINUTE, Unit.SECOND, Unit.MICROSECOND);
             }
         } else {
             sign = readTokens(normalized);
@@ -122,7 +126,24 @@ final class IntervalText {
                 Math.toIntExact(months * sign), Math.toIntExact(days * sign), Math.multiplyExact(micros, sign));
     }
 
-    /** Returns -1 if the text ends with "ago", otherwise 1. */
+    /** Reads the date or time of an ISO 8601 duration. {@code units} are those of a format's groups and of {@code designators}. */
+private void readIsoPart(String part, List<Pattern> positionalFormats, String designators, Unit... units) {
+for (Pattern format : positionalFormats) {
+Matcher fields = format.matcher(part);
+if (fields.matches()) {
+for (int index = 0; index < fields.groupCount(); index++) { addQuantity(fields.group(index + 1), units[index]); }
+return;
+}}
+Matcher quantity = ISO_QUANTITY.matcher(part);
+for (int index = 0; index < part.length(); index = quantity.end()) {
+if (!quantity.region(index, part.length()).lookingAt() || !designators.contains(quantity.group(2))) { throw createSyntaxError(); }
+// A designator may repeat.
+seenUnits.clear();
+addQuantity(quantity.group(1), units[designators.indexOf(quantity.group(2))]);
+}
+}
+
+/** Returns -1 if the text ends with "ago", otherwise 1. */
     private int readTokens(String normalized) {
         List<MatchResult> tokens = new ArrayList<>();
         Matcher matcher = TOKEN.matcher(normalized);
@@ -136,8 +157,8 @@ final class IntervalText {
         Unit defaultUnit = Unit.SECOND;
         int sign = 1;
         for (MatchResult token : tokens.reversed()) {
-            if (token.group("ago") != null) {
-                sign = -1;
+            if (token.group("ignoredUnit") != null) { defaultUnit = parseUnit(token.group("ignoredUnit")); }
+if (token.group("ago") != null) { sign = -1; defaultUnit = null;
             } else if (token.group("hour") != null) {
                 readTime(token);
                 defaultUnit = Unit.DAY;
@@ -147,7 +168,8 @@ final class IntervalText {
                 defaultUnit = Unit.MONTH;
             } else {
                 Unit unit = token.group("unit") == null ? defaultUnit : parseUnit(token.group("unit"));
-                addQuantity(token.group("number"), unit);
+                if (unit == null) { throw createSyntaxError(); }
+addQuantity(token.group("number"), unit);
                 defaultUnit = unit == Unit.HOUR ? Unit.DAY : unit;
             }
         }
@@ -196,7 +218,7 @@ final class IntervalText {
         days = Math.addExact(days + (long) fractionalDays, Math.multiplyExact(wholePart, unit.days));
         double fractionalMicros = fractionalDays % 1 * DateTimes.MICROS_PER_DAY + fraction * unit.micros;
         micros = Math.addExact(
-                Math.addExact(micros, (long) Math.rint(fractionalMicros)), Math.multiplyExact(wholePart, unit.micros));
+                Math.addExact(micros, (long) fractionalMicros + (long) Math.rint(fractionalMicros % 1)), Math.multiplyExact(wholePart, unit.micros));
     }
 
     private Unit parseUnit(String word) {

@@ -62,20 +62,27 @@ public final class JsonText {
         };
     }
 
-    /** Appends {@code text} as a JSON string. */
+    /** Returns the unescaped JSON string {@code text}, or throws if no text value can hold it. */
+public static String checkString(String text) {
+for (int index = 0; index < text.length(); ) {
+int codePoint = text.codePointAt(index);
+if (codePoint == 0) { throw new WharfException(SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence"); }
+if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+throw new WharfException(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json").withDetail("A Unicode surrogate is unpaired."); }
+index += Character.charCount(codePoint);
+}
+return text;
+}
+
+/** Appends {@code text} as a JSON string. */
     public static void appendString(String text, StringBuilder output) {
         output.append('"');
-        text.codePoints().forEach(codePoint -> {
+        checkString(text).codePoints().forEach(codePoint -> {
             int escapeIndex = ESCAPED_CHARACTERS.indexOf(codePoint);
             if (escapeIndex >= 0) {
                 output.append('\\').append(ESCAPE_LETTERS.charAt(escapeIndex));
-            } else if (codePoint == 0) {
-                throw new WharfException(SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
             } else if (codePoint < ' ') {
                 output.append("\\u%04x".formatted(codePoint));
-            } else if (Character.getType(codePoint) == Character.SURROGATE) {
-                throw new WharfException(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
-                        .withDetail("A Unicode surrogate is unpaired.");
             } else {
                 output.appendCodePoint(codePoint);
             }

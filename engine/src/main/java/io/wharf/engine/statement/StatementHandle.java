@@ -1,4 +1,5 @@
 package io.wharf.engine.statement;
+import java.time.ZoneId;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatementHandle implements SqlSession.PreparedStatement {
     private final SharedStatement statement;
     private final List<SqlType> parameterTypes;
+private final ZoneId literalTimeZone;
     private @Nullable List<ResultColumn> resultColumns;
     private BoundPlan plan;
 
@@ -25,6 +27,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
             List<SqlType> declaredTypes,
             SchemaHistory history) {
         this.statement = statement;
+this.literalTimeZone = environment.literalTimeZone();
         this.plan = statement.getPlan(environment, declaredTypes, history);
         this.parameterTypes = plan.getBoundStatement().parameterTypes();
         this.resultColumns = plan.getQueries().getResultColumns();
@@ -57,8 +60,9 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         return plan;
     }
 
-    /** Returns the plan for {@code environment}, after a new binding if the last one is stale. */
-    public BoundPlan refreshPlan(BindEnvironment environment, SchemaHistory history) {
+    /** Returns the plan for {@code sessionEnvironment}, after a new binding if the last one is stale. */
+    public BoundPlan refreshPlan(BindEnvironment sessionEnvironment, SchemaHistory history) {
+BindEnvironment environment = sessionEnvironment.withLiteralTimeZone(literalTimeZone);
         if (!plan.isValidFor(environment)) {
             BoundPlan newPlan = statement.getPlan(environment, parameterTypes, history);
             requireResultColumns(newPlan.getQueries().getResultColumns());

@@ -1,4 +1,5 @@
 package io.wharf.executor.distributed;
+import io.wharf.data.TimeZones;
 
 import io.wharf.data.SessionContext;
 import io.wharf.executor.proto.PartRequest;
@@ -14,7 +15,7 @@ final class RemoteSession implements SessionContext {
 
     RemoteSession(SessionRecord record) {
         this.record = record;
-        this.timeZone = ZoneId.of(record.getTimeZone());
+        this.timeZone = TimeZones.getZoneById(record.getTimeZone());
     }
 
     /** Returns the fields that identify the coordinator's release, group and session. */

@@ -1,4 +1,5 @@
 package io.wharf.executor.general;
+import io.wharf.data.TimeZones;
 
 import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
@@ -76,7 +77,7 @@ final class TestDatabase implements AutoCloseable {
     }
 
     void setTimeZone(String name) {
-        session = new FixedSession(ZoneId.of(name));
+        session = new FixedSession(TimeZones.parseZone(name));
     }
 
     /** Runs and commits DDL or DML. */

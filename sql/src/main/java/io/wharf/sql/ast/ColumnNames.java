@@ -1,4 +1,5 @@
 package io.wharf.sql.ast;
+import java.util.Map;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -18,8 +19,9 @@ public final class ColumnNames {
 
     private ColumnNames() {}
 
-    public static String deriveName(ExpressionSyntax expression) {
-        String name = findOwnName(expression);
+    /** {@code subqueryNames} has the name of the first column of each subquery in {@code expression}. */
+    public static String deriveName(ExpressionSyntax expression, Map<QuerySyntax, String> subqueryNames) {
+        String name = findOwnName(expression, subqueryNames);
         if (name != null) {
             return name;
         }
@@ -29,47 +31,38 @@ public final class ColumnNames {
                         .kind()
                         .getCatalogName();
             case ExpressionSyntax.ObjectIdentifierCast cast -> cast.typeName();
-            case ExpressionSyntax.Collate collate -> deriveName(collate.operand());
+            case ExpressionSyntax.Collate collate -> deriveName(collate.operand(), subqueryNames);
             case ExpressionSyntax.Conditional _ -> "case";
             default -> UNNAMED;
         };
     }
 
     /** Returns the name that takes priority over that of an enclosing cast or CASE. */
-    private static @Nullable String findOwnName(ExpressionSyntax expression) {
+    private static @Nullable String findOwnName(ExpressionSyntax expression, Map<QuerySyntax, String> subqueryNames) {
         return switch (expression) {
             case ExpressionSyntax.ColumnReference column -> column.name().getLastPart();
             case ExpressionSyntax.FieldSelection selection -> selection.fieldName();
             case ExpressionSyntax.FunctionCall call ->
                 NAME_PRESERVING_CALLS.contains(call.name().getLastPart())
                                 && !call.arguments().isEmpty()
-                        ? deriveName(call.arguments().getFirst())
+                        ? deriveName(call.arguments().getFirst(), subqueryNames)
                         : call.name().getLastPart();
-            case ExpressionSyntax.TypeCast cast -> findOwnName(cast.operand());
-            case ExpressionSyntax.ObjectIdentifierCast cast -> findOwnName(cast.operand());
-            case ExpressionSyntax.Collate collate -> findOwnName(collate.operand());
+            case ExpressionSyntax.TypeCast cast -> findOwnName(cast.operand(), subqueryNames);
+            case ExpressionSyntax.ObjectIdentifierCast cast -> findOwnName(cast.operand(), subqueryNames);
+            case ExpressionSyntax.Collate collate -> findOwnName(collate.operand(), subqueryNames);
             case ExpressionSyntax.Conditional conditional ->
-                conditional.otherwise() == null ? null : findOwnName(conditional.otherwise());
+                conditional.otherwise() == null ? null : findOwnName(conditional.otherwise(), subqueryNames);
             case ExpressionSyntax.ArrayLiteral _ -> "array";
             case ExpressionSyntax.Subquery subquery ->
                 subquery.kind() == ExpressionSyntax.SubqueryKind.SCALAR
-                        ? findFirstName(subquery.query())
+                        ? subqueryNames.get(subquery.query())
                         : subquery.kind().name().toLowerCase(Locale.ROOT);
             default -> null;
         };
     }
 
-    private static @Nullable String findFirstName(QuerySyntax query) {
-        return switch (query.body()) {
-            case QuerySyntax.Select select ->
-                select.items().stream().findFirst().map(ColumnNames::deriveName).orElse(null);
-            case QuerySyntax.ValuesList _ -> "column1";
-            case QuerySyntax.Combination combination -> findFirstName(combination.left());
-        };
-    }
-
-    public static String deriveName(QuerySyntax.SelectItem item) {
-        return item.alias() != null ? item.alias() : deriveName(item.expression());
+    public static String deriveName(QuerySyntax.SelectItem item, Map<QuerySyntax, String> subqueryNames) {
+        return item.alias() != null ? item.alias() : deriveName(item.expression(), subqueryNames);
     }
 
     /** Returns {@code names} with the first ones replaced by {@code aliases}. {@code owner} is for the error. */

@@ -1,4 +1,5 @@
 package io.wharf.sql.binder;
+import io.wharf.sql.ast.QuerySyntax;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -33,7 +34,9 @@ final class BindContext {
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final List<Long> scannedTableIds = new ArrayList<>();
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
-    private @Nullable String source;
+    private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();
+private final ZonedLiterals zonedLiterals;
+private @Nullable String source;
     private long remainingNodeCount;
     private int depth;
     private int nextSymbolId;
@@ -41,6 +44,7 @@ final class BindContext {
 
     BindContext(BindEnvironment environment, String source, List<SqlType> parameterTypes, SchemaHistory history) {
         this.environment = environment;
+this.zonedLiterals = new ZonedLiterals(environment.literalTimeZone());
         this.pastTables = new PastTables(this, history);
         this.source = source;
         this.parameters = new ParameterTypes(parameterTypes);
@@ -68,7 +72,12 @@ final class BindContext {
         return coercions;
     }
 
-    TextForms getTextForms() {
+    ZonedLiterals getZonedLiterals() { return zonedLiterals; }
+
+/** Returns the mutable map from each bound subquery to the name of its first column. */
+IdentityHashMap<QuerySyntax, String> getSubqueryNames() { return subqueryNames; }
+
+TextForms getTextForms() {
         return textForms;
     }
 

@@ -8,6 +8,11 @@ import java.util.List;
  * Everything besides its text and parameter types that the meaning of a statement depends on.
  *
  * @param searchPath schema names with {@code $user} already replaced; schemas that do not exist are skipped
- * @param timeZone the zone in which literals without a zone are read
+ * @param timeZone the session's zone, which casts use
+ * @param literalTimeZone the zone of literals that name none: the session's zone when the statement was prepared
  */
-public record BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) {}
+public record BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone, ZoneId literalTimeZone) {
+public BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) { this(catalog, databaseName, searchPath, timeZone, timeZone); }
+
+public BindEnvironment withLiteralTimeZone(ZoneId zone) { return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone); }
+}

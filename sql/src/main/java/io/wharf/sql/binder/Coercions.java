@@ -112,7 +112,7 @@ final class Coercions {
      */
     @Nullable
     Expression findLiteralValue(ExpressionSyntax syntax, SqlType type) {
-        ZoneId timeZone = context.getEnvironment().timeZone();
+        ZoneId timeZone = context.getEnvironment().literalTimeZone();
         try {
             Object value = switch (syntax) {
                 case ExpressionSyntax.UntypedLiteral literal
@@ -206,10 +206,9 @@ final class Coercions {
             typed = context.getParameters().inferType(parameter.index(), baseType);
         } else if (((Expression.Constant) expression).value() instanceof String text) {
             try {
-                typed = new Expression.Constant(
-                        baseType,
-                        TextFormat.parseValue(
-                                text, baseType, context.getEnvironment().timeZone()));
+Object value = TextFormat.parseValue(text, baseType, context.getEnvironment().literalTimeZone());
+context.getZonedLiterals().recordLiteral(context.findOffset(expression), value, baseType);
+typed = new Expression.Constant(baseType, value);
             } catch (WharfException error) {
                 throw context.locateError(error, context.findOffset(expression));
             }

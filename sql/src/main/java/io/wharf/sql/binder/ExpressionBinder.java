@@ -1,4 +1,5 @@
 package io.wharf.sql.binder;
+import java.util.Map;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -114,7 +115,7 @@ final class ExpressionBinder {
                 }
             } else {
                 Expression value = bind(item.expression());
-                fields.add(new Field(ColumnNames.deriveName(item), value));
+                fields.add(new Field(ColumnNames.deriveName(item, context.getSubqueryNames()), value));
             }
         }
         return fields;
@@ -183,13 +184,8 @@ final class ExpressionBinder {
             return bindArray(array, elementType);
         }
         if (cast.operand() instanceof ExpressionSyntax.UntypedLiteral literal) {
-            try {
-                return coercions.coerce(
-                        new Expression.Constant(SqlType.UNKNOWN, literal.value()), cast.type(), CastContext.EXPLICIT);
-            } catch (WharfException error) {
-                throw context.locateError(error, literal.offset());
-            }
-        }
+return coercions.coerce(bind(literal), cast.type(), CastContext.EXPLICIT);
+}
         boolean toText = Comparisons.isDirectlyComparable(cast.type(), SqlType.TEXT);
         Expression operand = bind(cast.operand());
         return coercions.coerce(
@@ -368,11 +364,12 @@ final class ExpressionBinder {
     }
 
     private Plan bindSingleColumnQuery(QuerySyntax syntax) {
-        Plan query = QueryBinder.bindQuery(context, syntax, scope).toPlan(context);
+        BoundQuery bound = QueryBinder.bindQuery(context, syntax, scope);
+Plan query = bound.toPlan(context);
         if (query.outputs().size() != 1) {
-            throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
-        }
-        return query;
+            throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column"); }
+context.getSubqueryNames().put(syntax, bound.names().getFirst());
+return query;
     }
 
     private Expression bindSubqueryColumn(ExpressionSyntax.SubqueryColumn column) {

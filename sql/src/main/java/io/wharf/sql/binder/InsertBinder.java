@@ -79,7 +79,7 @@ final class InsertBinder {
         List<SqlType> types = target.resolveInsertColumns(insert.columnNames(), rows.getColumnCount()).stream()
                 .map(index -> table.columns().get(index).type())
                 .toList();
-        RowBatch batch = new LiteralRowDecoder(rows, context.getEnvironment().timeZone()).decodeRows(types);
+        RowBatch batch = new LiteralRowDecoder(rows, context.getEnvironment().literalTimeZone()).decodeRows(types);
         return batch == null
                 ? null
                 : BoundQuery.of(new Plan.Values(context.createSymbols(types), new ConstantRows(batch)), List.of());

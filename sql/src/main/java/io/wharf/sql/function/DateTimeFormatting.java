@@ -1,4 +1,6 @@
 package io.wharf.sql.function;
+import java.util.Objects;
+import io.wharf.data.TimeZones;
 
 import com.google.common.base.Strings;
 import io.wharf.common.SqlState;
@@ -19,9 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** {@code to_char} of a timestamp or an interval. */
 final class DateTimeFormatting {
     private static final int NAME_WIDTH = 9;
-    private static final List<String> ROMAN_MONTHS =
+    static final List<String> ROMAN_MONTHS =
             List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
-    private static final DateTimeFormatter ZONE_ABBREVIATION = DateTimeFormatter.ofPattern("zzz", Locale.US);
 
     private final Arguments call;
 
@@ -51,7 +52,7 @@ final class DateTimeFormatting {
             case "MON" -> formatName(element, getDate().getMonth().name().substring(0, 3), 0);
             case "DAY" -> formatName(element, getDate().getDayOfWeek().name(), NAME_WIDTH);
             case "DY" -> formatName(element, getDate().getDayOfWeek().name().substring(0, 3), 0);
-            case "RM" -> formatName(element, ROMAN_MONTHS.get(getDate().getMonthValue() - 1), 4);
+            case "RM" -> call.getValue(0) instanceof Interval interval && interval.months() == 0 ? "" : formatName(element, getRomanMonth(), 4);
             case "AM", "PM" -> formatName(element, getField(DateTimeField.HOUR) % 24 < 12 ? "AM" : "PM", 0);
             case "A.M.", "P.M." -> formatName(element, getField(DateTimeField.HOUR) % 24 < 12 ? "A.M." : "P.M.", 0);
             case "AD", "BC" -> formatName(element, getDate().getYear() > 0 ? "AD" : "BC", 0);
@@ -60,7 +61,7 @@ final class DateTimeFormatting {
             case "TZH" -> formatOffset().substring(0, 3);
             case "TZM" -> formatOffset().substring(4);
             case "OF" -> formatOffset().replace(":00", "");
-            case "Y,YYY" -> "%d,%03d".formatted(getYear(DateTimeField.YEAR) / 1000, getYear(DateTimeField.YEAR) % 1000);
+            case "Y,YYY" -> "%d,%03d".formatted(getYear(DateTimeField.YEAR) / 1000, getYear(DateTimeField.YEAR) % 1000) + NumberFormatting.formatOrdinalSuffix(getYear(DateTimeField.YEAR), element.ordinalSuffix());
             case "YYYY" -> formatNumber(element, getYear(DateTimeField.YEAR), 4);
             case "IYYY" -> formatNumber(element, getYear(DateTimeField.ISOYEAR), 4);
             case "YYY", "YY", "Y", "IYY", "IY", "I" ->
@@ -69,16 +70,23 @@ final class DateTimeFormatting {
                         getYear(keyword.startsWith("I") ? DateTimeField.ISOYEAR : DateTimeField.YEAR)
                                 % Math.powExact(10, keyword.length()),
                         keyword.length());
-            case "MS" -> formatFraction(3);
-            case "US" -> formatFraction(6);
-            case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> formatFraction(keyword.charAt(2) - '0');
+            case "MS" -> formatFraction(element, 3);
+            case "US" -> formatFraction(element, 6);
+            case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> formatFraction(element, keyword.charAt(2) - '0');
             case "DDD", "IDDD" -> formatNumber(element, getNumber(keyword), 3);
-            case "D", "ID", "W", "Q", "J", "SSSS", "SSSSS" -> formatNumber(element, getNumber(keyword), 1);
+            case "Q" -> getField(DateTimeField.MONTH) == 0 ? "" : formatNumber(element, getNumber(keyword), 1);
+case "D", "ID", "W", "J", "SSSS", "SSSSS" -> formatNumber(element, getNumber(keyword), 1);
             default -> formatNumber(element, getNumber(keyword), 2);
         };
     }
 
-    private long getNumber(String keyword) {
+    /** The months of a negative interval count back from XII. */
+private String getRomanMonth() {
+ int months = call.getValue(0) instanceof Interval interval ? interval.months() : getDate().getMonthValue();
+ return ROMAN_MONTHS.get(Math.floorMod(months < 0 ? months : months - 1, Intervals.MONTHS_PER_YEAR));
+}
+
+private long getNumber(String keyword) {
         return switch (keyword) {
             case "HH24" -> getField(DateTimeField.HOUR);
             case "HH", "HH12" -> getField(DateTimeField.HOUR) % 12 == 0 ? 12 : getField(DateTimeField.HOUR) % 12;
@@ -86,15 +94,15 @@ final class DateTimeFormatting {
             case "SS" -> getField(DateTimeField.SECOND);
             case "MM" -> getField(DateTimeField.MONTH);
             case "DD" -> getField(DateTimeField.DAY);
-            case "DDD" -> getField(DateTimeField.DOY);
+            case "DDD" -> call.getValue(0) instanceof Interval interval ? (long) Intervals.DAYS_PER_MONTH * interval.months() + interval.days() : getField(DateTimeField.DOY);
             case "IDDD" -> (getField(DateTimeField.WEEK) - 1) * 7 + getField(DateTimeField.ISODOW);
             case "D" -> getField(DateTimeField.DOW) + 1;
             case "ID" -> getField(DateTimeField.ISODOW);
             case "IW" -> getField(DateTimeField.WEEK);
-            case "WW" -> (getField(DateTimeField.DOY) + 6) / 7;
-            case "W" -> (getField(DateTimeField.DAY) + 6) / 7;
-            case "Q" -> getField(DateTimeField.QUARTER);
-            case "CC" -> getField(DateTimeField.CENTURY);
+            case "WW" -> (getNumber("DDD") - 1) / 7 + 1;
+            case "W" -> (getField(DateTimeField.DAY) - 1) / 7 + 1;
+            case "Q" -> (getField(DateTimeField.MONTH) - 1) / 3 + 1;
+            case "CC" -> call.getValue(0) instanceof Interval ? DateTimeField.skipYearZero(Math.ceilDiv(getField(DateTimeField.YEAR), 100)) : getField(DateTimeField.CENTURY);
             case "J" -> getDate().getLong(JulianFields.JULIAN_DAY);
             default ->
                 (getField(DateTimeField.HOUR) * 60 + getField(DateTimeField.MINUTE)) * 60
@@ -113,33 +121,31 @@ final class DateTimeFormatting {
         return call.getValue(0) instanceof Interval ? getField(field) : Math.abs(getField(field));
     }
 
-    private LocalDate getDate() {
-        if (call.getValue(0) instanceof Interval) {
+    private void rejectInterval() { if (call.getValue(0) instanceof Interval) {
             throw new WharfException(
                     SqlState.INVALID_DATETIME_FORMAT, "invalid format specification for an interval value");
         }
-        return Intervals.getDate(call.getLocalTimestamp(0));
+        }
+
+private LocalDate getDate() { rejectInterval(); return Intervals.getDate(call.getLocalTimestamp(0));
     }
 
-    private String getZoneAbbreviation() {
+    private String getZoneAbbreviation() { rejectInterval();
         if (call.getType(0).kind() != TypeKind.TIMESTAMPTZ) {
             return "";
         }
-        return call.getTimeZone().equals(ZoneOffset.UTC)
-                ? "UTC"
-                : ZONE_ABBREVIATION.format(
-                        Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), DateTimes.MICROS_PER_SECOND))
-                                .atZone(call.getTimeZone()));
+        return TimeZones.getAbbreviation(call.getTimeZone(), call.getLong(0));
     }
 
-    private String formatOffset() {
+    private String formatOffset() { rejectInterval();
         long minutes = getField(DateTimeField.TIMEZONE) / 60;
         return "%s%02d:%02d".formatted(minutes < 0 ? "-" : "+", Math.abs(minutes) / 60, Math.abs(minutes) % 60);
     }
 
-    private String formatFraction(int digitCount) {
-        long microseconds = Math.abs(getField(DateTimeField.MICROSECONDS)) % DateTimes.MICROS_PER_SECOND;
-        return Strings.padStart(Long.toString(microseconds), 6, '0').substring(0, digitCount);
+    private String formatFraction(DateTimePattern element, int digitCount) {
+        long microseconds = getField(DateTimeField.MICROSECONDS) % DateTimes.MICROS_PER_SECOND;
+        long fraction = microseconds / Math.powExact(10, 6 - digitCount);
+return padNumber(fraction, digitCount) + NumberFormatting.formatOrdinalSuffix(fraction, element.ordinalSuffix());
     }
 
     /** Gives the upper-case {@code name} the letter case in which the keyword was written. */
@@ -154,8 +160,12 @@ final class DateTimeFormatting {
     }
 
     private static String formatNumber(DateTimePattern element, long value, int width) {
-        int digitCount = value < 0 && element.keyword().equals("DD") ? width - 1 : width;
-        String digits = Strings.padStart(Long.toString(Math.abs(value)), element.padded() ? digitCount : 0, '0');
-        return (value < 0 ? "-" : "") + digits + NumberFormatting.formatOrdinalSuffix(value, element.ordinalSuffix());
-    }
+boolean excludesSign = value < 0 && !element.keyword().matches("DDD?|WW");
+return padNumber(value, element.padded() ? width + (excludesSign ? 1 : 0) : 0) + NumberFormatting.formatOrdinalSuffix(value, element.ordinalSuffix());
+}
+
+/** {@code width} includes the minus sign. */
+private static String padNumber(long value, int width) {
+return value < 0 ? "-" + padNumber(-value, width - 1) : Strings.padStart(Long.toString(value), width, '0');
+}
 }

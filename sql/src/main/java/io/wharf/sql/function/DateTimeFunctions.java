@@ -1,4 +1,6 @@
 package io.wharf.sql.function;
+import java.util.Optional;
+import io.wharf.data.ZoneReference;
 
 import static io.wharf.data.DateTimes.MICROS_PER_DAY;
 import static io.wharf.data.DateTimes.MICROS_PER_HOUR;
@@ -34,9 +36,9 @@ final class DateTimeFunctions {
         defineFields(registry);
         defineConstructors(registry);
         registry.define("timezone(T, timestamptz) -> timestamp for T in text, interval")
-                .withJava(call -> DateTimes.convertUtcToLocal(call.getLong(1), parseZone(call.getValue(0))));
+                .withJava(call -> DateTimes.convertUtcToLocal(call.getLong(1), parseZone(call, 0).resolveZone(call.getLong(1))));
         registry.define("timezone(T, timestamp) -> timestamptz for T in text, interval")
-                .withJava(call -> DateTimes.convertLocalToUtc(call.getLong(1), parseZone(call.getValue(0))));
+                .withJava(call -> parseZone(call, 0).convertLocalToUtc(call.getLong(1)));
         registry.define("age(T, T) -> interval" + TIMESTAMPS)
                 .withTimeZone()
                 .withJava(call -> Intervals.computeAge(call.getLocalTimestamp(0), call.getLocalTimestamp(1)));
@@ -61,10 +63,10 @@ final class DateTimeFunctions {
                 .withTimeZone()
                 .withJava(DateTimeFormatting::formatValue);
         registry.define("to_date(text, text) -> date")
-                .withJava(call -> DateTimeParsing.parseDate(call.getText(0), call.getText(1)));
+                .withJava(call -> DateTimeParsing.parseFields(call.getText(0), call.getText(1), call.getTimeZone()).computeDate());
         registry.define("to_timestamp(text, text) -> timestamptz")
                 .withSession()
-                .withJava(call -> DateTimeParsing.parseTimestamp(call.getText(0), call.getText(1), call.getTimeZone()));
+                .withJava(call -> DateTimeParsing.parseFields(call.getText(0), call.getText(1), call.getTimeZone()).computeTimestamp());
     }
 
     /** Returns the date of a year in PostgreSQL's numbering, where -1 is 1 BC. */
@@ -128,7 +130,7 @@ final class DateTimeFunctions {
                         .orElse(null))
                 .withJava(call -> parseField(call).truncateTimestamp(call.getLong(1), call.getCalendarZone(1)));
         registry.define("date_trunc(text, timestamptz, text) -> timestamptz")
-                .withJava(call -> parseField(call).truncateTimestamp(call.getLong(1), parseZone(call.getValue(2))));
+                .withJava(call -> parseField(call).truncateTimestamp(call.getLong(1), parseZone(call, 2).getCalendarZone()));
         registry.define("date_trunc(text, interval) -> interval")
                 .withJava(call -> parseField(call).truncateInterval(call.getInterval(1)));
     }
@@ -140,8 +142,7 @@ final class DateTimeFunctions {
                 .withJava(DateTimeFunctions::makeTimestamp);
         registry.define("make_timestamptz(int4, int4, int4, int4, int4, float8, text?) -> timestamptz")
                 .withSession()
-                .withJava(call -> DateTimes.convertLocalToUtc(
-                        makeTimestamp(call), call.size() > 6 ? parseZone(call.getValue(6)) : call.getTimeZone()));
+                .withJava(call -> parseConstructorZone(call).convertLocalToUtc(makeTimestamp(call)));
         registry.define("make_interval(int4?, int4?, int4?, int4?, int4?, int4?, float8?) -> interval")
                 .withJava(call -> Intervals.createInterval(
                         (long) Intervals.MONTHS_PER_YEAR * call.getInt(0, 0) + call.getInt(1, 0),
@@ -188,14 +189,32 @@ final class DateTimeFunctions {
         return DateTimeField.parseField(call.getText(0), call.getType(1));
     }
 
-    private static ZoneId parseZone(Object zone) {
-        if (!(zone instanceof Interval offset)) {
-            return TimeZones.parseZone((String) zone);
+    private static ZoneReference parseZone(Arguments call, int index) {
+        if (!(call.getValue(index) instanceof Interval offset)) {
+            return TimeZones.parseReference(call.getText(index), call.getTimeZone());
         }
         if (offset.months() != 0 || offset.days() != 0) {
             throw Results.createInvalidParameter("interval time zone must not include months or days");
         }
-        return ZoneOffset.ofTotalSeconds(Math.toIntExact(offset.microseconds() / MICROS_PER_SECOND));
+        return new ZoneReference(ZoneOffset.ofTotalSeconds(Math.toIntExact(offset.microseconds() / MICROS_PER_SECOND)));
+    }
+
+    /** In {@code make_timestamptz}, unlike in AT TIME ZONE, an offset is positive east of Greenwich. */
+    private static ZoneReference parseConstructorZone(Arguments call) {
+        if (call.size() <= 6) {
+            return new ZoneReference(call.getTimeZone());
+        }
+        String name = call.getText(6);
+        if (!name.isEmpty() && Character.isDigit(name.charAt(0))) {
+            throw Results.createInvalidParameter("numeric time zone \"" + name + "\" must start with + or -");
+        }
+        Optional<ZoneOffset> offset;
+        try {
+            offset = TimeZones.findIsoOffset(name);
+        } catch (WharfException outOfRange) {
+            throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "numeric time zone \"" + name + "\" out of range", outOfRange);
+        }
+        return offset.map(ZoneReference::new).orElseGet(() -> parseZone(call, 6));
     }
 
     private static long getLocalNow(Arguments call) {

@@ -2,163 +2,224 @@ package io.wharf.sql.function;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.DateTimes;
+import io.wharf.data.TimeZones;
+import io.wharf.data.ZoneReference;
+import io.wharf.sql.function.ParsedDateTime.Field;
 import java.time.DayOfWeek;
-import java.time.LocalDate;
-import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** {@code to_date} and {@code to_timestamp}. As in PostgreSQL, separators need not match and input may end early. */
+/** Reads the input of {@code to_date} and {@code to_timestamp}. Separators need not match, and input may end early. */
 final class DateTimeParsing {
-    private static final Pattern OFFSET = Pattern.compile("[Zz]|UTC|([+-]\\d{1,2})(?::?(\\d\\d))?");
+    private static final int MAX_ABBREVIATION_LENGTH = 10;
 
     private final String text;
+    private final List<DateTimePattern> elements;
+    private final ZoneId sessionZone;
+    private final ParsedDateTime fields;
     private int index;
-    private int year;
-    private int month = 1;
-    private int day = 1;
-    private int dayOfYear;
-    private int hour;
-    private int minute;
-    private int second;
-    private int microsecond;
-    private boolean isBeforeChrist;
-    private boolean isTwelveHourClock;
-    private boolean isAfternoon;
-    private @Nullable ZoneOffset offset;
+    private int elementIndex;
+    /** Whether FX is in effect: each literal character of the pattern consumes exactly one of the input. */
+    private boolean isFixedFormat;
+    /** The number of input characters that were skipped beyond those that the pattern has. */
+    private int extraSkipCount;
 
-    private DateTimeParsing(String text, String pattern) {
+    private DateTimeParsing(String text, String pattern, ZoneId sessionZone) {
         this.text = text;
-        List<DateTimePattern> elements = DateTimePattern.parsePattern(pattern);
-        for (int position = 0; position < elements.size() && index < text.length(); position++) {
-            DateTimePattern element = elements.get(position);
+        this.elements = DateTimePattern.parsePattern(pattern);
+        this.sessionZone = sessionZone;
+        this.fields = new ParsedDateTime(text, sessionZone);
+    }
+
+    static ParsedDateTime parseFields(String text, String pattern, ZoneId sessionZone) {
+        return new DateTimeParsing(text, pattern, sessionZone).readElements();
+    }
+
+    private ParsedDateTime readElements() {
+        for (; elementIndex < elements.size() && index < text.length(); elementIndex++) {
+            DateTimePattern element = elements.get(elementIndex);
+            if (element.keyword().equals("FX")) {
+                isFixedFormat = true;
+                continue;
+            }
+            if (!isFixedFormat && (elementIndex == 0 || !element.keyword().isEmpty())) {
+                extraSkipCount += skipSpaces();
+            }
             if (element.keyword().isEmpty()) {
-                skipLiteral(
-                        element.text(),
-                        position + 1 < elements.size()
-                                && isOffsetKeyword(elements.get(position + 1).keyword()));
-            } else {
-                skipSpaces();
-                boolean isLastOfRun = position + 1 == elements.size()
-                        || elements.get(position + 1).keyword().isEmpty();
-                parseField(
-                        element.keyword(),
-                        element.padded() && element.ordinalSuffix().isEmpty() && !isLastOfRun);
-                index += element.ordinalSuffix().length();
-                skipSpaces();
+                element.text().codePoints().forEach(symbol -> skipLiteral(symbol, element.quoted()));
+                continue;
+            }
+            readField(element.keyword());
+            index = Math.min(text.length(), index + element.ordinalSuffix().length());
+            if (!isFixedFormat) {
+                extraSkipCount = skipSpaces();
             }
         }
+        return fields;
     }
 
-    static long parseDate(String text, String pattern) {
-        return DateTimes.checkDate(
-                new DateTimeParsing(text, pattern).createDate().toEpochDay());
-    }
-
-    static long parseTimestamp(String text, String pattern, ZoneId timeZone) {
-        DateTimeParsing fields = new DateTimeParsing(text, pattern);
-        long local = DateTimes.convertDateToTimestamp(
-                        DateTimes.checkDate(fields.createDate().toEpochDay()))
-                + fields.createTime();
-        return DateTimes.convertLocalToUtc(local, Objects.requireNonNullElse(fields.offset, timeZone));
-    }
-
-    private LocalDate createDate() {
-        int signedYear = year == 0 ? -1 : isBeforeChrist ? -year : year;
-        LocalDate date = DateTimeFunctions.createDate(signedYear, Math.max(month, 1), Math.max(day, 1));
-        return dayOfYear == 0 ? date : date.withDayOfYear(dayOfYear);
-    }
-
-    private long createTime() {
-        if (isTwelveHourClock && (hour < 1 || hour > 12)) {
-            throw new WharfException(
-                    SqlState.INVALID_DATETIME_FORMAT, "hour \"" + hour + "\" is invalid for the 12-hour clock");
-        }
-        int hourOfDay = isTwelveHourClock ? hour % 12 + (isAfternoon ? 12 : 0) : hour;
-        return LocalTime.of(hourOfDay, minute, second, Math.multiplyExact(microsecond, 1000))
-                        .toNanoOfDay()
-                / 1000;
-    }
-
-    private void parseField(String keyword, boolean hasFixedWidth) {
-        int width = hasFixedWidth ? keyword.replaceAll("\\d", "").length() : 9;
+    private void readField(String keyword) {
+        fields.selectCalendar(keyword);
         switch (keyword) {
-            case "YYYY" -> year = parseNumber(keyword, width);
-            case "YY" -> {
+            case "YYYY", "IYYY" -> fields.setYear(readNumber(4), 4);
+            case "YYY", "YY", "Y", "IYY", "IY", "I" -> {
                 int start = index;
-                year = parseNumber(keyword, width);
-                year += index - start >= 4 || year >= 1000
-                        ? 0
-                        : year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
+                fields.setYear(readNumber(keyword.length()), keyword.length());
+if (index - start < 4) { fields.completeYear(); }
             }
-            case "MM" -> month = parseNumber(keyword, width);
-            case "DD" -> day = parseNumber(keyword, width);
-            case "DDD" -> dayOfYear = parseNumber(keyword, width);
-            case "HH", "HH12", "HH24" -> {
-                hour = parseNumber(keyword, width);
-                isTwelveHourClock |= !keyword.equals("HH24");
+            case "Y,YYY" -> {
+                int thousands = readInteger(text.length());
+                if (peekCharacter() != ',') {
+                    throw createInvalidValue();
+                }
+                index++; skipSpaces(); fields.setYear(Math.addExact(Math.multiplyExact(thousands, 1000), readInteger(index + 3)), 4);
             }
-            case "MI" -> minute = parseNumber(keyword, width);
-            case "SS" -> second = parseNumber(keyword, width);
-            case "MS", "US", "FF3", "FF6" -> {
-                int start = index;
-                microsecond =
-                        parseNumber(keyword, keyword.equals("MS") ? 3 : 6) * Math.powExact(10, 6 - (index - start));
+            case "CC" -> fields.setField(Field.CENTURY, readNumber(2));
+            case "Q" -> readNumber(1);
+            case "MM" -> fields.setField(Field.MONTH, readNumber(2));
+            case "MONTH", "MON" -> fields.setField(Field.MONTH, readName(listNames(Month.values(), keyword.equals("MON"))) + 1);
+            case "RM" -> fields.setField(Field.MONTH, readName(DateTimeFormatting.ROMAN_MONTHS) + 1);
+            case "WW", "IW" -> fields.setField(Field.WEEK_OF_YEAR, readNumber(2));
+            case "W" -> fields.setField(Field.WEEK_OF_MONTH, readNumber(1));
+            case "DD" -> fields.setField(Field.DAY, readNumber(2));
+            case "DDD", "IDDD" -> fields.setField(Field.DAY_OF_YEAR, readNumber(3));
+            case "D" -> fields.setField(Field.DAY_OF_WEEK, readNumber(1));
+            case "ID" -> fields.setField(Field.DAY_OF_WEEK, Math.min(readNumber(1), 7) % 7 + 1);
+            case "DAY", "DY" ->
+                fields.setField(Field.DAY_OF_WEEK, (readName(listNames(DayOfWeek.values(), keyword.equals("DY"))) + 1) % 7 + 1);
+            case "J" -> fields.setField(Field.JULIAN_DAY, readNumber(1));
+            case "AD", "BC" -> fields.setField(Field.ERA, readName(List.of("AD", "BC")));
+            case "A.D.", "B.C." -> fields.setField(Field.ERA, readName(List.of("A.D.", "B.C.")));
+            default -> readTimeField(keyword);
+        }
+    }
+
+    private void readTimeField(String keyword) {
+        switch (keyword) {
+            case "HH24" -> fields.setField(Field.HOUR, readNumber(2));
+            case "HH", "HH12" -> {
+                fields.setField(Field.HOUR, readNumber(2));
+                fields.useTwelveHourClock();
             }
-            case "MONTH", "MON" -> month = parseName(keyword, listNames(Month.values(), keyword.equals("MON"))) + 1;
-            case "DAY", "DY" -> parseName(keyword, listNames(DayOfWeek.values(), keyword.equals("DY")));
             case "AM", "PM", "A.M.", "P.M." -> {
-                isAfternoon = parseName(keyword, List.of("AM", "PM", "A.M.", "P.M.")) % 2 == 1;
-                isTwelveHourClock = true;
+                fields.setField(Field.MERIDIEM, readName(keyword.length() == 2 ? List.of("AM", "PM") : List.of("A.M.", "P.M.")));
+                fields.useTwelveHourClock();
             }
-            case "AD", "BC" -> isBeforeChrist = parseName(keyword, List.of("AD", "BC")) == 1;
-            case "TZH", "OF", "TZ" -> parseOffset(keyword);
-            case "TZM" -> {}
-            default -> throw WharfException.createUnsupported("the input pattern " + keyword);
-        }
-    }
-
-    private static boolean isOffsetKeyword(String keyword) {
-        return keyword.startsWith("TZ") || keyword.equals("OF");
-    }
-
-    private void skipSpaces() {
-        while (index < text.length() && Character.isWhitespace(text.charAt(index))) {
-            index++;
-        }
-    }
-
-    /** A letter of the pattern skips any character, and a separator skips a separator. */
-    private void skipLiteral(String literal, boolean precedesOffset) {
-        for (int position = 0; position < literal.length() && index < text.length(); position++) {
-            char actual = text.charAt(index);
-            boolean isOffsetSign = precedesOffset && (actual == '+' || actual == '-');
-            if (Character.isLetterOrDigit(literal.charAt(position))
-                    || !(Character.isLetterOrDigit(actual) || isOffsetSign)) {
-                index++;
+            case "MI" -> fields.setField(Field.MINUTE, readNumber(2));
+            case "SS" -> fields.setField(Field.SECOND, readNumber(2));
+            case "SSSS", "SSSSS" -> fields.setField(Field.SECOND_OF_DAY, readNumber(keyword.length()));
+            case "MS" -> fields.setField(Field.MILLISECOND, readFraction(3, 3));
+            case "US" -> fields.setField(Field.MICROSECOND, readFraction(6, 6));
+            case "TZM" -> fields.setField(Field.OFFSET_MINUTE, readNumber(2));
+            case "TZ", "OF", "TZH" -> {
+                if (!keyword.equals("TZ") || !readAbbreviation()) {
+                    readOffset(!keyword.equals("TZH"));
+                }
+            }
+            default -> {
+                int precision = Integer.parseInt(keyword.substring("FF".length()));
+                fields.setPrecision(precision);
+                fields.setField(Field.MICROSECOND, readFraction(precision, 6));
             }
         }
     }
 
-    private int parseNumber(String keyword, int maxWidth) {
+    private char peekCharacter() {
+        return index < text.length() ? text.charAt(index) : '\0';
+    }
+
+    private int skipSpaces() {
         int start = index;
-        while (index < Math.min(text.length(), start + maxWidth)
-                && text.charAt(index) >= '0'
-                && text.charAt(index) <= '9') {
+        while (Character.isWhitespace(peekCharacter())) {
             index++;
         }
-        if (index == start) {
-            throw createInvalidValue(keyword);
+        return index - start;
+    }
+
+    private static boolean isSeparator(int symbol) {
+        return symbol < 0x7F && (Character.isWhitespace(symbol) || (symbol > ' ' && !Character.isLetterOrDigit(symbol)));
+    }
+
+    private static boolean isDigit(char symbol) {
+        return symbol >= '0' && symbol <= '9';
+    }
+
+    /** An unquoted separator skips a separator. Another {@code symbol} skips any character, or stands for a skipped space. */
+    private void skipLiteral(int symbol, boolean quoted) {
+        if (index == text.length()) {
+            return;
         }
-        return Integer.parseInt(text, start, index, 10);
+        if (!isFixedFormat && !quoted && isSeparator(symbol)) {
+            if (isSeparator(peekCharacter())) {
+                index++;
+            } else {
+                extraSkipCount--;
+            }
+        } else if (!isFixedFormat && extraSkipCount > 0) {
+            extraSkipCount--;
+        } else {
+            index = text.offsetByCodePoints(index, 1);
+        }
+    }
+
+    /** Reads exactly {@code width} characters if the pattern continues with digits, and otherwise all digits. */
+    private int readNumber(int width) {
+        int start = index;
+        skipSpaces();
+        if (!hasFixedWidth()) {
+            return readInteger(text.length());
+        }
+        boolean isTruncated = index + width > text.length();
+        int value = readInteger(index + width);
+        if (isTruncated || index - start < width) {
+            throw new WharfException(
+                            SqlState.INVALID_DATETIME_FORMAT,
+                            "field \"%s\" requires %d characters, but the input has \"%s\""
+                                    .formatted(elements.get(elementIndex).text(), width, text.substring(start, index)))
+                    .withHint("Use the prefix FM for a field of variable width.");
+        }
+        return value;
+    }
+
+    private boolean hasFixedWidth() {
+        DateTimePattern element = elements.get(elementIndex);
+        if (!element.padded() || !element.ordinalSuffix().isEmpty() || elementIndex + 1 == elements.size()) {
+            return false;
+        }
+        DateTimePattern next = elements.get(elementIndex + 1);
+        return switch (next.keyword()) {
+            case "" -> !next.text().isEmpty() && isDigit(next.text().charAt(0));
+            case "AD", "BC", "A.D.", "B.C.", "AM", "PM", "A.M.", "P.M.", "DAY", "DY", "MONTH", "MON", "RM", "FX", "OF", "TZ", "TZH" -> false;
+            default -> true;
+        };
+    }
+
+    private int readInteger(int endIndex) {
+        int start = index;
+        if (peekCharacter() == '+' || peekCharacter() == '-') {
+            index++;
+        }
+        int digitStart = index;
+        while (index < endIndex && isDigit(peekCharacter())) {
+            index++;
+        }
+        if (index == digitStart) {
+            throw createInvalidValue();
+        }
+        try {
+            return Integer.parseInt(text, start, index, 10);
+        } catch (NumberFormatException _) {
+            throw fields.createOverflowError();
+        }
+    }
+
+    /** Returns a decimal fraction in units of 10 to the power of minus {@code scale}. */
+    private int readFraction(int width, int scale) {
+        int start = index;
+        return readNumber(width) * Math.powExact(10, Math.max(0, scale - (index - start)));
     }
 
     private static List<String> listNames(Enum<?>[] constants, boolean abbreviated) {
@@ -167,33 +228,52 @@ final class DateTimeParsing {
                 .toList();
     }
 
-    private int parseName(String keyword, List<String> names) {
-        for (int position = 0; position < names.size(); position++) {
-            if (text.regionMatches(
-                    true, index, names.get(position), 0, names.get(position).length())) {
-                index += names.get(position).length();
-                return position;
+    /** Returns the index of the longest of {@code names} that the input continues with. */
+    private int readName(List<String> names) {
+        String match = "";
+        for (String name : names) {
+            if (name.length() > match.length() && text.regionMatches(true, index, name, 0, name.length())) {
+                match = name;
             }
         }
-        throw createInvalidValue(keyword);
-    }
-
-    private void parseOffset(String keyword) {
-        Matcher matcher = OFFSET.matcher(text).region(index, text.length());
-        if (!matcher.lookingAt()) {
-            throw createInvalidValue(keyword);
+        if (match.isEmpty()) {
+            throw createInvalidValue();
         }
-        int minutes = matcher.group(1) == null
-                ? 0
-                : Math.abs(Integer.parseInt(matcher.group(1))) * 60
-                        + Integer.parseInt(Objects.requireNonNullElse(matcher.group(2), "0"));
-        offset = ZoneOffset.ofTotalSeconds(text.charAt(index) == '-' ? -60 * minutes : 60 * minutes);
-        index = matcher.end();
+        index += match.length();
+        return names.indexOf(match);
     }
 
-    private WharfException createInvalidValue(String keyword) {
+    private boolean readAbbreviation() {
+        for (int end = Math.min(text.length(), index + MAX_ABBREVIATION_LENGTH); end > index; end--) {
+            Optional<ZoneReference> zone = TimeZones.findAbbreviation(text.substring(index, end), sessionZone);
+            if (zone.isPresent()) {
+                fields.setZone(zone.get());
+                index = end;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void readOffset(boolean acceptsMinutes) {
+        char sign = peekCharacter();
+        if (sign == '+' || sign == '-' || sign == ' ') {
+            index++;
+        } else if (extraSkipCount > 0) {
+            // A separator of the pattern may have consumed the sign.
+            sign = text.charAt(index - 1);
+        }
+        fields.setOffsetSign(sign == '-' ? '-' : '+');
+        fields.setField(Field.OFFSET_HOUR, readNumber(2));
+        if (acceptsMinutes && peekCharacter() == ':') {
+            index++;
+            fields.setField(Field.OFFSET_MINUTE, readNumber(2));
+        }
+    }
+
+    private WharfException createInvalidValue() {
         return new WharfException(
                 SqlState.INVALID_DATETIME_FORMAT,
-                "invalid value \"" + text.substring(index) + "\" for \"" + keyword + "\"");
+                "invalid value \"" + text.substring(index) + "\" for \"" + elements.get(elementIndex).text() + "\"");
     }
 }

@@ -13,16 +13,17 @@ import java.util.regex.Pattern;
  *
  * @param text the keyword as written, or the literal text
  * @param keyword the keyword in upper case; empty for literal text
- * @param padded false if the keyword has the prefix FM
+ * @param padded false if the keyword has the prefix FM, or is a name with the prefix TM
  * @param ordinalSuffix TH, th or empty
+ * @param quoted whether literal text was in double quotes
  */
-record DateTimePattern(String text, String keyword, boolean padded, String ordinalSuffix) {
+record DateTimePattern(String text, String keyword, boolean padded, String ordinalSuffix, boolean quoted) {
     private static final String KEYWORDS =
             "A\\.[DM]\\.|B\\.C\\.|P\\.M\\.|AD|AM|BC|PM|CC|DAY|DDD|DD|DY|D|FF[1-6]|FX|HH24|HH12|HH|IDDD|ID|IW|IYYY|IYY|IY|I|J|MI|MM|MONTH|MON|MS"
                     + "|OF|Q|RM|SSSSS?|SS|TZH|TZM|TZ|US|WW|W|Y,YYY|YYYY|YYY|YY|Y";
     private static final Pattern ELEMENT = Pattern.compile(
             "(FM|fm|TM|tm)?(Day|Dy|Month|Mon|" + KEYWORDS + "|" + KEYWORDS.toLowerCase(Locale.ROOT)
-                    + ")(TH|th)?|\"((?:\\\\.|[^\"])*+)\"?|\\\\(\")|(.)",
+                    + ")(?:(TH|th)|SP)?|\"((?:\\\\.|[^\"])*+)\"?|\\\\(\")|(.)",
             Pattern.DOTALL);
     private static final Cache<String, List<DateTimePattern>> PATTERNS =
             CacheBuilder.newBuilder().maximumSize(256).build();
@@ -42,12 +43,12 @@ record DateTimePattern(String text, String keyword, boolean padded, String ordin
             return new DateTimePattern(
                     match.group(2),
                     match.group(2).toUpperCase(Locale.ROOT),
-                    match.group(1) == null,
-                    Objects.requireNonNullElse(match.group(3), ""));
+                    match.group(1) == null || (match.group(1).equalsIgnoreCase("TM") && !match.group(2).matches("(?i)month|day")),
+                    Objects.requireNonNullElse(match.group(3), ""), false);
         }
         String text = match.group(4) != null
                 ? match.group(4).replaceAll("\\\\(.)", "$1")
                 : Objects.requireNonNullElse(match.group(5), match.group());
-        return new DateTimePattern(text, "", true, "");
+        return new DateTimePattern(text, "", true, "", match.group(4) != null);
     }
 }

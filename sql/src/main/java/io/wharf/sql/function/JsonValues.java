@@ -1,4 +1,5 @@
 package io.wharf.sql.function;
+import io.wharf.data.TypeKind;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -40,7 +41,7 @@ final class JsonValues {
         try (JsonParser parser = FACTORY.createParser(json)) {
             boolean isContainer = parser.nextToken().isStructStart();
             while (isContainer && !parser.nextValue().isStructEnd()) {
-                String key = Objects.requireNonNullElse(parser.currentName(), "");
+                String key = JsonText.checkString(Objects.requireNonNullElse(parser.currentName(), ""));
                 int start = (int) parser.currentTokenLocation().getCharOffset();
                 JsonToken token = parser.currentToken();
                 parser.skipChildren().finishToken();
@@ -100,7 +101,7 @@ final class JsonValues {
         if (json == null || hasType(json, "null")) {
             return null;
         }
-        return hasType(json, "string") ? JsonText.parseJson(json).textValue() : json;
+        return hasType(json, "string") ? JsonText.checkString(JsonText.parseJson(json).textValue()) : json;
     }
 
     /** Returns what {@code to_json} returns, with NULL as JSON null. */
@@ -133,7 +134,9 @@ final class JsonValues {
         if (key == null) {
             throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
         }
-        String keyJson = convertToJson(key, keyType, timeZone);
+        if (keyType.kind() == TypeKind.ARRAY || keyType.kind() == TypeKind.JSON || keyType.kind() == TypeKind.JSONB) {
+throw Results.createInvalidParameter("object key must be scalar, but has type " + keyType); }
+String keyJson = convertToJson(key, keyType, timeZone);
         return (hasType(keyJson, "string") ? keyJson : quoteString(keyJson)) + " : "
                 + convertToJson(value, valueType, timeZone);
     }

@@ -79,7 +79,7 @@ final class LikeFunctions {
     }
 
     /** Returns the code point of the escape character, or -1 if there is none. */
-    private static int parseEscape(String escape) {
+    static int parseEscape(String escape) {
         if (StringFunctions.countCodePoints(escape) > 1) {
             throw new WharfException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string")
                     .withHint("Escape string must be empty or one character.");
@@ -102,16 +102,32 @@ final class LikeFunctions {
         return result.toString();
     }
 
-    private static String convertSimilarPattern(String pattern, int escape) {
+    /** An escaped double quote separates the part that {@code substring} returns, which becomes the only capture. */
+    static String convertSimilarPattern(String pattern, int escape) {
         StringBuilder regex = new StringBuilder("^(?:");
         boolean isEscaped = false;
         int bracketDepth = 0;
+        int firstMemberIndex = 0;
+        int separatorCount = 0;
         for (int codePoint : convertEscape(pattern, escape).codePoints().toArray()) {
-            if (isEscaped || codePoint == BACKSLASH) {
-                regex.appendCodePoint(codePoint);
-                isEscaped = !isEscaped;
+            if (isEscaped) {
+                if (codePoint != '"' || bracketDepth > 0) {
+                    regex.append('\\').appendCodePoint(codePoint);
+                } else if (++separatorCount > 2) {
+                    throw new WharfException(SqlState.INVALID_REGULAR_EXPRESSION,
+                            "SQL regular expression may not contain more than two escape-double-quote separators");
+                } else {
+                    regex.append(separatorCount == 1 ? "){1,1}?(" : "){1,1}(?:");
+                }
+                isEscaped = false;
+            } else if (codePoint == BACKSLASH) {
+                isEscaped = true;
             } else if (bracketDepth > 0 || codePoint == '[') {
-                bracketDepth += codePoint == '[' ? 1 : codePoint == ']' ? -1 : 0;
+                // A closing bracket is literal as the first member of a class.
+                if (bracketDepth == 0 || (codePoint == '^' && regex.length() == firstMemberIndex && regex.charAt(firstMemberIndex - 1) == '[')) {
+                    firstMemberIndex = regex.length() + 1;
+                }
+                bracketDepth += codePoint == '[' ? 1 : codePoint == ']' && regex.length() > firstMemberIndex ? -1 : 0;
                 regex.appendCodePoint(codePoint);
             } else {
                 regex.append(

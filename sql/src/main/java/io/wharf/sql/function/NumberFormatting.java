@@ -1,4 +1,9 @@
 package io.wharf.sql.function;
+import java.math.MathContext;
+import io.wharf.data.TypeKind;
+import io.wharf.common.SqlState;
+import com.google.common.primitives.Ints;
+import com.google.common.base.CharMatcher;
 
 import com.google.common.base.Strings;
 import io.wharf.common.WharfException;
@@ -13,26 +18,48 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** {@code to_char} of a number, and {@code to_number}, for patterns of digits, separators, one sign and literal text. */
+/** {@code to_char} of a number. */
 final class NumberFormatting {
-    private static final String LITERAL = "((?:\"[^\"]*\"|[^\\p{Alnum},.\"])*)";
-    private static final Pattern PATTERN = Pattern.compile(
-            "(FM)?" + LITERAL
-                    + "(S)?(?<integer>[90,G]*)(?:(?<point>[.D])(?<fraction>[90]*))?(?<sign>S|MI)?(?<ordinal>TH)?"
-                    + LITERAL + "(?<fill>FM)?",
-            Pattern.CASE_INSENSITIVE);
-    private static final int FLOAT_DIGITS = 15;
-    private static final int PREFIX_GROUP = 2;
-    private static final int LEADING_SIGN_GROUP = 3;
-    private static final int SUFFIX_GROUP = 9;
+    private static final int REAL_DIGITS = 6;
+    private static final int DOUBLE_DIGITS = 15;
 
-    private NumberFormatting() {}
+    private final NumberPattern pattern;
+    /** The rounded absolute value, with its decimal point. */
+    private final String digits;
+    private final boolean isNegative;
+    private final int scale;
+    /** The number of leading digit positions that {@code digits} does not fill. */
+    private final int paddingCount;
+    /** FM omits the zeros of {@code digits} from this index on. */
+    private final int significantLength;
+    /** Empty with FM, otherwise a space. */
+    private final String blank;
+    private final StringBuilder output = new StringBuilder();
+    private boolean needsLeadingSign;
+    private boolean isAfterDigit;
+    private int position;
+
+    private NumberFormatting(NumberPattern pattern, String magnitude, int scale, boolean isNegative) {
+        int integerLength = magnitude.contains(".") ? magnitude.indexOf('.') : magnitude.length();
+        this.pattern = pattern;
+        this.scale = scale;
+        this.isNegative = isNegative;
+        this.digits = integerLength > pattern.getIntegerDigitCount()
+                ? "#".repeat(pattern.getIntegerDigitCount()) + "." + "#".repeat(scale)
+                : magnitude;
+        this.paddingCount = Math.max(0, pattern.getIntegerDigitCount() - integerLength);
+        this.blank = pattern.hasKeyword("FM") ? "" : " ";
+        this.significantLength = blank.isEmpty() && digits.contains(".")
+                ? Math.max(CharMatcher.is('0').trimTrailingFrom(digits).length(), pattern.getZeroEndIndex() - paddingCount + 1)
+                : Integer.MAX_VALUE;
+        this.needsLeadingSign = !pattern.hasKeyword("MI") && !pattern.hasKeyword("SG");
+    }
 
     static void defineAll(Registry registry) {
-        registry.define("to_char(T, text) -> text for T in int4, int8, numeric, float8")
-                .withJava(call -> formatNumber(call.getValue(0), call.getText(1)));
+        registry.define("to_char(T, text) -> text for T in int4, int8, numeric, float4, float8")
+                .withJava(call -> formatNumber((Number) call.getValue(0), call.getType(0).kind(), NumberPattern.parsePattern(call.getText(1))));
         registry.define("to_number(text, text) -> numeric")
-                .withJava(call -> parseNumber(call.getText(0), call.getText(1)));
+                .withJava(call -> call.getText(1).isEmpty() ? null : NumberParsing.parseNumber(call.getText(0), NumberPattern.parsePattern(call.getText(1))));
     }
 
     /** Returns ST, ND, RD or TH in the letter case of {@code keyword}, or nothing if that is empty. */
@@ -47,104 +74,127 @@ final class NumberFormatting {
         return keyword.equals("TH") ? suffix : suffix.toLowerCase(Locale.ROOT);
     }
 
-    private static Matcher parsePattern(String pattern) {
-        Matcher matcher = PATTERN.matcher(pattern);
-        if (!matcher.matches()) {
-            throw WharfException.createUnsupported("the number pattern \"" + pattern + "\"");
+    private static String formatNumber(Number number, TypeKind kind, NumberPattern pattern) {
+        if (pattern.hasKeyword("EEEE")) {
+            return formatScientific(number, kind, pattern);
         }
-        return matcher;
+        int scale = pattern.getFractionDigitCount();
+        if (!(number instanceof Double)) {
+            BigDecimal value = convertExactly(number).movePointRight(pattern.getShiftDigitCount()).setScale(scale, RoundingMode.HALF_UP);
+            return new NumberFormatting(pattern, value.abs().toPlainString(), scale, value.signum() < 0).writeElements(value.doubleValue());
+        }
+        double factor = Math.pow(10, pattern.getShiftDigitCount());
+        double value = kind == TypeKind.REAL ? (double) (number.floatValue() * (float) factor) : number.doubleValue() * factor;
+        int maxDigitCount = kind == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS;
+        scale = Math.min(scale, Math.max(0, maxDigitCount - formatMagnitude(value, 0).length()));
+        return new NumberFormatting(pattern, formatMagnitude(value, scale), scale, Double.compare(value, 0) < 0).writeElements(Math.rint(value));
     }
 
-    private static String formatNumber(Object number, String pattern) {
-        Matcher parts = parsePattern(pattern);
-        boolean padded = parts.group(1) == null && parts.group("fill") == null;
-        String integerPattern = parts.group("integer");
-        String fractionPattern = Strings.nullToEmpty(parts.group("fraction"));
-        if (countDigits(integerPattern) + fractionPattern.length() == 0) {
-            return pattern.replace("\"", "");
-        }
-        int maxScale = number instanceof Double
-                ? Math.max(0, FLOAT_DIGITS - roundNumber(number, 0).precision())
-                : Integer.MAX_VALUE;
-        BigDecimal value = roundNumber(number, Math.min(fractionPattern.length(), maxScale));
-        String digits = Strings.padStart(value.unscaledValue().abs().toString(), value.scale(), '0');
-        String integerDigits = digits.substring(0, digits.length() - value.scale());
-        String fractionDigits = digits.substring(integerDigits.length());
-        if (integerDigits.length() > countDigits(integerPattern)) {
-            integerDigits = "#".repeat(countDigits(integerPattern));
-            fractionDigits = "#".repeat(value.scale());
-        }
-        while (!padded
-                && fractionDigits.endsWith("0")
-                && fractionDigits.length() > fractionPattern.lastIndexOf('0') + 1) {
-            fractionDigits = fractionDigits.substring(0, fractionDigits.length() - 1);
-        }
-        String integerText = fillIntegerPattern(
-                integerPattern, integerDigits.isEmpty() && fractionDigits.isEmpty() ? "0" : integerDigits);
-        String body = integerText.stripLeading() + (parts.group("point") == null ? "" : "." + fractionDigits);
-        String padding = padded
-                ? " ".repeat(integerText.length() - integerText.stripLeading().length())
-                : "";
-        return parts.group(PREFIX_GROUP).replace("\"", "")
-                + padding
-                + addSign(body, value.signum() < 0, parts, padded)
-                + formatOrdinalSuffix(
-                        value.longValue(),
-                        value.signum() < 0 || value.scale() > 0 ? "" : Strings.nullToEmpty(parts.group("ordinal")))
-                + parts.group(SUFFIX_GROUP).replace("\"", "");
+    private static BigDecimal convertExactly(Number number) {
+        return number instanceof Double value ? new BigDecimal(value) : new BigDecimal(number.toString());
     }
 
-    private static BigDecimal roundNumber(Object number, int scale) {
+    private static String formatMagnitude(double value, int scale) {
+        return Double.isFinite(value)
+                ? new BigDecimal(value).abs().setScale(scale, RoundingMode.HALF_EVEN).toPlainString()
+                : Double.toString(Math.abs(value));
+    }
+
+    private static String formatScientific(Number number, TypeKind kind, NumberPattern pattern) {
+        int scale = pattern.getFractionDigitCount();
         if (number instanceof Double value && !Double.isFinite(value)) {
-            throw Numerics.createNonFiniteError();
+            return " " + "#".repeat(pattern.getIntegerDigitCount()) + "." + "#".repeat(scale + "e+00".length());
         }
-        return number instanceof Double value
-                ? new BigDecimal(value).setScale(scale, RoundingMode.HALF_EVEN)
-                : new BigDecimal(number.toString()).setScale(scale, RoundingMode.HALF_UP);
+// PostgreSQL takes the exponent of an exact value before rounding, so that its significand can be 10.
+boolean isExact = kind == TypeKind.NUMERIC || kind == TypeKind.BIGINT;
+BigDecimal magnitude = convertExactly(number).abs(isExact ? MathContext.UNLIMITED : new MathContext(scale + 1, RoundingMode.HALF_EVEN));
+        int exponent = magnitude.signum() == 0 ? 0 : magnitude.precision() - magnitude.scale() - 1;
+        return (Double.compare(number.doubleValue(), 0) < 0 ? "-" : " ")
+                + magnitude.movePointLeft(exponent).setScale(scale, RoundingMode.HALF_UP).toPlainString()
+                + String.format(Locale.ROOT, "e%+03d", exponent);
     }
 
-    private static int countDigits(String pattern) {
-        return (int) pattern.chars().filter(Character::isDigit).count();
-    }
-
-    /** Leading positions are blank, except from the first 0 of the pattern onwards. */
-    private static String fillIntegerPattern(String pattern, String digits) {
-        int zeroIndex = pattern.indexOf('0');
-        String zeroPadded =
-                Strings.padStart(digits, zeroIndex < 0 ? 0 : countDigits(pattern.substring(zeroIndex)), '0');
-        int remainingCount = zeroPadded.length();
-        char[] result = new char[pattern.length()];
-        for (int index = result.length - 1; index >= 0; index--) {
-            if (remainingCount == 0) {
-                result[index] = ' ';
-            } else {
-                result[index] = Character.isDigit(pattern.charAt(index)) ? zeroPadded.charAt(--remainingCount) : ',';
+    private String writeElements(double roundedValue) {
+        for (NumberPattern.Element element : pattern.getElements()) {
+            switch (element.keyword()) {
+                case "" -> output.append(element.text());
+                case "9", "0", "." -> {
+                    if (!pattern.hasKeyword("RN") && !writePosition(element.keyword().equals("0"))) {
+                        return output.toString();
+                    }
+                }
+                case "," -> output.append(isAfterDigit ? "," : blank);
+                case "L" -> output.append(' ');
+                case "MI" -> output.append(isNegative ? "-" : blank);
+                case "PL" -> output.append(isNegative ? blank : "+");
+                case "SG" -> output.append(getSign());
+                case "TH" -> writeOrdinalSuffix(element.text());
+                case "RN" -> {
+                    String numeral = RomanNumerals.formatNumeral((int) roundedValue);
+                    output.repeat(blank, RomanNumerals.MAX_LENGTH - numeral.length())
+                            .append(element.text().equals("RN") ? numeral : numeral.toLowerCase(Locale.ROOT));
+                }
+                default -> {}
             }
         }
-        return new String(result);
+        return output.toString();
     }
 
-    private static String addSign(String body, boolean isNegative, Matcher parts, boolean padded) {
-        String trailingSign = parts.group("sign");
-        boolean showsPlus = parts.group(LEADING_SIGN_GROUP) != null || "S".equalsIgnoreCase(trailingSign);
-        String sign = isNegative ? "-" : showsPlus ? "+" : padded ? " " : "";
-        return trailingSign == null ? sign + body : body + sign;
-    }
-
-    /** Reads at most as many integer and fractional digits as the pattern has, and skips other characters. */
-    private static BigDecimal parseNumber(String text, String pattern) {
-        Matcher parts = parsePattern(pattern.replaceFirst("^[Ll]", "\\$"));
-        String[] fields = text.replaceAll("[^0-9.]", "").split("\\.", -1);
-        String fraction = fields.length > 1 && parts.group("point") != null ? fields[1] : "";
-        String digits = StringFunctions.sliceText(fields[0], 0, countDigits(parts.group("integer")));
-        fraction = StringFunctions.sliceText(
-                fraction, 0, Strings.nullToEmpty(parts.group("fraction")).length());
-        if (digits.length() < fields[0].length()) {
-            throw WharfException.createUnsupported("to_number with more digits than its pattern");
+    /** Returns false if the position is beyond the precision of a floating-point value, where PostgreSQL's output ends. */
+    private boolean writePosition(boolean keepsZero) {
+        int digitIndex = position - paddingCount;
+        boolean isLoneZero = digitIndex <= 0 && digits.startsWith("0.") && pattern.getFirstZeroIndex() == Integer.MAX_VALUE;
+        boolean omitsZero = isLoneZero && significantLength > "0.".length();
+        boolean isBlank = omitsZero || (digitIndex < 0 && position < pattern.getFirstZeroIndex());
+        if (needsLeadingSign && !isBlank) {
+            writeLeadingSign();
         }
-        return (BigDecimal) TextFormat.parseValue(
-                (text.contains("-") ? "-" : "") + digits + (fraction.isEmpty() ? "" : "." + fraction),
-                SqlType.NUMERIC,
-                ZoneOffset.UTC);
+        isAfterDigit = false;
+        if (isBlank) {
+            output.append(blank);
+        } else if (digitIndex < significantLength || keepsZero) {
+            if (digitIndex >= digits.length()) {
+                return false;
+            }
+            char symbol = digitIndex < 0 ? '0' : digits.charAt(digitIndex);
+            output.append(symbol);
+            isAfterDigit = symbol != '.' && !isLoneZero;
+        }
+        if (++position == pattern.getIntegerDigitCount() + (pattern.hasKeyword(".") ? 1 : 0) + scale) {
+            writeTrailingSign();
+        }
+        return true;
+    }
+
+    private void writeLeadingSign() {
+        if (pattern.hasKeyword("S")) {
+            output.append(pattern.hasLeadingSign() ? getSign() : "");
+        } else {
+            output.append(!isNegative ? blank : pattern.hasKeyword("PR") ? "<" : "-");
+        }
+        needsLeadingSign = false;
+    }
+
+    private void writeTrailingSign() {
+        if (pattern.hasKeyword("PR")) {
+            output.append(isNegative ? ">" : blank);
+        } else if (pattern.hasKeyword("S") && !pattern.hasLeadingSign()) {
+            output.append(getSign());
+        }
+    }
+
+    private void writeOrdinalSuffix(String keyword) {
+        if (isNegative || digits.startsWith("#") || pattern.hasKeyword(".") || pattern.hasKeyword("RN")) {
+            return;
+        }
+        Integer lastDigits = Ints.tryParse(digits.substring(Math.max(0, digits.length() - 2)));
+        if (lastDigits == null) {
+            throw new WharfException(SqlState.INVALID_TEXT_REPRESENTATION, "\"" + digits + "\" is not a number");
+        }
+        output.append(formatOrdinalSuffix(lastDigits, keyword));
+    }
+
+    private String getSign() {
+        return isNegative ? "-" : "+";
     }
 }

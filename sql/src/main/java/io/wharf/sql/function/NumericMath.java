@@ -55,7 +55,8 @@ final class NumericMath {
     }
 
     static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
-        return roundResult(value::sqrt, (value.precision() - value.scale()) / 2.0, scale);
+        // A truncated root with one more digit rounds as the exact root does.
+return new BigDecimal(value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt(), scale + 1).setScale(scale, RoundingMode.HALF_UP);
     }
 
     static BigDecimal computeExponential(BigDecimal value) {
@@ -82,7 +83,8 @@ final class NumericMath {
     static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
         boolean isIntegerExponent = exponent.stripTrailingZeros().scale() <= 0;
         checkPowerArguments(base.signum(), exponent.signum(), isIntegerExponent);
-        double magnitude = base.signum() == 0 ? 0 : exponent.doubleValue() * estimateLog10(base.abs());
+        if (base.signum() == 0 && !isIntegerExponent) { return BigDecimal.ZERO.setScale(MIN_SIGNIFICANT_DIGITS); }
+double magnitude = base.signum() == 0 ? 0 : exponent.doubleValue() * estimateLog10(base.abs());
         int scale = selectScale((int) magnitude, Math.max(base.scale(), exponent.scale()));
         return roundResult(
                 context -> isIntegerExponent

@@ -1,4 +1,5 @@
 package io.wharf.sql.system;
+import java.util.Map;
 
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
@@ -77,7 +78,7 @@ public record IndexColumns(TableDefinition table, IndexDefinition index) {
         if (key.expressionSql() == null) {
             return getColumn(key.columnId());
         }
-        String name = ColumnNames.deriveName(Parser.parseExpression(key.expressionSql()));
+        String name = ColumnNames.deriveName(Parser.parseExpression(key.expressionSql()), Map.of());
         return new ColumnDefinition(-1, name.equals(ColumnNames.UNNAMED) ? "expr" : name, SqlType.TEXT, false);
     }
 

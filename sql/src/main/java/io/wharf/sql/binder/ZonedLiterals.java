@@ -1,0 +1,42 @@
+package io.wharf.sql.binder;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.format.TextFormat;
+import io.wharf.sql.parser.LiteralReplacement;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Adds the UTC offset to the timestamptz literals of a view, default or check constraint, so that its stored text means
+ * the same in every session.
+ */
+final class ZonedLiterals {
+    private final ZoneId timeZone;
+    private final Map<Integer, String> textsByOffset = new HashMap<>();
+    private boolean isRecording;
+
+    ZonedLiterals(ZoneId timeZone) {
+        this.timeZone = timeZone;
+    }
+
+    /** Call this before the definition is bound. */
+    void startRecording() {
+        textsByOffset.clear();
+        isRecording = true;
+    }
+
+    void recordLiteral(int offset, Object value, SqlType type) {
+        if (isRecording && Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.TIMESTAMPTZ) {
+            textsByOffset.put(offset, TextFormat.formatValue(value, type, timeZone));
+        }
+    }
+
+    /** Returns the text to store for the definition {@code sql}, which starts at {@code sqlOffset} of the parsed source. */
+    String finishRecording(String sql, int sqlOffset) {
+        isRecording = false;
+        return textsByOffset.isEmpty() ? sql : LiteralReplacement.replaceLiterals(sql, offset -> textsByOffset.get(sqlOffset + offset));
+    }
+}
