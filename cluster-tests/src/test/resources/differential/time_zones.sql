@@ -56,3 +56,17 @@ SELECT time '2024-01-01 08:00 Europe/Paris', time '08:00 MSK', time '08:00 Etc/G
 PREPARE zoned AS SELECT timestamptz '2024-01-01'::text, date '2024-01-01'::timestamptz::text, timestamptz '2024-01-01 20:00'::date;
 SET TimeZone = 'Asia/Tokyo';
 EXECUTE zoned;
+-- A literal keeps the zone in which its view, default or check constraint was defined.
+SET TimeZone = 'UTC';
+CREATE TABLE stored (a int, z timestamptz DEFAULT '2024-01-01' CHECK (z >= '2024-01-01'), zs timestamptz[] DEFAULT '{2024-01-01}');
+CREATE VIEW literals AS SELECT timestamptz '2024-01-01'::text AS z, date '2024-01-01'::timestamptz::text AS d, count(*) FROM moments WHERE z BETWEEN $$2024-07-01 22:00$$ AND '2024-07-02';
+SET TimeZone = 'Asia/Tokyo';
+CREATE TABLE copied (LIKE stored INCLUDING ALL);
+CREATE VIEW nested AS SELECT *, timestamptz '2024-06-01'::text AS later FROM literals;
+ALTER TABLE stored ADD added timestamptz DEFAULT '2024-02-01';
+INSERT INTO stored VALUES (2, '2024-01-01 01:00');
+INSERT INTO copied VALUES (2, '2024-01-01 01:00');
+SET TimeZone = 'America/Indiana/Knox';
+TABLE nested;
+INSERT INTO stored (a) VALUES (1) RETURNING z::text, zs::text, added::text;
+INSERT INTO copied (a) VALUES (1) RETURNING z::text;

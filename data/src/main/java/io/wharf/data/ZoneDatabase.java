@@ -96,7 +96,7 @@ final class ZoneDatabase extends ZoneRulesProvider {
     }
 
     private static DateTimeZone loadZone(String zoneId) {
-        return DateTimeZone.forID(zoneId.replace(ID_PREFIX, ""));
+        return DateTimeZone.forID(zoneId.substring(ID_PREFIX.length()));
     }
 
     private static Map<String, NavigableMap<Long, ZoneOffset>> indexAbbreviations(DateTimeZone zone) {

@@ -1,4 +1,5 @@
 package io.wharf.executor;
+import io.wharf.data.TimeZones;
 
 import io.wharf.data.SessionContext;
 import java.time.ZoneId;
@@ -7,7 +8,7 @@ import java.util.List;
 /** A session with a chosen time zone, whose clock stands at 1970. */
 public record FixedSession(ZoneId getTimeZone) implements SessionContext {
     /** A session in a time zone that changes to daylight saving time during the generated data. */
-    public static final FixedSession NEW_YORK = new FixedSession(ZoneId.of("America/New_York"));
+    public static final FixedSession NEW_YORK = new FixedSession(TimeZones.parseZone("America/New_York"));
 
     @Override
     public long getTransactionStartMicros() {

@@ -27,7 +27,8 @@ final class Checks {
     static CheckConstraint createConstraint(
             BindContext context, TableDefinition table, SchemaSyntax.CheckElement element) {
         List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
-        Expression condition = bindCondition(context, table, element.condition(), Field.referenceSymbols(symbols));
+        context.getZonedLiterals().startRecording();
+Expression condition = bindCondition(context, table, element.condition(), Field.referenceSymbols(symbols));
         rejectSubqueries(condition, "check constraint");
         List<ColumnDefinition> columns = Expressions.getReferencedSymbols(condition).stream()
                 .map(symbol -> table.columns().get(symbols.indexOf(symbol)))
@@ -42,7 +43,7 @@ final class Checks {
             throw new WharfException(SqlState.DUPLICATE_OBJECT, "check constraint \"" + name + "\" already exists");
         }
         return new CheckConstraint(
-                name, element.sql(), columns.stream().map(ColumnDefinition::id).toList());
+                name, context.getZonedLiterals().finishRecording(element.sql(), element.sqlOffset()), columns.stream().map(ColumnDefinition::id).toList());
     }
 
     /** Throws 0A000 if {@code expression}, which is stored as part of {@code subject}, has a subquery or a parameter. */

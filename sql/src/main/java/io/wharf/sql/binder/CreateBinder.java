@@ -204,7 +204,7 @@ final class CreateBinder {
         if (like.withChecks()) {
             table.checks()
                     .forEach(check -> builder.addCheck(new SchemaSyntax.CheckElement(
-                            check.name(), Parser.parseExpression(check.sql()), check.sql())));
+                            check.name(), Parser.parseExpression(check.sql()), check.sql(), 0)));
         }
         if (like.withIndexes() && !table.primaryKey().isEmpty()) {
             int offset = like.source().offset();
@@ -251,6 +251,7 @@ final class CreateBinder {
     }
 
     Command bindCreateView(SchemaSyntax.CreateView create) {
+context.getZonedLiterals().startRecording();
         BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
         Plan plan = query.toPlan(context);
         if (!context.getParameters().getResolvedTypes().isEmpty()) {
@@ -275,7 +276,7 @@ final class CreateBinder {
                 shape.schemaName(),
                 shape.name(),
                 shape.columns(),
-                create.querySql(),
+                context.getZonedLiterals().finishRecording(create.querySql(), create.queryOffset()),
                 relations.getDependencies().listDependencies(),
                 replaced == null ? Map.of() : replaced.comments());
         if (replaced == null) {

@@ -244,9 +244,7 @@ final class TableBuilder {
         rejectIdentity(name);
         int columnId = getColumn(name).id();
         identities.removeIf(identity -> identity.columnId() == columnId);
-        if (clause != null) {
-            checkDefault(clause, getColumn(name));
-        }
+        String defaultSql = clause == null ? null : resolveDefaultSql(clause, getColumn(name));
         replaceColumn(
                 name,
                 column -> new ColumnDefinition(
@@ -254,11 +252,13 @@ final class TableBuilder {
                         name,
                         column.type(),
                         column.notNull(),
-                        clause == null ? null : clause.sql(),
+                        defaultSql,
                         column.missingValueText()));
     }
 
-    private void checkDefault(SchemaSyntax.SourceExpression clause, ColumnDefinition column) {
+    /** Validates {@code clause}, and returns the text to store. */
+private String resolveDefaultSql(SchemaSyntax.SourceExpression clause, ColumnDefinition column) {
+context.getZonedLiterals().startRecording();
         Expression value;
         try {
             value = WriteTarget.bindDefault(context, clause.expression(), column);
@@ -269,6 +269,7 @@ final class TableBuilder {
                     : error;
         }
         Checks.rejectSubqueries(value, "DEFAULT expression");
+return context.getZonedLiterals().finishRecording(clause.sql(), clause.sqlOffset());
     }
 
     void setMissingValue(String name, @Nullable String valueText) {

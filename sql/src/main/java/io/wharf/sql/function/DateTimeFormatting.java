@@ -1,4 +1,5 @@
 package io.wharf.sql.function;
+import java.time.temporal.IsoFields;
 import java.util.Objects;
 import io.wharf.data.TimeZones;
 
@@ -98,11 +99,11 @@ private long getNumber(String keyword) {
             case "IDDD" -> (getField(DateTimeField.WEEK) - 1) * 7 + getField(DateTimeField.ISODOW);
             case "D" -> getField(DateTimeField.DOW) + 1;
             case "ID" -> getField(DateTimeField.ISODOW);
-            case "IW" -> getField(DateTimeField.WEEK);
+            case "IW" -> getDate().get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
             case "WW" -> (getNumber("DDD") - 1) / 7 + 1;
             case "W" -> (getField(DateTimeField.DAY) - 1) / 7 + 1;
             case "Q" -> (getField(DateTimeField.MONTH) - 1) / 3 + 1;
-            case "CC" -> call.getValue(0) instanceof Interval ? DateTimeField.skipYearZero(Math.ceilDiv(getField(DateTimeField.YEAR), 100)) : getField(DateTimeField.CENTURY);
+            case "CC" ->  getField(DateTimeField.CENTURY);
             case "J" -> getDate().getLong(JulianFields.JULIAN_DAY);
             default ->
                 (getField(DateTimeField.HOUR) * 60 + getField(DateTimeField.MINUTE)) * 60

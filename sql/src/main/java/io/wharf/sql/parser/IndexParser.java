@@ -40,7 +40,7 @@ final class IndexParser {
     private SchemaSyntax.SourceExpression parseExpression() {
         int offset = tokens.getOffset();
         ExpressionSyntax expression = queries.getExpressionParser().parseExpression();
-        return new SchemaSyntax.SourceExpression(expression, tokens.getTextSince(offset));
+        return new SchemaSyntax.SourceExpression(expression, tokens.getTextSince(offset), offset);
     }
 
     private SchemaSyntax.IndexKey parseKey() {

@@ -78,7 +78,7 @@ final class TableElementParser {
         tokens.expect("(");
         int offset = tokens.getOffset();
         SchemaSyntax.CheckElement check =
-                new SchemaSyntax.CheckElement(name, expressions.parseExpression(), tokens.getTextSince(offset));
+                new SchemaSyntax.CheckElement(name, expressions.parseExpression(), tokens.getTextSince(offset), offset);
         tokens.expect(")");
         return check;
     }
@@ -165,7 +165,7 @@ final class TableElementParser {
 
     private SchemaSyntax.SourceExpression parseDefault() {
         int offset = tokens.getOffset();
-        return new SchemaSyntax.SourceExpression(expressions.parseDefault(), tokens.getTextSince(offset));
+        return new SchemaSyntax.SourceExpression(expressions.parseDefault(), tokens.getTextSince(offset), offset);
     }
 
     List<SchemaSyntax.Alteration> parseAlterations() {
