@@ -30,3 +30,10 @@ INSERT INTO inputs VALUES (-2, 258, 2, 'null', 'infinity'), (1, -1, 1, '5', '202
 SELECT (ARRAY[1, 2])[i8], (ARRAY[1, 2])[i8 - 0.4], (ARRAY[1, 2])[i8:], j::int, j::numeric, j::float8, j::int IS NULL, t::time FROM inputs;
 SELECT i2::bytea, i4::bytea, i8::bytea, i2::bytea::int2, i2::bytea::int4, i4::bytea::int8, ''::bytea::int FROM inputs;
 SELECT i8::bytea::int4 FROM inputs;
+SELECT log(('1e-' || g)::numeric), ln(('3e-' || g)::numeric), power(('2e-' || g)::numeric, 0.01) FROM generate_series(80, 120, 10) g;
+SELECT '1_0e1_0'::numeric, lcm((-9223372036854775808)::int8, 0), trim_scale((0.1 - 2e-16383) * (0.1 - 3e-16383));
+SELECT interval '-9223372036854775808 microseconds'::text, interval '2 millenniums', interval '3:04 hours';
+SELECT interval '5.5 seconds 3 milliseconds';
+SELECT interval '2147483647 months 2147483647 days 9223372036854775807 us'; -- refused
+SELECT interval '-1073741824 months -1073741824 days -4611686018427387904 us' * 2;
+SELECT t - interval '7000 years' FROM inputs;

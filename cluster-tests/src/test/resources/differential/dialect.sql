@@ -56,7 +56,7 @@ SELECT d + 1, d - 1, d + iv, d + tm, ts - iv, tz + iv, ts - timestamp '2020-01-0
 SELECT d + interval '1 month', d + interval '1 year', d - interval '1 day', (d + interval '1 month')::date FROM samples;
 SELECT ts AT TIME ZONE 'America/New_York', tz AT TIME ZONE 'Asia/Kolkata', tz AT TIME ZONE 'UTC+3', tz AT TIME ZONE 'EST', tz AT TIME ZONE interval '2 hours', tz AT TIME ZONE '+05:30' FROM ordinary;
 SELECT to_char(ts, 'YYYY-MM-DD HH24:MI:SS.MS'), to_char(d, 'FMDay, FMMonth DDth YYYY "Q"Q IW'), to_char(tz, 'HH12:MI AM TZ OF'), to_char(d2, 'FM9,999.00'), to_char(i4, '000'), to_char(iv, 'HH24:MI') FROM ordinary;
-SELECT to_char(d2, 'L9,999.99'), to_char(d2, '$999.99'), to_char(d2, '999.9%'), to_char(d2, '999PR'), to_char(f8, '9.99EEEE') FROM ordinary; -- refused
+SELECT to_char(d2, 'L9,999.99'), to_char(d2, '$999.99'), to_char(d2, '999.9%'), to_char(d2, '999PR'), to_char(f8, '9.99EEEE') FROM ordinary;
 SELECT to_date('03/15/2024', 'MM/DD/YYYY'), to_timestamp('2024-03-15 5:07 PM', 'YYYY-MM-DD HH12:MI AM'), to_timestamp(1700000000.5), to_number('1,234.50', '9,999.99');
 SELECT generate_series(1, 2), unnest(ia) FROM samples;
 SELECT '\x4142'::bytea, 'a\101'::bytea, encode(y, 'hex'), encode(y, 'base64'), y || '\x01' FROM samples;

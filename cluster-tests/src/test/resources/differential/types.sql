@@ -208,12 +208,12 @@ SELECT id, d::timestamp FROM samples;
 SELECT id, d::timestamptz FROM samples;
 SELECT ts::date, ts::time, ts::timestamptz, ts::timestamp(0) FROM samples WHERE id IN (1, 4, 6);
 SELECT id, ts::date FROM samples;
-SELECT id, ts::time FROM samples; -- refused
+SELECT id, ts::time FROM samples;
 SELECT id, ts::timestamptz FROM samples;
 SELECT id, ts::timestamp(0) FROM samples;
 SELECT tz::date, tz::time, tz::timestamp FROM samples WHERE id IN (1, 4, 6);
 SELECT id, tz::date FROM samples;
-SELECT id, tz::time FROM samples; -- refused
+SELECT id, tz::time FROM samples;
 SELECT id, tz::timestamp FROM samples;
 SELECT tm::interval, tm::time(0) FROM samples WHERE id IN (1, 4, 6);
 SELECT id, tm::interval FROM samples;

@@ -1,16 +1,16 @@
 package io.wharf.data;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.math.BigInteger;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.format.JsonText;
 import io.wharf.data.format.TextFormat;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +39,7 @@ public final class Casts {
 
     private static final Set<TypeKind> INTEGER_KINDS = EnumSet.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
 
-private Casts() {}
+    private Casts() {}
 
     /** Returns the least context that allows the cast, or empty if there is no such cast. Modifiers do not matter. */
     public static Optional<CastContext> findCastContext(SqlType from, SqlType to) {
@@ -56,8 +56,8 @@ private Casts() {}
             return null;
         }
         if (to.elementType() == null) {
-Object converted = convertValue(value, from, to.kind(), timeZone);
-return converted == null ? null : TypeModifiers.enforceModifiers(converted, to, context);
+            Object converted = convertValue(value, from, to.kind(), timeZone);
+            return converted == null ? null : TypeModifiers.enforceModifiers(converted, to, context);
         }
         if (from.elementType() == null) {
             SqlType textArray = SqlType.createArray(SqlType.TEXT);
@@ -84,12 +84,16 @@ return converted == null ? null : TypeModifiers.enforceModifiers(converted, to, 
             boolean implicit = STRING_KINDS.contains(from) && (from != TypeKind.NAME || to == TypeKind.TEXT);
             return implicit ? CastContext.IMPLICIT : CastContext.ASSIGNMENT;
         }
-        if ((from == TypeKind.BYTEA && INTEGER_KINDS.contains(to)) || (to == TypeKind.BYTEA && INTEGER_KINDS.contains(from))) { return CastContext.EXPLICIT; }
-return switch (from) { case TEXT, NAME -> CastContext.EXPLICIT;
+        if ((from == TypeKind.BYTEA && INTEGER_KINDS.contains(to))
+                || (to == TypeKind.BYTEA && INTEGER_KINDS.contains(from))) {
+            return CastContext.EXPLICIT;
+        }
+        return switch (from) {
+            case TEXT, NAME -> CastContext.EXPLICIT;
             case VARCHAR, CHAR -> to == TypeKind.INTERNAL_CHAR ? CastContext.ASSIGNMENT : CastContext.EXPLICIT;
             case SMALLINT -> to == TypeKind.OID ? CastContext.IMPLICIT : null;
             case INTEGER -> to == TypeKind.BOOLEAN || to == TypeKind.INTERNAL_CHAR ? CastContext.EXPLICIT : null;
-case BOOLEAN, INTERNAL_CHAR -> to == TypeKind.INTEGER ? CastContext.EXPLICIT : null;
+            case BOOLEAN, INTERNAL_CHAR -> to == TypeKind.INTEGER ? CastContext.EXPLICIT : null;
             case TIMESTAMP, TIMESTAMPTZ -> to == TypeKind.TIME ? CastContext.ASSIGNMENT : null;
             case JSON -> to == TypeKind.JSONB ? CastContext.ASSIGNMENT : null;
             case JSONB ->
@@ -123,8 +127,8 @@ case BOOLEAN, INTERNAL_CHAR -> to == TypeKind.INTEGER ? CastContext.EXPLICIT : n
             case TIME -> new Interval(0, 0, (Long) value);
             case INTERVAL -> Math.floorMod(((Interval) value).microseconds(), DateTimes.MICROS_PER_DAY);
             case BYTEA -> decodeInteger((byte[]) value, to);
-case INTERNAL_CHAR -> ((String) value).isEmpty() ? 0L : (long) ((String) value).charAt(0);
-case JSONB -> convertJsonb((String) value, to);
+            case INTERNAL_CHAR -> ((String) value).isEmpty() ? 0L : (long) ((String) value).charAt(0);
+            case JSONB -> convertJsonb((String) value, to);
             default -> TextFormat.parseValue((String) value, SqlType.of(to), timeZone);
         };
     }
@@ -132,11 +136,17 @@ case JSONB -> convertJsonb((String) value, to);
     private static Object convertInteger(long value, TypeKind from, TypeKind to) {
         return switch (to) {
             case BOOLEAN -> value != 0;
-case BYTEA -> Arrays.copyOfRange(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), Long.BYTES - from.getStorageLength(), Long.BYTES);
-case INTERNAL_CHAR -> {
-if (value != (byte) value) { throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "\"char\" out of range"); }
-yield "\\%03o".formatted(value & 0xFF);
-}
+            case BYTEA ->
+                Arrays.copyOfRange(
+                        ByteBuffer.allocate(Long.BYTES).putLong(value).array(),
+                        Long.BYTES - from.getStorageLength(),
+                        Long.BYTES);
+            case INTERNAL_CHAR -> {
+                if (value != (byte) value) {
+                    throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "\"char\" out of range");
+                }
+                yield "\\%03o".formatted(value & 0xFF);
+            }
             case REAL -> (double) (float) value;
             case DOUBLE -> (double) value;
             case NUMERIC -> BigDecimal.valueOf(value);
@@ -146,12 +156,14 @@ yield "\\%03o".formatted(value & 0xFF);
     }
 
     /** Reads big-endian two's complement. Missing leading bytes are zero. */
-private static long decodeInteger(byte[] bytes, TypeKind to) {
-if (bytes.length > to.getStorageLength()) { throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, to.getDisplayName() + " out of range"); }
-return (bytes.length == to.getStorageLength() ? new BigInteger(bytes) : new BigInteger(1, bytes)).longValue();
-}
+    private static long decodeInteger(byte[] bytes, TypeKind to) {
+        if (bytes.length > to.getStorageLength()) {
+            throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, to.getDisplayName() + " out of range");
+        }
+        return (bytes.length == to.getStorageLength() ? new BigInteger(bytes) : new BigInteger(1, bytes)).longValue();
+    }
 
-private static Object convertFloat(double value, TypeKind from, TypeKind to) {
+    private static Object convertFloat(double value, TypeKind from, TypeKind to) {
         return switch (to) {
             case REAL -> Numerics.roundToReal(value);
             case DOUBLE -> value;
@@ -176,10 +188,16 @@ private static Object convertFloat(double value, TypeKind from, TypeKind to) {
     }
 
     private static @Nullable Long convertLocalTimestamp(long timestamp, TypeKind to, ZoneId timeZone) {
-        if (to == TypeKind.DATE) { return DateTimes.convertTimestampToDate(timestamp); }
-        if (DateTimes.isInfiniteTimestamp(timestamp)) { return to == TypeKind.TIME ? null : timestamp; }
-        return to == TypeKind.TIME ? Math.floorMod(timestamp, DateTimes.MICROS_PER_DAY)
-            : DateTimes.checkTimestamp(to == TypeKind.TIMESTAMPTZ ? DateTimes.convertLocalToUtc(timestamp, timeZone) : timestamp);
+        if (to == TypeKind.DATE) {
+            return DateTimes.convertTimestampToDate(timestamp);
+        }
+        if (DateTimes.isInfiniteTimestamp(timestamp)) {
+            return to == TypeKind.TIME ? null : timestamp;
+        }
+        return to == TypeKind.TIME
+                ? Math.floorMod(timestamp, DateTimes.MICROS_PER_DAY)
+                : DateTimes.checkTimestamp(
+                        to == TypeKind.TIMESTAMPTZ ? DateTimes.convertLocalToUtc(timestamp, timeZone) : timestamp);
     }
 
     private static @Nullable Object convertJsonb(String text, TypeKind to) {
@@ -187,8 +205,10 @@ private static Object convertFloat(double value, TypeKind from, TypeKind to) {
             return text;
         }
         String jsonType = JsonText.getTypeName(text);
-        if (jsonType.equals("null")) { return null; }
-if (!jsonType.equals(to == TypeKind.BOOLEAN ? "boolean" : "number")) {
+        if (jsonType.equals("null")) {
+            return null;
+        }
+        if (!jsonType.equals(to == TypeKind.BOOLEAN ? "boolean" : "number")) {
             throw new WharfException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "cannot cast jsonb " + jsonType + " to type " + to.getDisplayName());

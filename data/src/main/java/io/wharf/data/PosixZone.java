@@ -21,7 +21,7 @@ final class PosixZone extends ZoneRulesProvider {
     private static final int QUARTER_HOUR_SECONDS = 900;
     private static final String NUMERIC_ABBREVIATION = "numeric";
     private static final String CUSTOM_ABBREVIATION = "custom";
-private static final Map<String, ZoneId> ZONES_BY_ID = new ConcurrentHashMap<>();
+    private static final Map<String, ZoneId> ZONES_BY_ID = new ConcurrentHashMap<>();
 
     private final String id;
 
@@ -29,10 +29,17 @@ private static final Map<String, ZoneId> ZONES_BY_ID = new ConcurrentHashMap<>()
         this.id = id;
     }
 
-    
     static ZoneId createZone(String abbreviation, ZoneOffset offset) {
         boolean isNumeric = abbreviation.equals(formatOffset(offset));
-        return offset.getTotalSeconds() % QUARTER_HOUR_SECONDS == 0 ? getZoneById(ID_PREFIX + (isNumeric ? NUMERIC_ABBREVIATION : abbreviation.isEmpty() || TimeZones.isDefaultAbbreviation(abbreviation) ? abbreviation : CUSTOM_ABBREVIATION) + "/" + offset.getTotalSeconds()) : offset;
+        return offset.getTotalSeconds() % QUARTER_HOUR_SECONDS == 0
+                ? getZoneById(ID_PREFIX
+                        + (isNumeric
+                                ? NUMERIC_ABBREVIATION
+                                : abbreviation.isEmpty() || TimeZones.isDefaultAbbreviation(abbreviation)
+                                        ? abbreviation
+                                        : CUSTOM_ABBREVIATION)
+                        + "/" + offset.getTotalSeconds())
+                : offset;
     }
 
     static boolean hasAbbreviation(ZoneId zone, String abbreviation) {
@@ -52,7 +59,8 @@ private static final Map<String, ZoneId> ZONES_BY_ID = new ConcurrentHashMap<>()
             return formatOffset((ZoneOffset) zone.normalized());
         }
         if (zone instanceof ZoneOffset || label.equals(CUSTOM_ABBREVIATION)) {
-            throw WharfException.createUnsupported("the pattern TZ in a POSIX time zone with a custom abbreviation or offset");
+            throw WharfException.createUnsupported(
+                    "the pattern TZ in a POSIX time zone with a custom abbreviation or offset");
         }
         return label;
     }
@@ -64,7 +72,8 @@ private static final Map<String, ZoneId> ZONES_BY_ID = new ConcurrentHashMap<>()
 
     @Override
     protected ZoneRules provideRules(String zoneId, boolean forCaching) {
-        return ZoneOffset.ofTotalSeconds(Integer.parseInt(id.substring(id.lastIndexOf('/') + 1))).getRules();
+        return ZoneOffset.ofTotalSeconds(Integer.parseInt(id.substring(id.lastIndexOf('/') + 1)))
+                .getRules();
     }
 
     @Override

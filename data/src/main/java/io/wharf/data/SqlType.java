@@ -18,6 +18,7 @@ public record SqlType(
     public static final int MAX_SHORT_NUMERIC_PRECISION = 18;
 
     public static final int MAX_NUMERIC_PRECISION = 38;
+    public static final int MAX_NUMERIC_SCALE = 16_383;
 
     public static final SqlType BOOLEAN = of(TypeKind.BOOLEAN);
     public static final SqlType SMALLINT = of(TypeKind.SMALLINT);
@@ -41,9 +42,9 @@ public record SqlType(
     public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
 
     /** The name of a type in a query result: text whose modifier is the OID of {@code regtype}, as which clients see it. */
-public static final SqlType REGTYPE_NAME = of(TypeKind.TEXT, 2206);
+    public static final SqlType REGTYPE_NAME = of(TypeKind.TEXT, 2206);
 
-public static SqlType of(TypeKind kind) {
+    public static SqlType of(TypeKind kind) {
         return of(kind, UNSPECIFIED);
     }
 

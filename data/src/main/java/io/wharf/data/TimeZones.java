@@ -2,7 +2,6 @@ package io.wharf.data;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Locale;
@@ -19,6 +18,7 @@ public final class TimeZones {
     private static final Pattern POSIX_ZONE = Pattern.compile(
             "(?<abbreviation>[^\\d,+<-]*|<[^>]*>)(?<sign>[+-]?)(?<hour>\\d{1,3})(?::(?<minute>[0-5]?\\d)(?::(?<second>[0-5]?\\d))?)?"
                     + "(?<daylightRule>[A-Z<].*)?");
+
     private static final int MAX_POSIX_OFFSET_HOURS = 167;
     private static final Pattern ISO_OFFSET =
             Pattern.compile("(?<sign>[+-])\\s*(?<hour>\\d{1,9})(?::(?<minute>\\d{1,9})(?::(?<second>\\d{1,9}))?)?");
@@ -55,7 +55,9 @@ public final class TimeZones {
 
     /** Returns the zone whose {@link ZoneId#getId} is {@code zoneId}. */
     public static ZoneId getZoneById(String zoneId) {
-        return zoneId.startsWith(PosixZone.ID_PREFIX) ? PosixZone.getZoneById(zoneId) : ZoneDatabase.getZoneById(zoneId);
+        return zoneId.startsWith(PosixZone.ID_PREFIX)
+                ? PosixZone.getZoneById(zoneId)
+                : ZoneDatabase.getZoneById(zoneId);
     }
 
     /** Resolves an IANA name or a POSIX zone, as the setting TimeZone does. */
@@ -77,7 +79,9 @@ public final class TimeZones {
             if (meaning == null) {
                 return Optional.empty();
             }
-            if (!PosixZone.hasAbbreviation(sessionZone, abbreviation)) { zone = meaning.contains("/") ? ZoneDatabase.getZone(meaning) : ZoneOffset.of(meaning); }
+            if (!PosixZone.hasAbbreviation(sessionZone, abbreviation)) {
+                zone = meaning.contains("/") ? ZoneDatabase.getZone(meaning) : ZoneOffset.of(meaning);
+            }
         }
         return Optional.of(new ZoneReference(zone, ZoneDatabase.findOffsetHistory(zone, abbreviation)));
     }
@@ -107,7 +111,8 @@ public final class TimeZones {
         }
         if (hours > MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
             throw new WharfException(
-                    SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range: \"" + text + "\"");
+                    SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+                    "time zone displacement out of range: \"" + text + "\"");
         }
         int magnitude = (hours * 60 + minutes) * 60 + seconds;
         return Optional.of(ZoneOffset.ofTotalSeconds(matcher.group("sign").equals("-") ? -magnitude : magnitude));
@@ -120,25 +125,33 @@ public final class TimeZones {
 
     /** Returns the abbreviation in effect at {@code utcTimestamp} in {@code zone}, which {@link #findZone} returned. */
     public static String getAbbreviation(ZoneId zone, long utcTimestamp) {
-        if (zone.equals(ZoneOffset.UTC)) { return "UTC"; }
-        return zone instanceof ZoneOffset || zone.getId().startsWith(PosixZone.ID_PREFIX) ? PosixZone.getAbbreviation(zone)
+        if (zone.equals(ZoneOffset.UTC)) {
+            return "UTC";
+        }
+        return zone instanceof ZoneOffset || zone.getId().startsWith(PosixZone.ID_PREFIX)
+                ? PosixZone.getAbbreviation(zone)
                 : ZoneDatabase.getAbbreviation(zone, Math.floorDiv(utcTimestamp, 1000));
     }
 
-    static boolean isDefaultAbbreviation(String abbreviation) { return DEFAULT_ABBREVIATIONS.containsKey(abbreviation); }
+    static boolean isDefaultAbbreviation(String abbreviation) {
+        return DEFAULT_ABBREVIATIONS.containsKey(abbreviation);
+    }
 
-private static Optional<ZoneId> findPosixZone(String name) {
+    private static Optional<ZoneId> findPosixZone(String name) {
         Matcher matcher = POSIX_ZONE.matcher(name.toUpperCase(Locale.ROOT));
         if (!matcher.matches() || parseGroup(matcher, "hour") > MAX_POSIX_OFFSET_HOURS) {
             return Optional.empty();
         }
-        int seconds = (parseGroup(matcher, "hour") * 60 + parseGroup(matcher, "minute")) * 60 + parseGroup(matcher, "second");
+        int seconds =
+                (parseGroup(matcher, "hour") * 60 + parseGroup(matcher, "minute")) * 60 + parseGroup(matcher, "second");
         if (matcher.group("daylightRule") != null || seconds > ZoneOffset.MAX.getTotalSeconds()) {
-            throw WharfException.createUnsupported(
-                            "the POSIX time zone \"" + name + "\", which has daylight saving time or an offset over 18 hours,")
+            throw WharfException.createUnsupported("the POSIX time zone \"" + name
+                            + "\", which has daylight saving time or an offset over 18 hours,")
                     .withHint("Use an IANA name such as Europe/Paris.");
         }
-        return Optional.of(PosixZone.createZone(matcher.group("abbreviation").replaceAll("[<>]", ""), ZoneOffset.ofTotalSeconds(matcher.group("sign").equals("-") ? seconds : -seconds)));
+        return Optional.of(PosixZone.createZone(
+                matcher.group("abbreviation").replaceAll("[<>]", ""),
+                ZoneOffset.ofTotalSeconds(matcher.group("sign").equals("-") ? seconds : -seconds)));
     }
 
     private static int parseGroup(Matcher matcher, String groupName) {

@@ -39,13 +39,17 @@ public final class TypeModifiers {
     }
 
     /** A {@code "char"} is the first byte of {@code text}, or the byte that an octal escape denotes. The byte 0 is empty text. */
-private static String parseInternalChar(String text) {
-int code = text.startsWith("\\") && text.matches("\\\\[0-7]{3}") ? Integer.parseInt(text.substring(1), 8) : text.isEmpty() ? 0 : text.charAt(0);
-if (code > Byte.MAX_VALUE) { throw WharfException.createUnsupported("the non-ASCII \"char\" value \"" + text + "\""); }
-return code == 0 ? "" : Character.toString(code);
-}
+    private static String parseInternalChar(String text) {
+        int code = text.startsWith("\\") && text.matches("\\\\[0-7]{3}")
+                ? Integer.parseInt(text.substring(1), 8)
+                : text.isEmpty() ? 0 : text.charAt(0);
+        if (code > Byte.MAX_VALUE) {
+            throw WharfException.createUnsupported("the non-ASCII \"char\" value \"" + text + "\"");
+        }
+        return code == 0 ? "" : Character.toString(code);
+    }
 
-private static long roundMicros(long micros, int precision) {
+    private static long roundMicros(long micros, int precision) {
         if (precision == SqlType.UNSPECIFIED || precision >= MAX_FRACTION_DIGITS) {
             return micros;
         }

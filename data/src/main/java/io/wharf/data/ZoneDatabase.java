@@ -50,8 +50,11 @@ final class ZoneDatabase extends ZoneRulesProvider {
 
     static String readVersion() {
         try {
-            JarURLConnection jar = (JarURLConnection) DateTimeZone.class.getResource("DateTimeZone.class").openConnection();
-            return jar.getMainAttributes().getValue("Time-Zone-Database-Version").replace("gtz", "");
+            JarURLConnection jar = (JarURLConnection)
+                    DateTimeZone.class.getResource("DateTimeZone.class").openConnection();
+            return jar.getMainAttributes()
+                    .getValue("Time-Zone-Database-Version")
+                    .replace("gtz", "");
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -71,13 +74,17 @@ final class ZoneDatabase extends ZoneRulesProvider {
         return ZoneId.of(zoneId);
     }
 
-    static String getAbbreviation(ZoneId zone, long epochMillis) { return loadZone(zone.getId()).getNameKey(epochMillis);
+    static String getAbbreviation(ZoneId zone, long epochMillis) {
+        return loadZone(zone.getId()).getNameKey(epochMillis);
     }
 
     /** Returns the offsets of {@code abbreviation} in {@code zone} by their first epoch millisecond; null if it has none. */
     static @Nullable NavigableMap<Long, ZoneOffset> findOffsetHistory(ZoneId zone, String abbreviation) {
-        return !zone.getId().startsWith(ID_PREFIX) ? null
-                : ABBREVIATIONS_BY_ID.computeIfAbsent(zone.getId(), id -> indexAbbreviations(loadZone(id))).get(abbreviation);
+        return !zone.getId().startsWith(ID_PREFIX)
+                ? null
+                : ABBREVIATIONS_BY_ID
+                        .computeIfAbsent(zone.getId(), id -> indexAbbreviations(loadZone(id)))
+                        .get(abbreviation);
     }
 
     @Override

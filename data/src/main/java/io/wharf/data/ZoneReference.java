@@ -1,10 +1,10 @@
 package io.wharf.data;
-import java.util.Set;
 
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +27,18 @@ public record ZoneReference(ZoneId zone, @Nullable NavigableMap<Long, ZoneOffset
     }
 
     /** Returns the zone for calendar arithmetic, in which an abbreviation whose offset has varied stands for its whole zone. */
-public ZoneId getCalendarZone() { return offsetHistory != null && Set.copyOf(offsetHistory.values()).size() == 1 ? resolveZone(0) : zone; }
+    public ZoneId getCalendarZone() {
+        return offsetHistory != null && Set.copyOf(offsetHistory.values()).size() == 1 ? resolveZone(0) : zone;
+    }
 
-public long convertLocalToUtc(long localTimestamp) {
+    public long convertLocalToUtc(long localTimestamp) {
         if (DateTimes.isInfiniteTimestamp(localTimestamp)) {
             return localTimestamp;
         }
         long utcTimestamp = DateTimes.convertLocalToUtc(localTimestamp, zone);
         return DateTimes.checkTimestamp(
-                offsetHistory == null ? utcTimestamp : DateTimes.convertLocalToUtc(localTimestamp, resolveZone(utcTimestamp)));
+                offsetHistory == null
+                        ? utcTimestamp
+                        : DateTimes.convertLocalToUtc(localTimestamp, resolveZone(utcTimestamp)));
     }
 }

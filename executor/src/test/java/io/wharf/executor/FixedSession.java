@@ -1,7 +1,7 @@
 package io.wharf.executor;
-import io.wharf.data.TimeZones;
 
 import io.wharf.data.SessionContext;
+import io.wharf.data.TimeZones;
 import java.time.ZoneId;
 import java.util.List;
 

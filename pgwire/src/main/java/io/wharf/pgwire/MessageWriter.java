@@ -1,8 +1,8 @@
 package io.wharf.pgwire;
-import io.wharf.data.TypeKind;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.data.format.BinaryFormat;
 import io.wharf.data.format.OutputBuffer;
 import io.wharf.data.format.TextFormat;
@@ -103,8 +103,8 @@ final class MessageWriter {
             buffer.writeInt(0); // source table
             buffer.writeShort(0); // source column
             boolean isRegtype = type.equals(SqlType.REGTYPE_NAME);
-buffer.writeInt(isRegtype ? type.precision() : type.getOid());
-buffer.writeShort((isRegtype ? TypeKind.OID : type.kind()).getStorageLength());
+            buffer.writeInt(isRegtype ? type.precision() : type.getOid());
+            buffer.writeShort((isRegtype ? TypeKind.OID : type.kind()).getStorageLength());
             buffer.writeInt(type.encodeModifiers());
             buffer.writeShort(formats.isBinary(index) ? 1 : 0);
         }

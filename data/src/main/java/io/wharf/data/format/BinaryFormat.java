@@ -76,8 +76,9 @@ public final class BinaryFormat {
                 output.writeLong(Double.doubleToLongBits(doubles.getDouble(index)));
             }
         } else if (type.equals(SqlType.REGTYPE_NAME)) {
-output.writeInt(getTypeOid((String) Objects.requireNonNull(vector.getValue(index))));
-} else if (type.kind() == TypeKind.CHAR) { TextFormat.writeValue(vector, index, ZoneOffset.UTC, output);
+            output.writeInt(getTypeOid((String) Objects.requireNonNull(vector.getValue(index))));
+        } else if (type.kind() == TypeKind.CHAR) {
+            TextFormat.writeValue(vector, index, ZoneOffset.UTC, output);
         } else if (vector instanceof BytesVector strings) {
             if (type.kind() == TypeKind.JSONB) {
                 output.writeByte(JSONB_VERSION);
@@ -239,10 +240,13 @@ output.writeInt(getTypeOid((String) Objects.requireNonNull(vector.getValue(index
         }
     }
 
-private static int getTypeOid(String typeName) {
-for (TypeKind kind : TypeKind.values()) {
-if (kind.getDisplayName().equals(typeName.replace("[]", ""))) { return typeName.endsWith("[]") ? kind.getArrayOid() : kind.getOid(); }
-}
-throw WharfException.createUnsupported("the binary format of the regtype value \"" + typeName + "\"").withHint("Cast the value to text or to oid.");
-}
+    private static int getTypeOid(String typeName) {
+        for (TypeKind kind : TypeKind.values()) {
+            if (kind.getDisplayName().equals(typeName.replace("[]", ""))) {
+                return typeName.endsWith("[]") ? kind.getArrayOid() : kind.getOid();
+            }
+        }
+        throw WharfException.createUnsupported("the binary format of the regtype value \"" + typeName + "\"")
+                .withHint("Cast the value to text or to oid.");
+    }
 }

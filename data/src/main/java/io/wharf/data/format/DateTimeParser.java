@@ -1,18 +1,17 @@
 package io.wharf.data.format;
-import java.time.temporal.JulianFields;
-import io.wharf.data.ZoneReference;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.DateTimes;
 import io.wharf.data.TimeZones;
 import io.wharf.data.TypeKind;
+import io.wharf.data.ZoneReference;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
+import java.time.temporal.JulianFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,25 +35,25 @@ final class DateTimeParser {
             + "|[a-z]+(?:-[a-z]+)?)\\.?"
             + "|$)");
     private static final Set<String> WEEKDAY_ALIASES = Set.of("tues", "weds", "thur", "thurs");
-private static final Set<String> CLOCK_WORDS = Set.of("now", "today", "tomorrow", "yesterday");
+    private static final Set<String> CLOCK_WORDS = Set.of("now", "today", "tomorrow", "yesterday");
 
     private final String text;
     private final TypeKind kind;
-private final ZoneId timeZone;
+    private final ZoneId timeZone;
     /** The numeric date fields in input order. Their digit counts decide which is the year. */
     private final List<String> dateFields = new ArrayList<>();
 
     private int namedMonth;
-private boolean isCompactDate;
+    private boolean isCompactDate;
     private long timeMicros = -1;
     private @Nullable String meridiem;
     private @Nullable ZoneReference zone;
-private @Nullable String era;
-private @Nullable String weekday;
-private @Nullable LocalDate julianDate;
+    private @Nullable String era;
+    private @Nullable String weekday;
+    private @Nullable LocalDate julianDate;
 
     private DateTimeParser(String text, TypeKind kind, ZoneId timeZone) {
-this.timeZone = timeZone;
+        this.timeZone = timeZone;
         this.text = text;
         this.kind = kind;
     }
@@ -106,10 +105,12 @@ this.timeZone = timeZone;
                 throw createSyntaxError();
             }
             if (hasDateFields()) {
- computeDate();
- } else if (zone != null && zone.offsetHistory() == null && !zone.zone().getRules().isFixedOffset()) {
- throw createSyntaxError().withHint("A time zone whose offset varies needs a date.");
- }
+                computeDate();
+            } else if (zone != null
+                    && zone.offsetHistory() == null
+                    && !zone.zone().getRules().isFixedOffset()) {
+                throw createSyntaxError().withHint("A time zone whose offset varies needs a date.");
+            }
             return time;
         }
         long date = DateTimes.checkDate(computeDate());
@@ -128,11 +129,17 @@ this.timeZone = timeZone;
 
     /** Returns whether the date is a year and a three-digit day of the year. */
     private boolean isOrdinalDate() {
-        return namedMonth == 0 && dateFields.size() == 2 && dateFields.getFirst().length() > 2 && dateFields.getLast().length() == 3;
+        return namedMonth == 0
+                && dateFields.size() == 2
+                && dateFields.getFirst().length() > 2
+                && dateFields.getLast().length() == 3;
     }
 
     private boolean expectsTime() {
-        return kind == TypeKind.TIME || julianDate != null || isOrdinalDate() || dateFields.size() + Integer.signum(namedMonth) >= 3;
+        return kind == TypeKind.TIME
+                || julianDate != null
+                || isOrdinalDate()
+                || dateFields.size() + Integer.signum(namedMonth) >= 3;
     }
 
     private void readToken(Matcher token) {
@@ -151,7 +158,9 @@ this.timeZone = timeZone;
                 dateFields.addAll(List.of(token.group("ordinalYear"), token.group("ordinalDay")));
             }
         } else if (token.group("julianDay") != null) {
-            julianDate = assignOnce(julianDate, LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, Integer.parseInt(token.group("julianDay"))));
+            julianDate = assignOnce(
+                    julianDate,
+                    LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, Integer.parseInt(token.group("julianDay"))));
             if (token.group("dayFraction") != null) {
                 readTime("0", "0", null, null);
                 timeMicros += (long) (Double.parseDouble("0" + token.group("dayFraction")) * DateTimes.MICROS_PER_DAY);
@@ -164,7 +173,10 @@ this.timeZone = timeZone;
         } else if (token.group("number") != null) {
             readNumber(token.group("number"), token.group("numberFraction"));
         } else if (token.group("offset") != null) {
-zone = assignOnce(zone, new ZoneReference(TimeZones.findIsoOffset(token.group("offset")).orElseThrow(this::createSyntaxError)));
+            zone = assignOnce(
+                    zone,
+                    new ZoneReference(
+                            TimeZones.findIsoOffset(token.group("offset")).orElseThrow(this::createSyntaxError)));
         } else if (token.group("word") != null) {
             readWord(token.group("word"));
         }
@@ -179,7 +191,11 @@ zone = assignOnce(zone, new ZoneReference(TimeZones.findIsoOffset(token.group("o
         } else if (expectsTime || fraction != null) {
             throw createSyntaxError();
         } else if (length >= 6 && dateFields.isEmpty() && namedMonth == 0) {
-            isCompactDate = true; dateFields.addAll(List.of(digits.substring(0, length - 4), digits.substring(length - 4, length - 2), digits.substring(length - 2)));
+            isCompactDate = true;
+            dateFields.addAll(List.of(
+                    digits.substring(0, length - 4),
+                    digits.substring(length - 4, length - 2),
+                    digits.substring(length - 2)));
         } else {
             dateFields.add(digits);
         }
@@ -213,10 +229,12 @@ zone = assignOnce(zone, new ZoneReference(TimeZones.findIsoOffset(token.group("o
             case "dst" -> throw WharfException.createUnsupported("the time zone modifier DST");
             case "at", "on" -> {}
             default -> {
-                if (WEEKDAY_ALIASES.contains(word) || Arrays.stream(DayOfWeek.values()).anyMatch(day -> matchesName(word, day))) {
+                if (WEEKDAY_ALIASES.contains(word)
+                        || Arrays.stream(DayOfWeek.values()).anyMatch(day -> matchesName(word, day))) {
                     weekday = assignOnce(weekday, word);
                 } else if (!readMonthName(word)) {
-                    zone = assignOnce(zone,
+                    zone = assignOnce(
+                            zone,
                             word.contains("/")
                                     ? TimeZones.parseReference(word, timeZone)
                                     : TimeZones.findReference(word, timeZone).orElseThrow(this::createSyntaxError));
@@ -228,8 +246,10 @@ zone = assignOnce(zone, new ZoneReference(TimeZones.findIsoOffset(token.group("o
     private boolean readMonthName(String word) {
         for (Month month : Month.values()) {
             if (namedMonth == 0 && (matchesName(word, month) || (month == Month.SEPTEMBER && word.equals("sept")))) {
-                if (dateFields.size() > 1 && dateFields.getFirst().length() <= 2) { throw createSyntaxError(); }
-namedMonth = month.getValue();
+                if (dateFields.size() > 1 && dateFields.getFirst().length() <= 2) {
+                    throw createSyntaxError();
+                }
+                namedMonth = month.getValue();
                 return true;
             }
         }
@@ -268,18 +288,23 @@ namedMonth = month.getValue();
         if (julianDate != null || (fields.size() != (namedMonth == 0 ? 3 : 2) && !isOrdinalDate())) {
             throw createSyntaxError();
         }
-        if (fields.size() == 3 && fields.get(1).length() == 3) { throw createSyntaxError(); }
-int year = parseYear(isCompactDate || fields.getFirst().length() > 2 ? fields.removeFirst() : fields.removeLast());
+        if (fields.size() == 3 && fields.get(1).length() == 3) {
+            throw createSyntaxError();
+        }
+        int year =
+                parseYear(isCompactDate || fields.getFirst().length() > 2 ? fields.removeFirst() : fields.removeLast());
         if (year == 0) {
             throw createOverflowError();
         }
         int prolepticYear = "bc".equals(era) ? 1 - year : year;
-if (isOrdinalDate()) {
-int dayOfYear = Integer.parseInt(fields.getFirst());
-if (dayOfYear < 1 || dayOfYear > 366) { throw createSyntaxError(); }
-return LocalDate.ofYearDay(prolepticYear, 1).toEpochDay() + dayOfYear - 1;
-}
-int month = namedMonth == 0 ? Integer.parseInt(fields.getFirst()) : namedMonth;
+        if (isOrdinalDate()) {
+            int dayOfYear = Integer.parseInt(fields.getFirst());
+            if (dayOfYear < 1 || dayOfYear > 366) {
+                throw createSyntaxError();
+            }
+            return LocalDate.ofYearDay(prolepticYear, 1).toEpochDay() + dayOfYear - 1;
+        }
+        int month = namedMonth == 0 ? Integer.parseInt(fields.getFirst()) : namedMonth;
         return LocalDate.of(prolepticYear, month, Integer.parseInt(fields.getLast()))
                 .toEpochDay();
     }

@@ -32,7 +32,7 @@ final class IntervalText {
         YEAR(12, 0, 0, "y yr yrs year years"),
         DECADE(120, 0, 0, "dec decs decade decades"),
         CENTURY(1200, 0, 0, "c cent century centuries"),
-        MILLENNIUM(12_000, 0, 0, "mil mils millennium millennia");
+        MILLENNIUM(12_000, 0, 0, "mil mils millennium millenniums millennia");
 
         private final int months;
         private final int days;
@@ -49,10 +49,13 @@ final class IntervalText {
 
     private static final int MAX_TEXT_LENGTH = 256;
     private static final int DAYS_PER_MONTH = 30;
+    /** A time of day or a fractional second also specifies these. */
+    private static final List<Unit> SUBSECOND_UNITS = List.of(Unit.MILLISECOND, Unit.MICROSECOND);
+
     private static final String NUMBER = "[+-]?\\s*(?:\\d+\\.?\\d*|\\.\\d+)";
     private static final Pattern TOKEN = Pattern.compile("[\\s,@]*+(?:"
             + "(?<sign>[+-]?)\\s*(?:(?<hour>\\d+):(?<minute>\\d+)(?::(?<second>\\d+\\.?\\d*)|(?<fraction>\\.\\d+))?|(?<year>\\d+)-(?<month>\\d+))"
-+ "(?:\\s*(?<ignoredUnit>(?!ago)[a-z]+))?"
+            + "(?:\\s*(?<ignoredUnit>(?!ago)[a-z]+))?"
             + "|(?<number>" + NUMBER + ")\\s*(?<unit>(?!ago)[a-z]+)?"
             + "|(?<ago>ago$))");
     private static final String ISO_NUMBER = "-?(?:\\d+\\.?\\d*|\\.\\d+)(?:[eE][+-]?\\d{1,3})?";
@@ -115,35 +118,58 @@ final class IntervalText {
         int sign = 1;
         if (text.startsWith("P") && text.length() > 1) {
             String[] parts = text.substring(1).split("T", 2);
-            readIsoPart(parts[0], List.of(ISO_BASIC_DATE, ISO_EXTENDED_DATE), "YMDW", Unit.YEAR, Unit.MONTH, Unit.DAY, Unit.WEEK);
+            readIsoPart(
+                    parts[0],
+                    List.of(ISO_BASIC_DATE, ISO_EXTENDED_DATE),
+                    "YMDW",
+                    Unit.YEAR,
+                    Unit.MONTH,
+                    Unit.DAY,
+                    Unit.WEEK);
             if (parts.length > 1) {
-                readIsoPart(parts[1], List.of(ISO_BASIC_TIME, ISO_EXTENDED_TIME), "HMS", Unit.HOUR, Unit.MINUTE, Unit.SECOND, Unit.MICROSECOND);
+                readIsoPart(
+                        parts[1],
+                        List.of(ISO_BASIC_TIME, ISO_EXTENDED_TIME),
+                        "HMS",
+                        Unit.HOUR,
+                        Unit.MINUTE,
+                        Unit.SECOND,
+                        Unit.MICROSECOND);
             }
         } else {
             sign = readTokens(normalized);
         }
-        return new Interval(
+        Interval interval = new Interval(
                 Math.toIntExact(months * sign), Math.toIntExact(days * sign), Math.multiplyExact(micros, sign));
+        if (interval.encodesInfinity()) {
+            throw WharfException.createUnsupported("an infinite interval");
+        }
+        return interval;
     }
 
     /** Reads the date or time of an ISO 8601 duration. {@code units} are those of a format's groups and of {@code designators}. */
-private void readIsoPart(String part, List<Pattern> positionalFormats, String designators, Unit... units) {
-for (Pattern format : positionalFormats) {
-Matcher fields = format.matcher(part);
-if (fields.matches()) {
-for (int index = 0; index < fields.groupCount(); index++) { addQuantity(fields.group(index + 1), units[index]); }
-return;
-}}
-Matcher quantity = ISO_QUANTITY.matcher(part);
-for (int index = 0; index < part.length(); index = quantity.end()) {
-if (!quantity.region(index, part.length()).lookingAt() || !designators.contains(quantity.group(2))) { throw createSyntaxError(); }
-// A designator may repeat.
-seenUnits.clear();
-addQuantity(quantity.group(1), units[designators.indexOf(quantity.group(2))]);
-}
-}
+    private void readIsoPart(String part, List<Pattern> positionalFormats, String designators, Unit... units) {
+        for (Pattern format : positionalFormats) {
+            Matcher fields = format.matcher(part);
+            if (fields.matches()) {
+                for (int index = 0; index < fields.groupCount(); index++) {
+                    addQuantity(fields.group(index + 1), units[index]);
+                }
+                return;
+            }
+        }
+        Matcher quantity = ISO_QUANTITY.matcher(part);
+        for (int index = 0; index < part.length(); index = quantity.end()) {
+            if (!quantity.region(index, part.length()).lookingAt() || !designators.contains(quantity.group(2))) {
+                throw createSyntaxError();
+            }
+            // A designator may repeat.
+            seenUnits.clear();
+            addQuantity(quantity.group(1), units[designators.indexOf(quantity.group(2))]);
+        }
+    }
 
-/** Returns -1 if the text ends with "ago", otherwise 1. */
+    /** Returns -1 if the text ends with "ago", otherwise 1. */
     private int readTokens(String normalized) {
         List<MatchResult> tokens = new ArrayList<>();
         Matcher matcher = TOKEN.matcher(normalized);
@@ -157,10 +183,18 @@ addQuantity(quantity.group(1), units[designators.indexOf(quantity.group(2))]);
         Unit defaultUnit = Unit.SECOND;
         int sign = 1;
         for (MatchResult token : tokens.reversed()) {
-            if (token.group("ignoredUnit") != null) { defaultUnit = parseUnit(token.group("ignoredUnit")); }
-if (token.group("ago") != null) { sign = -1; defaultUnit = null;
+            if (token.group("ignoredUnit") != null) {
+                defaultUnit = parseUnit(token.group("ignoredUnit"));
+            }
+            if (token.group("ago") != null) {
+                sign = -1;
+                defaultUnit = null;
             } else if (token.group("hour") != null) {
+                if (seenUnits.contains(Unit.MILLISECOND) || seenUnits.contains(Unit.MICROSECOND)) {
+                    throw createSyntaxError();
+                }
                 readTime(token);
+                seenUnits.addAll(SUBSECOND_UNITS);
                 defaultUnit = Unit.DAY;
             } else if (token.group("year") != null) {
                 addQuantity(token.group("sign") + token.group("year"), Unit.YEAR);
@@ -168,8 +202,10 @@ if (token.group("ago") != null) { sign = -1; defaultUnit = null;
                 defaultUnit = Unit.MONTH;
             } else {
                 Unit unit = token.group("unit") == null ? defaultUnit : parseUnit(token.group("unit"));
-                if (unit == null) { throw createSyntaxError(); }
-addQuantity(token.group("number"), unit);
+                if (unit == null) {
+                    throw createSyntaxError();
+                }
+                addQuantity(token.group("number"), unit);
                 defaultUnit = unit == Unit.HOUR ? Unit.DAY : unit;
             }
         }
@@ -209,6 +245,9 @@ addQuantity(token.group("number"), unit);
         BigDecimal quantity = new BigDecimal(number.replaceAll("\\s", ""));
         long wholePart = quantity.toBigInteger().longValueExact();
         double fraction = quantity.subtract(BigDecimal.valueOf(wholePart)).doubleValue();
+        if (unit == Unit.SECOND && fraction != 0) {
+            reserveSubsecondUnits();
+        }
         months = Math.addExact(months, Math.multiplyExact(wholePart, unit.months));
         if (unit.months > 1) {
             months += (long) Math.rint(fraction * unit.months);
@@ -218,7 +257,16 @@ addQuantity(token.group("number"), unit);
         days = Math.addExact(days + (long) fractionalDays, Math.multiplyExact(wholePart, unit.days));
         double fractionalMicros = fractionalDays % 1 * DateTimes.MICROS_PER_DAY + fraction * unit.micros;
         micros = Math.addExact(
-                Math.addExact(micros, (long) fractionalMicros + (long) Math.rint(fractionalMicros % 1)), Math.multiplyExact(wholePart, unit.micros));
+                Math.addExact(micros, (long) fractionalMicros + (long) Math.rint(fractionalMicros % 1)),
+                Math.multiplyExact(wholePart, unit.micros));
+    }
+
+    private void reserveSubsecondUnits() {
+        for (Unit unit : SUBSECOND_UNITS) {
+            if (!seenUnits.add(unit)) {
+                throw createSyntaxError();
+            }
+        }
     }
 
     private Unit parseUnit(String word) {

@@ -63,18 +63,22 @@ public final class JsonText {
     }
 
     /** Returns the unescaped JSON string {@code text}, or throws if no text value can hold it. */
-public static String checkString(String text) {
-for (int index = 0; index < text.length(); ) {
-int codePoint = text.codePointAt(index);
-if (codePoint == 0) { throw new WharfException(SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence"); }
-if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-throw new WharfException(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json").withDetail("A Unicode surrogate is unpaired."); }
-index += Character.charCount(codePoint);
-}
-return text;
-}
+    public static String checkString(String text) {
+        for (int index = 0; index < text.length(); ) {
+            int codePoint = text.codePointAt(index);
+            if (codePoint == 0) {
+                throw new WharfException(SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
+            }
+            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+                throw new WharfException(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
+                        .withDetail("A Unicode surrogate is unpaired.");
+            }
+            index += Character.charCount(codePoint);
+        }
+        return text;
+    }
 
-/** Appends {@code text} as a JSON string. */
+    /** Appends {@code text} as a JSON string. */
     public static void appendString(String text, StringBuilder output) {
         output.append('"');
         checkString(text).codePoints().forEach(codePoint -> {

@@ -3,6 +3,7 @@ package io.wharf.data.format;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Numerics;
+import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -19,11 +20,10 @@ final class NumberText {
             "([+-]?)(?:(\\d++(?:_\\d++)*+)|0[xX]((?:_?\\p{XDigit}++)++)|0[oO]((?:_?[0-7]++)++)|0[bB]((?:_?[01]++)++))");
     private static final int[] RADIXES = {10, 16, 8, 2};
     private static final Pattern DECIMAL = Pattern.compile(
-            "[+-]?(\\d++(?:_\\d++)*+(?:\\.(?:\\d++(?:_\\d++)*+)?)?|\\.\\d++(?:_\\d++)*+)(?:[eE][+-]?\\d++)?");
+            "[+-]?(\\d++(?:_\\d++)*+(?:\\.(?:\\d++(?:_\\d++)*+)?)?|\\.\\d++(?:_\\d++)*+)(?:[eE][+-]?\\d++(?:_\\d++)*+)?");
     private static final Pattern NON_FINITE =
             Pattern.compile("([+-]?)(?:(nan)|inf|infinity)", Pattern.CASE_INSENSITIVE);
     private static final int MAX_NUMERIC_INTEGER_DIGITS = 131_072;
-    private static final int MAX_NUMERIC_SCALE = 16_383;
 
     private NumberText() {}
 
@@ -80,7 +80,7 @@ final class NumberText {
     }
 
     static BigDecimal checkNumericRange(BigDecimal value) {
-        if (value.scale() > MAX_NUMERIC_SCALE
+        if (value.scale() > SqlType.MAX_NUMERIC_SCALE
                 || (long) value.precision() - value.scale() > MAX_NUMERIC_INTEGER_DIGITS) {
             throw createNumericOverflow();
         }
@@ -192,7 +192,7 @@ final class NumberText {
 
     /** Parsing takes time quadratic in the length. */
     private static void checkLength(String text) {
-        if (text.length() > MAX_NUMERIC_INTEGER_DIGITS + MAX_NUMERIC_SCALE) {
+        if (text.length() > MAX_NUMERIC_INTEGER_DIGITS + SqlType.MAX_NUMERIC_SCALE) {
             throw createNumericOverflow();
         }
     }

@@ -1,11 +1,11 @@
 package io.wharf.engine.settings;
-import io.wharf.data.TimeZones;
 
 import static io.wharf.engine.settings.Normalizers.acceptOneOf;
 import static io.wharf.engine.settings.Normalizers.restrictValues;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.TimeZones;
 import io.wharf.engine.settings.Setting.Normalizer;
 import io.wharf.executor.ExecutorSwitch;
 import io.wharf.sql.command.Command.IsolationLevel;
@@ -98,7 +98,7 @@ public final class Settings {
                 "With strong, each snapshot includes every commit acknowledged before it.");
         add("row_security", "on", flag, "No effect: there are no row security policies.");
         add("timezone_version", TimeZones.readRulesVersion(), constant, "The release of the IANA time zone rules.");
-add("server_version_num", "180000", constant, "The server version as an integer.");
+        add("server_version_num", "180000", constant, "The server version as an integer.");
         add(STATEMENT_TIMEOUT, "0", duration, "The maximum duration of a statement; 0 disables the timeout.");
         add(
                 "synchronous_commit",

@@ -25,7 +25,8 @@ public final class BoundPlan {
         return bound.cacheable()
                 && environment.catalog().equals(other.catalog())
                 && environment.searchPath().equals(other.searchPath())
-                && environment.timeZone().equals(other.timeZone()) && environment.literalTimeZone().equals(other.literalTimeZone());
+                && environment.timeZone().equals(other.timeZone())
+                && environment.literalTimeZone().equals(other.literalTimeZone());
     }
 
     List<SqlType> getDeclaredTypes() {

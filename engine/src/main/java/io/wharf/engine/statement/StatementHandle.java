@@ -1,5 +1,4 @@
 package io.wharf.engine.statement;
-import java.time.ZoneId;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -8,6 +7,7 @@ import io.wharf.engine.api.SqlSession;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.ResultColumn;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatementHandle implements SqlSession.PreparedStatement {
     private final SharedStatement statement;
     private final List<SqlType> parameterTypes;
-private final ZoneId literalTimeZone;
+    private final ZoneId literalTimeZone;
     private @Nullable List<ResultColumn> resultColumns;
     private BoundPlan plan;
 
@@ -27,7 +27,7 @@ private final ZoneId literalTimeZone;
             List<SqlType> declaredTypes,
             SchemaHistory history) {
         this.statement = statement;
-this.literalTimeZone = environment.literalTimeZone();
+        this.literalTimeZone = environment.literalTimeZone();
         this.plan = statement.getPlan(environment, declaredTypes, history);
         this.parameterTypes = plan.getBoundStatement().parameterTypes();
         this.resultColumns = plan.getQueries().getResultColumns();
@@ -62,7 +62,7 @@ this.literalTimeZone = environment.literalTimeZone();
 
     /** Returns the plan for {@code sessionEnvironment}, after a new binding if the last one is stale. */
     public BoundPlan refreshPlan(BindEnvironment sessionEnvironment, SchemaHistory history) {
-BindEnvironment environment = sessionEnvironment.withLiteralTimeZone(literalTimeZone);
+        BindEnvironment environment = sessionEnvironment.withLiteralTimeZone(literalTimeZone);
         if (!plan.isValidFor(environment)) {
             BoundPlan newPlan = statement.getPlan(environment, parameterTypes, history);
             requireResultColumns(newPlan.getQueries().getResultColumns());

@@ -1,7 +1,7 @@
 package io.wharf.executor.distributed;
-import io.wharf.data.TimeZones;
 
 import io.wharf.data.SessionContext;
+import io.wharf.data.TimeZones;
 import io.wharf.executor.proto.PartRequest;
 import io.wharf.executor.proto.SessionRecord;
 import java.time.ZoneId;

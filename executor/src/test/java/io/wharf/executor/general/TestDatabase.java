@@ -1,5 +1,4 @@
 package io.wharf.executor.general;
-import io.wharf.data.TimeZones;
 
 import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
@@ -7,6 +6,7 @@ import io.wharf.data.SchemaChange;
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TimeZones;
 import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
@@ -28,7 +28,6 @@ import io.wharf.table.TableWriter;
 import io.wharf.table.Workspace;
 import io.wharf.table.proto.TransactionChanges;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;

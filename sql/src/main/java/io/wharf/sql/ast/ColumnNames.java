@@ -1,10 +1,10 @@
 package io.wharf.sql.ast;
-import java.util.Map;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;

@@ -31,7 +31,8 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     record IdentityClause(Identity.Kind kind, long start, long increment) {}
 
     /** A CHECK constraint with the source text of its condition. */
-    record CheckElement(@Nullable String name, ExpressionSyntax condition, String sql, int sqlOffset) implements TableElement {}
+    record CheckElement(@Nullable String name, ExpressionSyntax condition, String sql, int sqlOffset)
+            implements TableElement {}
 
     record PrimaryKeyElement(@Nullable String name, List<Identifier> columnNames, int offset)
             implements TableElement, Alteration {}
@@ -68,7 +69,12 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     record RestoreTable(TableSyntax.PastTable source) implements SchemaSyntax {}
 
     record CreateView(
-            NewRelation relation, boolean orReplace, List<Identifier> columnNames, QuerySyntax query, String querySql, int queryOffset)
+            NewRelation relation,
+            boolean orReplace,
+            List<Identifier> columnNames,
+            QuerySyntax query,
+            String querySql,
+            int queryOffset)
             implements SchemaSyntax {}
 
     record IndexKey(SourceExpression value, String operatorClass, boolean descending, boolean nullsFirst) {}

@@ -1,10 +1,10 @@
 package io.wharf.sql.binder;
-import io.wharf.sql.ast.QuerySyntax;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.parser.SourcePositions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -35,8 +35,8 @@ final class BindContext {
     private final List<Long> scannedTableIds = new ArrayList<>();
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
     private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();
-private final ZonedLiterals zonedLiterals;
-private @Nullable String source;
+    private final ZonedLiterals zonedLiterals;
+    private @Nullable String source;
     private long remainingNodeCount;
     private int depth;
     private int nextSymbolId;
@@ -44,7 +44,7 @@ private @Nullable String source;
 
     BindContext(BindEnvironment environment, String source, List<SqlType> parameterTypes, SchemaHistory history) {
         this.environment = environment;
-this.zonedLiterals = new ZonedLiterals(environment.literalTimeZone());
+        this.zonedLiterals = new ZonedLiterals(environment.literalTimeZone());
         this.pastTables = new PastTables(this, history);
         this.source = source;
         this.parameters = new ParameterTypes(parameterTypes);
@@ -72,12 +72,16 @@ this.zonedLiterals = new ZonedLiterals(environment.literalTimeZone());
         return coercions;
     }
 
-    ZonedLiterals getZonedLiterals() { return zonedLiterals; }
+    ZonedLiterals getZonedLiterals() {
+        return zonedLiterals;
+    }
 
-/** Returns the mutable map from each bound subquery to the name of its first column. */
-IdentityHashMap<QuerySyntax, String> getSubqueryNames() { return subqueryNames; }
+    /** Returns the mutable map from each bound subquery to the name of its first column. */
+    IdentityHashMap<QuerySyntax, String> getSubqueryNames() {
+        return subqueryNames;
+    }
 
-TextForms getTextForms() {
+    TextForms getTextForms() {
         return textForms;
     }
 

@@ -11,8 +11,13 @@ import java.util.List;
  * @param timeZone the session's zone, which casts use
  * @param literalTimeZone the zone of literals that name none: the session's zone when the statement was prepared
  */
-public record BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone, ZoneId literalTimeZone) {
-public BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) { this(catalog, databaseName, searchPath, timeZone, timeZone); }
+public record BindEnvironment(
+        SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone, ZoneId literalTimeZone) {
+    public BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) {
+        this(catalog, databaseName, searchPath, timeZone, timeZone);
+    }
 
-public BindEnvironment withLiteralTimeZone(ZoneId zone) { return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone); }
+    public BindEnvironment withLiteralTimeZone(ZoneId zone) {
+        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone);
+    }
 }

@@ -1,5 +1,4 @@
 package io.wharf.sql.binder;
-import java.util.stream.Stream;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds calls of operators and of scalar, aggregate, window and set-returning functions. */
@@ -121,7 +121,7 @@ final class CallBinder {
                                 "MERGE_ACTION() can only be used in the RETURNING list of a MERGE command"));
             default -> {
                 List<Expression> arguments = coerceSubscripts(name, binder.bindAll(call.arguments()), call.offset());
-CatalogCalls catalogCalls = new CatalogCalls(binder);
+                CatalogCalls catalogCalls = new CatalogCalls(binder);
                 Expression result = createFunctionCall(
                         CatalogVectors.selectFunction(name, arguments),
                         TEXT_FUNCTIONS.contains(name) ? catalogCalls.convertToNames(arguments) : arguments);
@@ -131,13 +131,23 @@ CatalogCalls catalogCalls = new CatalogCalls(binder);
     }
 
     /** An array subscript, unlike a function argument, may have any type with an assignment cast to integer. */
-private List<Expression> coerceSubscripts(String name, List<Expression> arguments, int offset) {
-if (!(name.equals("array_subscript") || name.equals("array_slice")) || arguments.isEmpty() || arguments.getFirst().type().elementType() == null) { return arguments; }
-Coercions coercions = context.getCoercions();
-return Stream.concat(arguments.stream().limit(1), arguments.stream().skip(1).map(subscript -> coercions.coerceOperand(subscript, SqlType.INTEGER, "an array subscript", offset))).toList();
-}
+    private List<Expression> coerceSubscripts(String name, List<Expression> arguments, int offset) {
+        if (!(name.equals("array_subscript") || name.equals("array_slice"))
+                || arguments.isEmpty()
+                || arguments.getFirst().type().elementType() == null) {
+            return arguments;
+        }
+        Coercions coercions = context.getCoercions();
+        return Stream.concat(
+                        arguments.stream().limit(1),
+                        arguments.stream()
+                                .skip(1)
+                                .map(subscript -> coercions.coerceOperand(
+                                        subscript, SqlType.INTEGER, "an array subscript", offset)))
+                .toList();
+    }
 
-/** The result depends on the type before coercion, which may be unknown or an OID alias type. */
+    /** The result depends on the type before coercion, which may be unknown or an OID alias type. */
     private Expression bindTypeOf(List<Expression> arguments) {
         Expression oid = createFunctionCall("pg_typeof", arguments);
         SqlType type = arguments.getFirst().type();

@@ -92,9 +92,13 @@ final class CatalogCalls {
             case FunctionCall call -> getResultAliasName(call.name().getLastPart());
             default -> "";
         };
-        if (!OBJECT_KINDS.containsKey(typeName)) { return syntax; }
-ExpressionSyntax name = FunctionCall.of(typeName + "out", syntax.offset(), List.of(syntax));
-return typeName.equals("regtype") ? new ExpressionSyntax.TypeCast(name, SqlType.REGTYPE_NAME, syntax.offset()) : name;
+        if (!OBJECT_KINDS.containsKey(typeName)) {
+            return syntax;
+        }
+        ExpressionSyntax name = FunctionCall.of(typeName + "out", syntax.offset(), List.of(syntax));
+        return typeName.equals("regtype")
+                ? new ExpressionSyntax.TypeCast(name, SqlType.REGTYPE_NAME, syntax.offset())
+                : name;
     }
 
     /** Returns {@code query} with the object identifiers in its select list shown as names. */

@@ -28,7 +28,7 @@ final class Checks {
             BindContext context, TableDefinition table, SchemaSyntax.CheckElement element) {
         List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
         context.getZonedLiterals().startRecording();
-Expression condition = bindCondition(context, table, element.condition(), Field.referenceSymbols(symbols));
+        Expression condition = bindCondition(context, table, element.condition(), Field.referenceSymbols(symbols));
         rejectSubqueries(condition, "check constraint");
         List<ColumnDefinition> columns = Expressions.getReferencedSymbols(condition).stream()
                 .map(symbol -> table.columns().get(symbols.indexOf(symbol)))
@@ -43,7 +43,9 @@ Expression condition = bindCondition(context, table, element.condition(), Field.
             throw new WharfException(SqlState.DUPLICATE_OBJECT, "check constraint \"" + name + "\" already exists");
         }
         return new CheckConstraint(
-                name, context.getZonedLiterals().finishRecording(element.sql(), element.sqlOffset()), columns.stream().map(ColumnDefinition::id).toList());
+                name,
+                context.getZonedLiterals().finishRecording(element.sql(), element.sqlOffset()),
+                columns.stream().map(ColumnDefinition::id).toList());
     }
 
     /** Throws 0A000 if {@code expression}, which is stored as part of {@code subject}, has a subquery or a parameter. */

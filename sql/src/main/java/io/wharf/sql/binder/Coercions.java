@@ -125,7 +125,11 @@ final class Coercions {
                     Casts.castValue(literal.value(), SqlType.NUMERIC, type, CastContext.ASSIGNMENT, timeZone);
                 default -> null;
             };
-            return value == null ? null : new Expression.Constant(type, value);
+            if (value == null) {
+                return null;
+            }
+            context.getZonedLiterals().recordLiteral(syntax.offset(), value, type);
+            return new Expression.Constant(type, value);
         } catch (WharfException _) {
             return null;
         }
@@ -206,9 +210,10 @@ final class Coercions {
             typed = context.getParameters().inferType(parameter.index(), baseType);
         } else if (((Expression.Constant) expression).value() instanceof String text) {
             try {
-Object value = TextFormat.parseValue(text, baseType, context.getEnvironment().literalTimeZone());
-context.getZonedLiterals().recordLiteral(context.findOffset(expression), value, baseType);
-typed = new Expression.Constant(baseType, value);
+                Object value = TextFormat.parseValue(
+                        text, baseType, context.getEnvironment().literalTimeZone());
+                context.getZonedLiterals().recordLiteral(context.findOffset(expression), value, baseType);
+                typed = new Expression.Constant(baseType, value);
             } catch (WharfException error) {
                 throw context.locateError(error, context.findOffset(expression));
             }

@@ -251,7 +251,7 @@ final class CreateBinder {
     }
 
     Command bindCreateView(SchemaSyntax.CreateView create) {
-context.getZonedLiterals().startRecording();
+        context.getZonedLiterals().startRecording();
         BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
         Plan plan = query.toPlan(context);
         if (!context.getParameters().getResolvedTypes().isEmpty()) {

@@ -1,5 +1,4 @@
 package io.wharf.sql.binder;
-import java.util.Map;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -184,8 +183,8 @@ final class ExpressionBinder {
             return bindArray(array, elementType);
         }
         if (cast.operand() instanceof ExpressionSyntax.UntypedLiteral literal) {
-return coercions.coerce(bind(literal), cast.type(), CastContext.EXPLICIT);
-}
+            return coercions.coerce(bind(literal), cast.type(), CastContext.EXPLICIT);
+        }
         boolean toText = Comparisons.isDirectlyComparable(cast.type(), SqlType.TEXT);
         Expression operand = bind(cast.operand());
         return coercions.coerce(
@@ -365,11 +364,12 @@ return coercions.coerce(bind(literal), cast.type(), CastContext.EXPLICIT);
 
     private Plan bindSingleColumnQuery(QuerySyntax syntax) {
         BoundQuery bound = QueryBinder.bindQuery(context, syntax, scope);
-Plan query = bound.toPlan(context);
+        Plan query = bound.toPlan(context);
         if (query.outputs().size() != 1) {
-            throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column"); }
-context.getSubqueryNames().put(syntax, bound.names().getFirst());
-return query;
+            throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+        }
+        context.getSubqueryNames().put(syntax, bound.names().getFirst());
+        return query;
     }
 
     private Expression bindSubqueryColumn(ExpressionSyntax.SubqueryColumn column) {

@@ -248,17 +248,12 @@ final class TableBuilder {
         replaceColumn(
                 name,
                 column -> new ColumnDefinition(
-                        column.id(),
-                        name,
-                        column.type(),
-                        column.notNull(),
-                        defaultSql,
-                        column.missingValueText()));
+                        column.id(), name, column.type(), column.notNull(), defaultSql, column.missingValueText()));
     }
 
     /** Validates {@code clause}, and returns the text to store. */
-private String resolveDefaultSql(SchemaSyntax.SourceExpression clause, ColumnDefinition column) {
-context.getZonedLiterals().startRecording();
+    private String resolveDefaultSql(SchemaSyntax.SourceExpression clause, ColumnDefinition column) {
+        context.getZonedLiterals().startRecording();
         Expression value;
         try {
             value = WriteTarget.bindDefault(context, clause.expression(), column);
@@ -269,7 +264,7 @@ context.getZonedLiterals().startRecording();
                     : error;
         }
         Checks.rejectSubqueries(value, "DEFAULT expression");
-return context.getZonedLiterals().finishRecording(clause.sql(), clause.sqlOffset());
+        return context.getZonedLiterals().finishRecording(clause.sql(), clause.sqlOffset());
     }
 
     void setMissingValue(String name, @Nullable String valueText) {

@@ -37,6 +37,8 @@ final class ZonedLiterals {
     /** Returns the text to store for the definition {@code sql}, which starts at {@code sqlOffset} of the parsed source. */
     String finishRecording(String sql, int sqlOffset) {
         isRecording = false;
-        return textsByOffset.isEmpty() ? sql : LiteralReplacement.replaceLiterals(sql, offset -> textsByOffset.get(sqlOffset + offset));
+        return textsByOffset.isEmpty()
+                ? sql
+                : LiteralReplacement.replaceLiterals(sql, offset -> textsByOffset.get(sqlOffset + offset));
     }
 }

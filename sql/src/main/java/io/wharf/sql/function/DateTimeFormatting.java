@@ -1,19 +1,15 @@
 package io.wharf.sql.function;
-import java.time.temporal.IsoFields;
-import java.util.Objects;
-import io.wharf.data.TimeZones;
 
 import com.google.common.base.Strings;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.DateTimes;
 import io.wharf.data.Interval;
+import io.wharf.data.TimeZones;
 import io.wharf.data.TypeKind;
 import java.math.BigDecimal;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
+import java.time.temporal.IsoFields;
 import java.time.temporal.JulianFields;
 import java.util.List;
 import java.util.Locale;
@@ -53,7 +49,10 @@ final class DateTimeFormatting {
             case "MON" -> formatName(element, getDate().getMonth().name().substring(0, 3), 0);
             case "DAY" -> formatName(element, getDate().getDayOfWeek().name(), NAME_WIDTH);
             case "DY" -> formatName(element, getDate().getDayOfWeek().name().substring(0, 3), 0);
-            case "RM" -> call.getValue(0) instanceof Interval interval && interval.months() == 0 ? "" : formatName(element, getRomanMonth(), 4);
+            case "RM" ->
+                call.getValue(0) instanceof Interval interval && interval.months() == 0
+                        ? ""
+                        : formatName(element, getRomanMonth(), 4);
             case "AM", "PM" -> formatName(element, getField(DateTimeField.HOUR) % 24 < 12 ? "AM" : "PM", 0);
             case "A.M.", "P.M." -> formatName(element, getField(DateTimeField.HOUR) % 24 < 12 ? "A.M." : "P.M.", 0);
             case "AD", "BC" -> formatName(element, getDate().getYear() > 0 ? "AD" : "BC", 0);
@@ -62,7 +61,9 @@ final class DateTimeFormatting {
             case "TZH" -> formatOffset().substring(0, 3);
             case "TZM" -> formatOffset().substring(4);
             case "OF" -> formatOffset().replace(":00", "");
-            case "Y,YYY" -> "%d,%03d".formatted(getYear(DateTimeField.YEAR) / 1000, getYear(DateTimeField.YEAR) % 1000) + NumberFormatting.formatOrdinalSuffix(getYear(DateTimeField.YEAR), element.ordinalSuffix());
+            case "Y,YYY" ->
+                "%d,%03d".formatted(getYear(DateTimeField.YEAR) / 1000, getYear(DateTimeField.YEAR) % 1000)
+                        + NumberFormatting.formatOrdinalSuffix(getYear(DateTimeField.YEAR), element.ordinalSuffix());
             case "YYYY" -> formatNumber(element, getYear(DateTimeField.YEAR), 4);
             case "IYYY" -> formatNumber(element, getYear(DateTimeField.ISOYEAR), 4);
             case "YYY", "YY", "Y", "IYY", "IY", "I" ->
@@ -76,18 +77,20 @@ final class DateTimeFormatting {
             case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> formatFraction(element, keyword.charAt(2) - '0');
             case "DDD", "IDDD" -> formatNumber(element, getNumber(keyword), 3);
             case "Q" -> getField(DateTimeField.MONTH) == 0 ? "" : formatNumber(element, getNumber(keyword), 1);
-case "D", "ID", "W", "J", "SSSS", "SSSSS" -> formatNumber(element, getNumber(keyword), 1);
+            case "D", "ID", "W", "J", "SSSS", "SSSSS" -> formatNumber(element, getNumber(keyword), 1);
             default -> formatNumber(element, getNumber(keyword), 2);
         };
     }
 
     /** The months of a negative interval count back from XII. */
-private String getRomanMonth() {
- int months = call.getValue(0) instanceof Interval interval ? interval.months() : getDate().getMonthValue();
- return ROMAN_MONTHS.get(Math.floorMod(months < 0 ? months : months - 1, Intervals.MONTHS_PER_YEAR));
-}
+    private String getRomanMonth() {
+        int months = call.getValue(0) instanceof Interval interval
+                ? interval.months()
+                : getDate().getMonthValue();
+        return ROMAN_MONTHS.get(Math.floorMod(months < 0 ? months : months - 1, Intervals.MONTHS_PER_YEAR));
+    }
 
-private long getNumber(String keyword) {
+    private long getNumber(String keyword) {
         return switch (keyword) {
             case "HH24" -> getField(DateTimeField.HOUR);
             case "HH", "HH12" -> getField(DateTimeField.HOUR) % 12 == 0 ? 12 : getField(DateTimeField.HOUR) % 12;
@@ -95,7 +98,10 @@ private long getNumber(String keyword) {
             case "SS" -> getField(DateTimeField.SECOND);
             case "MM" -> getField(DateTimeField.MONTH);
             case "DD" -> getField(DateTimeField.DAY);
-            case "DDD" -> call.getValue(0) instanceof Interval interval ? (long) Intervals.DAYS_PER_MONTH * interval.months() + interval.days() : getField(DateTimeField.DOY);
+            case "DDD" ->
+                call.getValue(0) instanceof Interval interval
+                        ? (long) Intervals.DAYS_PER_MONTH * interval.months() + interval.days()
+                        : getField(DateTimeField.DOY);
             case "IDDD" -> (getField(DateTimeField.WEEK) - 1) * 7 + getField(DateTimeField.ISODOW);
             case "D" -> getField(DateTimeField.DOW) + 1;
             case "ID" -> getField(DateTimeField.ISODOW);
@@ -103,7 +109,7 @@ private long getNumber(String keyword) {
             case "WW" -> (getNumber("DDD") - 1) / 7 + 1;
             case "W" -> (getField(DateTimeField.DAY) - 1) / 7 + 1;
             case "Q" -> (getField(DateTimeField.MONTH) - 1) / 3 + 1;
-            case "CC" ->  getField(DateTimeField.CENTURY);
+            case "CC" -> getField(DateTimeField.CENTURY);
             case "J" -> getDate().getLong(JulianFields.JULIAN_DAY);
             default ->
                 (getField(DateTimeField.HOUR) * 60 + getField(DateTimeField.MINUTE)) * 60
@@ -122,23 +128,28 @@ private long getNumber(String keyword) {
         return call.getValue(0) instanceof Interval ? getField(field) : Math.abs(getField(field));
     }
 
-    private void rejectInterval() { if (call.getValue(0) instanceof Interval) {
+    private void rejectInterval() {
+        if (call.getValue(0) instanceof Interval) {
             throw new WharfException(
                     SqlState.INVALID_DATETIME_FORMAT, "invalid format specification for an interval value");
         }
-        }
-
-private LocalDate getDate() { rejectInterval(); return Intervals.getDate(call.getLocalTimestamp(0));
     }
 
-    private String getZoneAbbreviation() { rejectInterval();
+    private LocalDate getDate() {
+        rejectInterval();
+        return Intervals.getDate(call.getLocalTimestamp(0));
+    }
+
+    private String getZoneAbbreviation() {
+        rejectInterval();
         if (call.getType(0).kind() != TypeKind.TIMESTAMPTZ) {
             return "";
         }
         return TimeZones.getAbbreviation(call.getTimeZone(), call.getLong(0));
     }
 
-    private String formatOffset() { rejectInterval();
+    private String formatOffset() {
+        rejectInterval();
         long minutes = getField(DateTimeField.TIMEZONE) / 60;
         return "%s%02d:%02d".formatted(minutes < 0 ? "-" : "+", Math.abs(minutes) / 60, Math.abs(minutes) % 60);
     }
@@ -146,7 +157,8 @@ private LocalDate getDate() { rejectInterval(); return Intervals.getDate(call.ge
     private String formatFraction(DateTimePattern element, int digitCount) {
         long microseconds = getField(DateTimeField.MICROSECONDS) % DateTimes.MICROS_PER_SECOND;
         long fraction = microseconds / Math.powExact(10, 6 - digitCount);
-return padNumber(fraction, digitCount) + NumberFormatting.formatOrdinalSuffix(fraction, element.ordinalSuffix());
+        return padNumber(fraction, digitCount)
+                + NumberFormatting.formatOrdinalSuffix(fraction, element.ordinalSuffix());
     }
 
     /** Gives the upper-case {@code name} the letter case in which the keyword was written. */
@@ -161,12 +173,13 @@ return padNumber(fraction, digitCount) + NumberFormatting.formatOrdinalSuffix(fr
     }
 
     private static String formatNumber(DateTimePattern element, long value, int width) {
-boolean excludesSign = value < 0 && !element.keyword().matches("DDD?|WW");
-return padNumber(value, element.padded() ? width + (excludesSign ? 1 : 0) : 0) + NumberFormatting.formatOrdinalSuffix(value, element.ordinalSuffix());
-}
+        boolean excludesSign = value < 0 && !element.keyword().matches("DDD?|WW");
+        return padNumber(value, element.padded() ? width + (excludesSign ? 1 : 0) : 0)
+                + NumberFormatting.formatOrdinalSuffix(value, element.ordinalSuffix());
+    }
 
-/** {@code width} includes the minus sign. */
-private static String padNumber(long value, int width) {
-return value < 0 ? "-" + padNumber(-value, width - 1) : Strings.padStart(Long.toString(value), width, '0');
-}
+    /** {@code width} includes the minus sign. */
+    private static String padNumber(long value, int width) {
+        return value < 0 ? "-" + padNumber(-value, width - 1) : Strings.padStart(Long.toString(value), width, '0');
+    }
 }

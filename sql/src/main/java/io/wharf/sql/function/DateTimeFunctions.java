@@ -1,6 +1,4 @@
 package io.wharf.sql.function;
-import java.util.Optional;
-import io.wharf.data.ZoneReference;
 
 import static io.wharf.data.DateTimes.MICROS_PER_DAY;
 import static io.wharf.data.DateTimes.MICROS_PER_HOUR;
@@ -16,12 +14,13 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TimeZones;
 import io.wharf.data.TypeKind;
 import io.wharf.data.TypeModifiers;
+import io.wharf.data.ZoneReference;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of dates, times, timestamps and intervals. */
@@ -36,7 +35,8 @@ final class DateTimeFunctions {
         defineFields(registry);
         defineConstructors(registry);
         registry.define("timezone(T, timestamptz) -> timestamp for T in text, interval")
-                .withJava(call -> DateTimes.convertUtcToLocal(call.getLong(1), parseZone(call, 0).resolveZone(call.getLong(1))));
+                .withJava(call -> DateTimes.convertUtcToLocal(
+                        call.getLong(1), parseZone(call, 0).resolveZone(call.getLong(1))));
         registry.define("timezone(T, timestamp) -> timestamptz for T in text, interval")
                 .withJava(call -> parseZone(call, 0).convertLocalToUtc(call.getLong(1)));
         registry.define("age(T, T) -> interval" + TIMESTAMPS)
@@ -63,10 +63,12 @@ final class DateTimeFunctions {
                 .withTimeZone()
                 .withJava(DateTimeFormatting::formatValue);
         registry.define("to_date(text, text) -> date")
-                .withJava(call -> DateTimeParsing.parseFields(call.getText(0), call.getText(1), call.getTimeZone()).computeDate());
+                .withJava(call -> DateTimeParsing.parseFields(call.getText(0), call.getText(1), call.getTimeZone())
+                        .computeDate());
         registry.define("to_timestamp(text, text) -> timestamptz")
                 .withSession()
-                .withJava(call -> DateTimeParsing.parseFields(call.getText(0), call.getText(1), call.getTimeZone()).computeTimestamp());
+                .withJava(call -> DateTimeParsing.parseFields(call.getText(0), call.getText(1), call.getTimeZone())
+                        .computeTimestamp());
     }
 
     /** Returns the date of a year in PostgreSQL's numbering, where -1 is 1 BC. */
@@ -130,7 +132,8 @@ final class DateTimeFunctions {
                         .orElse(null))
                 .withJava(call -> parseField(call).truncateTimestamp(call.getLong(1), call.getCalendarZone(1)));
         registry.define("date_trunc(text, timestamptz, text) -> timestamptz")
-                .withJava(call -> parseField(call).truncateTimestamp(call.getLong(1), parseZone(call, 2).getCalendarZone()));
+                .withJava(call -> parseField(call)
+                        .truncateTimestamp(call.getLong(1), parseZone(call, 2).getCalendarZone()));
         registry.define("date_trunc(text, interval) -> interval")
                 .withJava(call -> parseField(call).truncateInterval(call.getInterval(1)));
     }
@@ -212,7 +215,8 @@ final class DateTimeFunctions {
         try {
             offset = TimeZones.findIsoOffset(name);
         } catch (WharfException outOfRange) {
-            throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "numeric time zone \"" + name + "\" out of range", outOfRange);
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE, "numeric time zone \"" + name + "\" out of range", outOfRange);
         }
         return offset.map(ZoneReference::new).orElseGet(() -> parseZone(call, 6));
     }

@@ -50,11 +50,11 @@ final class DateTimeOperators {
                     type,
                     "interval",
                     resultType,
-                    "{0} + {1}",
+                    guardLowerBound("{0} + {1}", resultType),
                     (call, point, interval) -> addInterval(call, point, call.getInterval(interval)));
             registry.define("-(" + type + ", interval) -> " + resultType)
                     .withTimeZone()
-                    .withSql("{0} - {1}")
+                    .withSql(guardLowerBound("{0} - {1}", resultType))
                     .withJava(call -> addInterval(call, 0, Intervals.negateInterval(call.getInterval(1))));
         }
         registry.define("-(time, time) -> interval")
@@ -67,6 +67,13 @@ final class DateTimeOperators {
                     return Intervals.justifyInterval(new Interval(0, 0, difference), true, false);
                 });
         defineIntervalOperators(registry);
+    }
+
+    /** DuckDB's range of timestamps starts earlier than PostgreSQL's. */
+    private static String guardLowerBound(String template, String resultType) {
+        return resultType.equals("time")
+                ? template
+                : Definition.guardTemplate(template, template + " < TIMESTAMP '0001-01-01'");
     }
 
     /** Computes an operator whose operands of the first and the second declared type are at the given indexes. */

@@ -68,19 +68,24 @@ final class DateTimeParsing {
             case "YYY", "YY", "Y", "IYY", "IY", "I" -> {
                 int start = index;
                 fields.setYear(readNumber(keyword.length()), keyword.length());
-if (index - start < 4) { fields.completeYear(); }
+                if (index - start < 4) {
+                    fields.completeYear();
+                }
             }
             case "Y,YYY" -> {
                 int thousands = readInteger(text.length());
                 if (peekCharacter() != ',') {
                     throw createInvalidValue();
                 }
-                index++; skipSpaces(); fields.setYear(Math.addExact(Math.multiplyExact(thousands, 1000), readInteger(index + 3)), 4);
+                index++;
+                skipSpaces();
+                fields.setYear(Math.addExact(Math.multiplyExact(thousands, 1000), readInteger(index + 3)), 4);
             }
             case "CC" -> fields.setField(Field.CENTURY, readNumber(2));
             case "Q" -> readNumber(1);
             case "MM" -> fields.setField(Field.MONTH, readNumber(2));
-            case "MONTH", "MON" -> fields.setField(Field.MONTH, readName(listNames(Month.values(), keyword.equals("MON"))) + 1);
+            case "MONTH", "MON" ->
+                fields.setField(Field.MONTH, readName(listNames(Month.values(), keyword.equals("MON"))) + 1);
             case "RM" -> fields.setField(Field.MONTH, readName(DateTimeFormatting.ROMAN_MONTHS) + 1);
             case "WW", "IW" -> fields.setField(Field.WEEK_OF_YEAR, readNumber(2));
             case "W" -> fields.setField(Field.WEEK_OF_MONTH, readNumber(1));
@@ -89,7 +94,8 @@ if (index - start < 4) { fields.completeYear(); }
             case "D" -> fields.setField(Field.DAY_OF_WEEK, readNumber(1));
             case "ID" -> fields.setField(Field.DAY_OF_WEEK, Math.min(readNumber(1), 7) % 7 + 1);
             case "DAY", "DY" ->
-                fields.setField(Field.DAY_OF_WEEK, (readName(listNames(DayOfWeek.values(), keyword.equals("DY"))) + 1) % 7 + 1);
+                fields.setField(
+                        Field.DAY_OF_WEEK, (readName(listNames(DayOfWeek.values(), keyword.equals("DY"))) + 1) % 7 + 1);
             case "J" -> fields.setField(Field.JULIAN_DAY, readNumber(1));
             case "AD", "BC" -> fields.setField(Field.ERA, readName(List.of("AD", "BC")));
             case "A.D.", "B.C." -> fields.setField(Field.ERA, readName(List.of("A.D.", "B.C.")));
@@ -105,7 +111,9 @@ if (index - start < 4) { fields.completeYear(); }
                 fields.useTwelveHourClock();
             }
             case "AM", "PM", "A.M.", "P.M." -> {
-                fields.setField(Field.MERIDIEM, readName(keyword.length() == 2 ? List.of("AM", "PM") : List.of("A.M.", "P.M.")));
+                fields.setField(
+                        Field.MERIDIEM,
+                        readName(keyword.length() == 2 ? List.of("AM", "PM") : List.of("A.M.", "P.M.")));
                 fields.useTwelveHourClock();
             }
             case "MI" -> fields.setField(Field.MINUTE, readNumber(2));
@@ -140,7 +148,8 @@ if (index - start < 4) { fields.completeYear(); }
     }
 
     private static boolean isSeparator(int symbol) {
-        return symbol < 0x7F && (Character.isWhitespace(symbol) || (symbol > ' ' && !Character.isLetterOrDigit(symbol)));
+        return symbol < 0x7F
+                && (Character.isWhitespace(symbol) || (symbol > ' ' && !Character.isLetterOrDigit(symbol)));
     }
 
     private static boolean isDigit(char symbol) {
@@ -192,7 +201,23 @@ if (index - start < 4) { fields.completeYear(); }
         DateTimePattern next = elements.get(elementIndex + 1);
         return switch (next.keyword()) {
             case "" -> !next.text().isEmpty() && isDigit(next.text().charAt(0));
-            case "AD", "BC", "A.D.", "B.C.", "AM", "PM", "A.M.", "P.M.", "DAY", "DY", "MONTH", "MON", "RM", "FX", "OF", "TZ", "TZH" -> false;
+            case "AD",
+                    "BC",
+                    "A.D.",
+                    "B.C.",
+                    "AM",
+                    "PM",
+                    "A.M.",
+                    "P.M.",
+                    "DAY",
+                    "DY",
+                    "MONTH",
+                    "MON",
+                    "RM",
+                    "FX",
+                    "OF",
+                    "TZ",
+                    "TZH" -> false;
             default -> true;
         };
     }
@@ -274,6 +299,7 @@ if (index - start < 4) { fields.completeYear(); }
     private WharfException createInvalidValue() {
         return new WharfException(
                 SqlState.INVALID_DATETIME_FORMAT,
-                "invalid value \"" + text.substring(index) + "\" for \"" + elements.get(elementIndex).text() + "\"");
+                "invalid value \"" + text.substring(index) + "\" for \""
+                        + elements.get(elementIndex).text() + "\"");
     }
 }

@@ -43,8 +43,11 @@ record DateTimePattern(String text, String keyword, boolean padded, String ordin
             return new DateTimePattern(
                     match.group(2),
                     match.group(2).toUpperCase(Locale.ROOT),
-                    match.group(1) == null || (match.group(1).equalsIgnoreCase("TM") && !match.group(2).matches("(?i)month|day")),
-                    Objects.requireNonNullElse(match.group(3), ""), false);
+                    match.group(1) == null
+                            || (match.group(1).equalsIgnoreCase("TM")
+                                    && !match.group(2).matches("(?i)month|day")),
+                    Objects.requireNonNullElse(match.group(3), ""),
+                    false);
         }
         String text = match.group(4) != null
                 ? match.group(4).replaceAll("\\\\(.)", "$1")

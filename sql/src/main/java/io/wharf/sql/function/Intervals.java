@@ -23,7 +23,11 @@ final class Intervals {
     private Intervals() {}
 
     static Interval createInterval(long months, long days, long microseconds) {
-        return new Interval(Math.toIntExact(months), Math.toIntExact(days), microseconds);
+        Interval interval = new Interval(Math.toIntExact(months), Math.toIntExact(days), microseconds);
+        if (interval.encodesInfinity()) {
+            throw new ArithmeticException("interval overflow");
+        }
+        return interval;
     }
 
     static Interval addIntervals(Interval left, Interval right) {

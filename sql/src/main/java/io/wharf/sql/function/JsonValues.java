@@ -1,5 +1,4 @@
 package io.wharf.sql.function;
-import io.wharf.data.TypeKind;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -8,6 +7,7 @@ import com.google.common.primitives.Ints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.data.format.JsonText;
 import io.wharf.data.format.TextFormat;
 import java.io.IOException;
@@ -101,7 +101,9 @@ final class JsonValues {
         if (json == null || hasType(json, "null")) {
             return null;
         }
-        return hasType(json, "string") ? JsonText.checkString(JsonText.parseJson(json).textValue()) : json;
+        return hasType(json, "string")
+                ? JsonText.checkString(JsonText.parseJson(json).textValue())
+                : json;
     }
 
     /** Returns what {@code to_json} returns, with NULL as JSON null. */
@@ -135,8 +137,9 @@ final class JsonValues {
             throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
         }
         if (keyType.kind() == TypeKind.ARRAY || keyType.kind() == TypeKind.JSON || keyType.kind() == TypeKind.JSONB) {
-throw Results.createInvalidParameter("object key must be scalar, but has type " + keyType); }
-String keyJson = convertToJson(key, keyType, timeZone);
+            throw Results.createInvalidParameter("object key must be scalar, but has type " + keyType);
+        }
+        String keyJson = convertToJson(key, keyType, timeZone);
         return (hasType(keyJson, "string") ? keyJson : quoteString(keyJson)) + " : "
                 + convertToJson(value, valueType, timeZone);
     }

@@ -114,7 +114,8 @@ final class LikeFunctions {
                 if (codePoint != '"' || bracketDepth > 0) {
                     regex.append('\\').appendCodePoint(codePoint);
                 } else if (++separatorCount > 2) {
-                    throw new WharfException(SqlState.INVALID_REGULAR_EXPRESSION,
+                    throw new WharfException(
+                            SqlState.INVALID_REGULAR_EXPRESSION,
                             "SQL regular expression may not contain more than two escape-double-quote separators");
                 } else {
                     regex.append(separatorCount == 1 ? "){1,1}?(" : "){1,1}(?:");
@@ -124,7 +125,10 @@ final class LikeFunctions {
                 isEscaped = true;
             } else if (bracketDepth > 0 || codePoint == '[') {
                 // A closing bracket is literal as the first member of a class.
-                if (bracketDepth == 0 || (codePoint == '^' && regex.length() == firstMemberIndex && regex.charAt(firstMemberIndex - 1) == '[')) {
+                if (bracketDepth == 0
+                        || (codePoint == '^'
+                                && regex.length() == firstMemberIndex
+                                && regex.charAt(firstMemberIndex - 1) == '[')) {
                     firstMemberIndex = regex.length() + 1;
                 }
                 bracketDepth += codePoint == '[' ? 1 : codePoint == ']' && regex.length() > firstMemberIndex ? -1 : 0;

@@ -30,7 +30,7 @@ final class MathFunctions {
         registry.define("gcd(T, T) -> T for T in int4, int8")
                 .withJava(call -> computeGcd(call.getLong(0), call.getLong(1)));
         registry.define("lcm(T, T) -> T for T in int4, int8")
-                .withJava(call -> call.getLong(0) == 0
+                .withJava(call -> call.getLong(0) == 0 || call.getLong(1) == 0
                         ? 0L
                         : Math.absExact(Math.multiplyExact(
                                 call.getLong(0) / computeGcd(call.getLong(0), call.getLong(1)), call.getLong(1))));

@@ -1,22 +1,15 @@
 package io.wharf.sql.function;
-import java.math.MathContext;
-import io.wharf.data.TypeKind;
-import io.wharf.common.SqlState;
-import com.google.common.primitives.Ints;
-import com.google.common.base.CharMatcher;
 
-import com.google.common.base.Strings;
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Ints;
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.Numerics;
-import io.wharf.data.SqlType;
-import io.wharf.data.format.TextFormat;
+import io.wharf.data.TypeKind;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** {@code to_char} of a number. */
 final class NumberFormatting {
@@ -26,6 +19,7 @@ final class NumberFormatting {
     private final NumberPattern pattern;
     /** The rounded absolute value, with its decimal point. */
     private final String digits;
+
     private final boolean isNegative;
     private final int scale;
     /** The number of leading digit positions that {@code digits} does not fill. */
@@ -34,6 +28,7 @@ final class NumberFormatting {
     private final int significantLength;
     /** Empty with FM, otherwise a space. */
     private final String blank;
+
     private final StringBuilder output = new StringBuilder();
     private boolean needsLeadingSign;
     private boolean isAfterDigit;
@@ -50,16 +45,23 @@ final class NumberFormatting {
         this.paddingCount = Math.max(0, pattern.getIntegerDigitCount() - integerLength);
         this.blank = pattern.hasKeyword("FM") ? "" : " ";
         this.significantLength = blank.isEmpty() && digits.contains(".")
-                ? Math.max(CharMatcher.is('0').trimTrailingFrom(digits).length(), pattern.getZeroEndIndex() - paddingCount + 1)
+                ? Math.max(
+                        CharMatcher.is('0').trimTrailingFrom(digits).length(),
+                        pattern.getZeroEndIndex() - paddingCount + 1)
                 : Integer.MAX_VALUE;
         this.needsLeadingSign = !pattern.hasKeyword("MI") && !pattern.hasKeyword("SG");
     }
 
     static void defineAll(Registry registry) {
         registry.define("to_char(T, text) -> text for T in int4, int8, numeric, float4, float8")
-                .withJava(call -> formatNumber((Number) call.getValue(0), call.getType(0).kind(), NumberPattern.parsePattern(call.getText(1))));
+                .withJava(call -> formatNumber(
+                        (Number) call.getValue(0),
+                        call.getType(0).kind(),
+                        NumberPattern.parsePattern(call.getText(1))));
         registry.define("to_number(text, text) -> numeric")
-                .withJava(call -> call.getText(1).isEmpty() ? null : NumberParsing.parseNumber(call.getText(0), NumberPattern.parsePattern(call.getText(1))));
+                .withJava(call -> call.getText(1).isEmpty()
+                        ? null
+                        : NumberParsing.parseNumber(call.getText(0), NumberPattern.parsePattern(call.getText(1))));
     }
 
     /** Returns ST, ND, RD or TH in the letter case of {@code keyword}, or nothing if that is empty. */
@@ -80,14 +82,20 @@ final class NumberFormatting {
         }
         int scale = pattern.getFractionDigitCount();
         if (!(number instanceof Double)) {
-            BigDecimal value = convertExactly(number).movePointRight(pattern.getShiftDigitCount()).setScale(scale, RoundingMode.HALF_UP);
-            return new NumberFormatting(pattern, value.abs().toPlainString(), scale, value.signum() < 0).writeElements(value.doubleValue());
+            BigDecimal value = convertExactly(number)
+                    .movePointRight(pattern.getShiftDigitCount())
+                    .setScale(scale, RoundingMode.HALF_UP);
+            return new NumberFormatting(pattern, value.abs().toPlainString(), scale, value.signum() < 0)
+                    .writeElements(value.doubleValue());
         }
         double factor = Math.pow(10, pattern.getShiftDigitCount());
-        double value = kind == TypeKind.REAL ? (double) (number.floatValue() * (float) factor) : number.doubleValue() * factor;
+        double value =
+                kind == TypeKind.REAL ? (double) (number.floatValue() * (float) factor) : number.doubleValue() * factor;
         int maxDigitCount = kind == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS;
-        scale = Math.min(scale, Math.max(0, maxDigitCount - formatMagnitude(value, 0).length()));
-        return new NumberFormatting(pattern, formatMagnitude(value, scale), scale, Double.compare(value, 0) < 0).writeElements(Math.rint(value));
+        scale = Math.min(
+                scale, Math.max(0, maxDigitCount - formatMagnitude(value, 0).length()));
+        return new NumberFormatting(pattern, formatMagnitude(value, scale), scale, Double.compare(value, 0) < 0)
+                .writeElements(Math.rint(value));
     }
 
     private static BigDecimal convertExactly(Number number) {
@@ -96,7 +104,10 @@ final class NumberFormatting {
 
     private static String formatMagnitude(double value, int scale) {
         return Double.isFinite(value)
-                ? new BigDecimal(value).abs().setScale(scale, RoundingMode.HALF_EVEN).toPlainString()
+                ? new BigDecimal(value)
+                        .abs()
+                        .setScale(scale, RoundingMode.HALF_EVEN)
+                        .toPlainString()
                 : Double.toString(Math.abs(value));
     }
 
@@ -105,12 +116,16 @@ final class NumberFormatting {
         if (number instanceof Double value && !Double.isFinite(value)) {
             return " " + "#".repeat(pattern.getIntegerDigitCount()) + "." + "#".repeat(scale + "e+00".length());
         }
-// PostgreSQL takes the exponent of an exact value before rounding, so that its significand can be 10.
-boolean isExact = kind == TypeKind.NUMERIC || kind == TypeKind.BIGINT;
-BigDecimal magnitude = convertExactly(number).abs(isExact ? MathContext.UNLIMITED : new MathContext(scale + 1, RoundingMode.HALF_EVEN));
+        // PostgreSQL takes the exponent of an exact value before rounding, so that its significand can be 10.
+        boolean isExact = kind == TypeKind.NUMERIC || kind == TypeKind.BIGINT;
+        BigDecimal magnitude = convertExactly(number)
+                .abs(isExact ? MathContext.UNLIMITED : new MathContext(scale + 1, RoundingMode.HALF_EVEN));
         int exponent = magnitude.signum() == 0 ? 0 : magnitude.precision() - magnitude.scale() - 1;
         return (Double.compare(number.doubleValue(), 0) < 0 ? "-" : " ")
-                + magnitude.movePointLeft(exponent).setScale(scale, RoundingMode.HALF_UP).toPlainString()
+                + magnitude
+                        .movePointLeft(exponent)
+                        .setScale(scale, RoundingMode.HALF_UP)
+                        .toPlainString()
                 + String.format(Locale.ROOT, "e%+03d", exponent);
     }
 
@@ -119,7 +134,8 @@ BigDecimal magnitude = convertExactly(number).abs(isExact ? MathContext.UNLIMITE
             switch (element.keyword()) {
                 case "" -> output.append(element.text());
                 case "9", "0", "." -> {
-                    if (!pattern.hasKeyword("RN") && !writePosition(element.keyword().equals("0"))) {
+                    if (!pattern.hasKeyword("RN")
+                            && !writePosition(element.keyword().equals("0"))) {
                         return output.toString();
                     }
                 }
@@ -143,7 +159,8 @@ BigDecimal magnitude = convertExactly(number).abs(isExact ? MathContext.UNLIMITE
     /** Returns false if the position is beyond the precision of a floating-point value, where PostgreSQL's output ends. */
     private boolean writePosition(boolean keepsZero) {
         int digitIndex = position - paddingCount;
-        boolean isLoneZero = digitIndex <= 0 && digits.startsWith("0.") && pattern.getFirstZeroIndex() == Integer.MAX_VALUE;
+        boolean isLoneZero =
+                digitIndex <= 0 && digits.startsWith("0.") && pattern.getFirstZeroIndex() == Integer.MAX_VALUE;
         boolean omitsZero = isLoneZero && significantLength > "0.".length();
         boolean isBlank = omitsZero || (digitIndex < 0 && position < pattern.getFirstZeroIndex());
         if (needsLeadingSign && !isBlank) {

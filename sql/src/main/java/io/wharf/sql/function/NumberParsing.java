@@ -49,12 +49,15 @@ final class NumberParsing {
             }
         }
         BigDecimal value = (BigDecimal) TextFormat.parseValue(
-                sign + integerDigits + (fractionDigits.isEmpty() ? "" : "." + fractionDigits), SqlType.NUMERIC, ZoneOffset.UTC);
+                sign + integerDigits + (fractionDigits.isEmpty() ? "" : "." + fractionDigits),
+                SqlType.NUMERIC,
+                ZoneOffset.UTC);
         if (value.signum() != 0 && value.precision() - value.scale() > pattern.getIntegerDigitCount()) {
             throw Results.createOverflow(SqlType.NUMERIC);
         }
         return pattern.hasKeyword("V")
-                ? value.multiply(NumericMath.computePower(BigDecimal.TEN, BigDecimal.valueOf(-pattern.getShiftDigitCount())))
+                ? value.multiply(
+                        NumericMath.computePower(BigDecimal.TEN, BigDecimal.valueOf(-pattern.getShiftDigitCount())))
                 : value;
     }
 

@@ -20,8 +20,10 @@ final class NumberPattern {
 
     private static final String KEYWORDS = "EEEE|FM|MI|PL|PR|RN|SG|SP|TH|[90,.BCDGLSV]";
     private static final Pattern ELEMENT = Pattern.compile(
-            "(" + KEYWORDS + "|" + KEYWORDS.toLowerCase(Locale.ROOT) + ")|\"((?:\\\\.|[^\"])*+)\"?|\\\\(\")|.", Pattern.DOTALL);
-    private static final Cache<String, NumberPattern> PATTERNS = CacheBuilder.newBuilder().maximumSize(256).build();
+            "(" + KEYWORDS + "|" + KEYWORDS.toLowerCase(Locale.ROOT) + ")|\"((?:\\\\.|[^\"])*+)\"?|\\\\(\")|.",
+            Pattern.DOTALL);
+    private static final Cache<String, NumberPattern> PATTERNS =
+            CacheBuilder.newBuilder().maximumSize(256).build();
 
     private final List<Element> elements = new ArrayList<>();
     private final Set<String> keywords = new HashSet<>();
@@ -82,9 +84,11 @@ final class NumberPattern {
             String keyword = match.group().toUpperCase(Locale.ROOT);
             return new Element(keyword.equals("D") ? "." : keyword.equals("G") ? "," : keyword, match.group());
         }
-        return new Element("", match.group(2) != null
-                ? match.group(2).replaceAll("\\\\(.)", "$1")
-                : Objects.requireNonNullElse(match.group(3), match.group()));
+        return new Element(
+                "",
+                match.group(2) != null
+                        ? match.group(2).replaceAll("\\\\(.)", "$1")
+                        : Objects.requireNonNullElse(match.group(3), match.group()));
     }
 
     private void addElement(Element element) {
@@ -133,7 +137,8 @@ final class NumberPattern {
         for (String predecessor : predecessors) {
             if (hasKeyword(predecessor)) {
                 throw new WharfException(
-                        SqlState.SYNTAX_ERROR, "\"%s\" cannot follow \"%s\" in a number pattern".formatted(keyword, predecessor));
+                        SqlState.SYNTAX_ERROR,
+                        "\"%s\" cannot follow \"%s\" in a number pattern".formatted(keyword, predecessor));
             }
         }
     }

@@ -56,7 +56,9 @@ final class NumericMath {
 
     static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
         // A truncated root with one more digit rounds as the exact root does.
-return new BigDecimal(value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt(), scale + 1).setScale(scale, RoundingMode.HALF_UP);
+        return new BigDecimal(
+                        value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt(), scale + 1)
+                .setScale(scale, RoundingMode.HALF_UP);
     }
 
     static BigDecimal computeExponential(BigDecimal value) {
@@ -68,14 +70,14 @@ return new BigDecimal(value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt(
     static BigDecimal computeNaturalLogarithm(BigDecimal value) {
         int magnitude = estimateLogarithmMagnitude(value);
         return roundResult(
-                context -> BigDecimalMath.log(value, context), magnitude, selectScale(magnitude, value.scale()));
+                context -> approximateLogarithm(value, context), magnitude, selectScale(magnitude, value.scale()));
     }
 
     static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
         int magnitude = estimateLogarithmMagnitude(value) - estimateLogarithmMagnitude(base);
         return roundResult(
-                context -> BigDecimalMath.log(value, context)
-                        .divide(ArithmeticOperators.checkDivisor(BigDecimalMath.log(base, context)), context),
+                context -> approximateLogarithm(value, context)
+                        .divide(ArithmeticOperators.checkDivisor(approximateLogarithm(base, context)), context),
                 magnitude,
                 selectScale(magnitude, Math.max(base.scale(), value.scale())));
     }
@@ -83,15 +85,31 @@ return new BigDecimal(value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt(
     static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
         boolean isIntegerExponent = exponent.stripTrailingZeros().scale() <= 0;
         checkPowerArguments(base.signum(), exponent.signum(), isIntegerExponent);
-        if (base.signum() == 0 && !isIntegerExponent) { return BigDecimal.ZERO.setScale(MIN_SIGNIFICANT_DIGITS); }
-double magnitude = base.signum() == 0 ? 0 : exponent.doubleValue() * estimateLog10(base.abs());
+        if (base.signum() == 0 && !isIntegerExponent) {
+            return BigDecimal.ZERO.setScale(MIN_SIGNIFICANT_DIGITS);
+        }
+        double magnitude = base.signum() == 0 ? 0 : exponent.doubleValue() * estimateLog10(base.abs());
         int scale = selectScale((int) magnitude, Math.max(base.scale(), exponent.scale()));
         return roundResult(
                 context -> isIntegerExponent
                         ? BigDecimalMath.pow(base, exponent.longValueExact(), context)
-                        : BigDecimalMath.pow(base, exponent, context),
+                        : BigDecimalMath.exp(approximateLogarithm(base, context).multiply(exponent), context),
                 magnitude,
                 scale);
+    }
+
+    /** The library's logarithm loses digits for some arguments, so Newton's iteration on the exponential refines it. */
+    private static BigDecimal approximateLogarithm(BigDecimal value, MathContext context) {
+        BigDecimal logarithm = BigDecimalMath.log(value, context);
+        int scale = context.getPrecision() + Math.max(0, logarithm.scale() - logarithm.precision());
+        MathContext stepContext = new MathContext(scale + GUARD_DIGITS);
+        BigDecimal step;
+        do {
+            step = value.divide(BigDecimalMath.exp(logarithm, stepContext), stepContext)
+                    .subtract(BigDecimal.ONE);
+            logarithm = logarithm.add(step);
+        } while (step.abs().compareTo(BigDecimal.valueOf(1, scale / 2)) > 0);
+        return logarithm.round(context);
     }
 
     /** Returns the approximate decimal exponent of the natural logarithm of {@code value}. */

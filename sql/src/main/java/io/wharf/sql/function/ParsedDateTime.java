@@ -25,13 +25,26 @@ final class ParsedDateTime {
     enum Field {
         /** 1 for BC. */
         ERA,
-        CENTURY, YEAR, MONTH, WEEK_OF_YEAR, WEEK_OF_MONTH, DAY, DAY_OF_YEAR,
+        CENTURY,
+        YEAR,
+        MONTH,
+        WEEK_OF_YEAR,
+        WEEK_OF_MONTH,
+        DAY,
+        DAY_OF_YEAR,
         /** 1 for Sunday. */
         DAY_OF_WEEK,
         JULIAN_DAY,
         /** 1 for PM. */
         MERIDIEM,
-        HOUR, MINUTE, SECOND, SECOND_OF_DAY, MILLISECOND, MICROSECOND, OFFSET_HOUR, OFFSET_MINUTE
+        HOUR,
+        MINUTE,
+        SECOND,
+        SECOND_OF_DAY,
+        MILLISECOND,
+        MICROSECOND,
+        OFFSET_HOUR,
+        OFFSET_MINUTE
     }
 
     private final String text;
@@ -63,10 +76,12 @@ final class ParsedDateTime {
     }
 
     /** Replaces the year by the one nearest to 2020 that ends in its digits. */
-void completeYear() { int year = getField(Field.YEAR, 0);
-values.put(Field.YEAR, year + (year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000)); }
+    void completeYear() {
+        int year = getField(Field.YEAR, 0);
+        values.put(Field.YEAR, year + (year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000));
+    }
 
-void setZone(ZoneReference zone) {
+    void setZone(ZoneReference zone) {
         this.zone = zone;
     }
 
@@ -86,7 +101,8 @@ void setZone(ZoneReference zone) {
     void selectCalendar(String keyword) {
         switch (keyword) {
             case "IYYY", "IYY", "IY", "I", "IW", "ID", "IDDD" -> usesIsoWeeks = true;
-            case "Y,YYY", "YYYY", "YYY", "YY", "Y", "MM", "MONTH", "MON", "RM", "WW", "W", "DDD", "DD", "D" -> usesGregorianFields = true;
+            case "Y,YYY", "YYYY", "YYY", "YY", "Y", "MM", "MONTH", "MON", "RM", "WW", "W", "DDD", "DD", "D" ->
+                usesGregorianFields = true;
             default -> {}
         }
         if (usesIsoWeeks && usesGregorianFields) {
@@ -100,21 +116,26 @@ void setZone(ZoneReference zone) {
 
     long computeTimestamp() {
         LocalDateTime dateTime = resolveDateTime();
-        long localTimestamp = DateTimes.convertDateToTimestamp(DateTimes.checkDate(dateTime.toLocalDate().toEpochDay()))
+        long localTimestamp = DateTimes.convertDateToTimestamp(
+                        DateTimes.checkDate(dateTime.toLocalDate().toEpochDay()))
                 + dateTime.toLocalTime().toNanoOfDay() / 1000;
         return (Long) TypeModifiers.enforceModifiers(
-                resolveZone().convertLocalToUtc(localTimestamp), SqlType.of(TypeKind.TIMESTAMPTZ, precision), CastContext.EXPLICIT);
+                resolveZone().convertLocalToUtc(localTimestamp),
+                SqlType.of(TypeKind.TIMESTAMPTZ, precision),
+                CastContext.EXPLICIT);
     }
 
     WharfException createOverflowError() {
-        return new WharfException(SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
+        return new WharfException(
+                SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
     }
 
     private ZoneReference resolveZone() {
         if (!values.containsKey(Field.OFFSET_HOUR) && !values.containsKey(Field.OFFSET_MINUTE)) {
             return zone;
         }
-        String offset = String.valueOf(offsetSign) + getField(Field.OFFSET_HOUR, 0) + ":" + getField(Field.OFFSET_MINUTE, 0);
+        String offset =
+                String.valueOf(offsetSign) + getField(Field.OFFSET_HOUR, 0) + ":" + getField(Field.OFFSET_MINUTE, 0);
         return new ZoneReference(TimeZones.findIsoOffset(offset).orElseThrow(this::createOverflowError));
     }
 
@@ -166,11 +187,14 @@ void setZone(ZoneReference zone) {
         if (hasField(Field.WEEK_OF_YEAR)) {
             dayOfYear = getFirstDay(Field.WEEK_OF_YEAR);
             if (usesIsoWeeks) {
-                base = getIsoDate(base.getYear(), dayOfYear).plusDays(Math.floorMod(getField(Field.DAY_OF_WEEK, 2) - 2, 7));
+                base = getIsoDate(base.getYear(), dayOfYear)
+                        .plusDays(Math.floorMod(getField(Field.DAY_OF_WEEK, 2) - 2, 7));
                 isComplete = true;
             }
         }
-        int day = hasField(Field.WEEK_OF_MONTH) ? getFirstDay(Field.WEEK_OF_MONTH) : getField(Field.DAY, base.getDayOfMonth());
+        int day = hasField(Field.WEEK_OF_MONTH)
+                ? getFirstDay(Field.WEEK_OF_MONTH)
+                : getField(Field.DAY, base.getDayOfMonth());
         int month = getField(Field.MONTH, base.getMonthValue());
         if (dayOfYear == 0 || isComplete || (month > 1 && day > 1)) {
             // Without a year, PostgreSQL checks only that the day is at most 31.
@@ -185,7 +209,8 @@ void setZone(ZoneReference zone) {
             return getIsoDate(base.getYear(), dayOfYear);
         }
         LocalDate date = base.withDayOfYear(dayOfYear);
-        return LocalDate.of(base.getYear(), month > 1 ? month : date.getMonthValue(), day > 1 ? day : date.getDayOfMonth());
+        return LocalDate.of(
+                base.getYear(), month > 1 ? month : date.getMonthValue(), day > 1 ? day : date.getDayOfMonth());
     }
 
     private int getFirstDay(Field weekField) {

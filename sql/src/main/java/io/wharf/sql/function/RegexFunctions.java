@@ -26,11 +26,12 @@ final class RegexFunctions {
             return matcher.findNext() ? listGroups(matcher).getFirst() : null;
         });
         registry.define("substring(text, text, text) -> text").withJava(call -> {
-String regex = LikeFunctions.convertSimilarPattern(call.getText(1), LikeFunctions.parseEscape(call.getText(2)));
-RegexMatcher matcher = new RegexMatcher(RegularExpressions.compilePattern(regex, ""), call.getText(0));
-return matcher.findNext() ? listGroups(matcher).getFirst() : null;
-});
-registry.define("regexp_match(text, text, text?) -> text[]").withJava(call -> {
+            String regex =
+                    LikeFunctions.convertSimilarPattern(call.getText(1), LikeFunctions.parseEscape(call.getText(2)));
+            RegexMatcher matcher = new RegexMatcher(RegularExpressions.compilePattern(regex, ""), call.getText(0));
+            return matcher.findNext() ? listGroups(matcher).getFirst() : null;
+        });
+        registry.define("regexp_match(text, text, text?) -> text[]").withJava(call -> {
             RegexMatcher matcher = createMatcher(call, rejectGlobalFlag(call, 2));
             return matcher.findNext() ? listGroups(matcher) : null;
         });

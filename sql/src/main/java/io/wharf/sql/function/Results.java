@@ -61,7 +61,7 @@ final class Results {
 
     private static BigDecimal fitNumeric(BigDecimal value, SqlType type) {
         if (NumericTypes.isUnconstrained(type)) {
-            return value.scale() < 0 ? value.setScale(0) : value;
+            return value.setScale(Math.clamp(value.scale(), 0, SqlType.MAX_NUMERIC_SCALE), RoundingMode.HALF_UP);
         }
         BigDecimal scaled = value.setScale(type.scale(), RoundingMode.HALF_UP);
         if (scaled.precision() > type.precision()) {

@@ -10,7 +10,8 @@ final class RomanNumerals {
     static final int MAX_LENGTH = 15;
 
     private static final int MAX_VALUE = 3999;
-    private static final List<String> SYMBOLS = List.of("M", "CM", "D", "CD", "C", "XC", "L", "XL", "X", "IX", "V", "IV", "I");
+    private static final List<String> SYMBOLS =
+            List.of("M", "CM", "D", "CD", "C", "XC", "L", "XL", "X", "IX", "V", "IV", "I");
     private static final List<Integer> VALUES = List.of(1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1);
 
     private RomanNumerals() {}

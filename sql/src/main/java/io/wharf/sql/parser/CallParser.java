@@ -82,8 +82,10 @@ final class CallParser {
     private List<ExpressionSyntax> parseSubstringArguments(int offset) {
         List<ExpressionSyntax> arguments = parseKeywordArguments("from", "for");
         if (arguments.size() == 1 && tokens.accept("similar")) {
-arguments.add(expressions.parseExpression()); tokens.expect("escape"); arguments.add(expressions.parseExpression());
-} else if (arguments.size() == 1 && tokens.accept("for")) {
+            arguments.add(expressions.parseExpression());
+            tokens.expect("escape");
+            arguments.add(expressions.parseExpression());
+        } else if (arguments.size() == 1 && tokens.accept("for")) {
             ExpressionSyntax length = expressions.parseExpression();
             arguments.add(
                     tokens.accept("from")

@@ -16,7 +16,10 @@ public final class LiteralReplacement {
             Token token = tokens.next();
             String value = token.kind() == TokenKind.STRING ? findValue.apply(token.offset()) : null;
             if (value != null) {
-                result.append(sql, copiedOffset, token.offset()).append('\'').append(value.replace("'", "''")).append('\'');
+                result.append(sql, copiedOffset, token.offset())
+                        .append('\'')
+                        .append(value.replace("'", "''"))
+                        .append('\'');
                 copiedOffset = token.endOffset();
             }
         }

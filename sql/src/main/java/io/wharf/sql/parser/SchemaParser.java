@@ -107,7 +107,8 @@ final class SchemaParser {
         int offset = tokens.getOffset();
         QuerySyntax query = queries.parseQuery();
         tokens.rejectFeature("WITH CHECK OPTION", "with");
-        return new SchemaSyntax.CreateView(relation, orReplace, columnNames, query, tokens.getTextSince(offset), offset);
+        return new SchemaSyntax.CreateView(
+                relation, orReplace, columnNames, query, tokens.getTextSince(offset), offset);
     }
 
     private StatementSyntax parseTable(SchemaSyntax.NewRelation relation) {

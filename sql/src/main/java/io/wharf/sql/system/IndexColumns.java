@@ -1,5 +1,4 @@
 package io.wharf.sql.system;
-import java.util.Map;
 
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
@@ -9,6 +8,7 @@ import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.parser.Parser;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

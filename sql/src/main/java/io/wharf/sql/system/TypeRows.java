@@ -64,6 +64,21 @@ final class TypeRows {
                         collationOid));
             }
         }
+        rows.add(Map.of(
+                "oid",
+                SqlType.REGTYPE_NAME.precision(),
+                "typname",
+                "regtype",
+                "typlen",
+                TypeKind.OID.getStorageLength(),
+                "typcategory",
+                getCategory(TypeKind.OID),
+                "typinput",
+                "regtypein",
+                "typreceive",
+                "regtyperecv",
+                "typcollation",
+                0L));
         return rows;
     }
 
