@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.data.SqlType;
+import io.wharf.table.DatabaseState;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +49,31 @@ class TableScanTest {
         assertThat(database.runQuery(
                         "SELECT id, code FROM t WHERE id IN (1, 2, 10000, 10010, 15001, 30001, 30010) ORDER BY id"))
                 .isEqualTo("1|new; 2|2; 10000|10000; 15001|new; 30001|new");
+    }
+
+    @Test
+    void readsTailThatChangesAfterTheWorkerHasCachedIt() {
+        String sql = "SELECT count(*), count(code), max(code) FROM t WHERE id > 30000";
+        DatabaseState original = database.getState();
+        assertThat(database.runQuery(sql)).isEqualTo("100|100|30100");
+        database.executeStatement("INSERT INTO t VALUES (40000, 'b'), (40001, NULL)");
+        assertThat(database.runQuery(sql)).isEqualTo("102|101|b");
+        database.executeStatement("DELETE FROM t WHERE id = 40000");
+        assertThat(database.runQuery(sql)).isEqualTo("101|100|30100");
+        database.setState(original);
+        assertThat(database.runQuery(sql)).isEqualTo("100|100|30100");
+        database.executeStatement("INSERT INTO t VALUES (40000, 'a')");
+        assertThat(database.runQuery(sql)).isEqualTo("101|101|a");
+    }
+
+    @Test
+    void readsNoCachedValueOfRolledBackColumn() {
+        DatabaseState original = database.getState();
+        for (String missingValue : List.of("1", "2")) {
+            database.setState(original);
+            database.addColumn("t", "added", SqlType.INTEGER, missingValue);
+            assertThat(database.runQuery("SELECT DISTINCT added FROM t")).isEqualTo(missingValue);
+        }
     }
 
     @Test

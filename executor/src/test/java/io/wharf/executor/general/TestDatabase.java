@@ -67,6 +67,14 @@ final class TestDatabase implements AutoCloseable {
         state = DatabaseState.createEmpty(storage, UUID.randomUUID() + "/");
     }
 
+    DatabaseState getState() {
+        return state;
+    }
+
+    void setState(DatabaseState state) {
+        this.state = state;
+    }
+
     long getCacheSizeBytes() {
         return storage.getCacheSizeBytes();
     }

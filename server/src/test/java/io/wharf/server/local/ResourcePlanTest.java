@@ -2,6 +2,7 @@ package io.wharf.server.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.ConfigurationFile;
 import java.io.IOException;
@@ -13,6 +14,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResourcePlanTest {
     private static final List<String> GROUPS =
@@ -46,6 +50,33 @@ class ResourcePlanTest {
                         .mapToLong(node -> plan.computeHeapMb(node.group()))
                         .sum())
                 .isBetween(9 * 1024L, 14 * 1024L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {24, 32, 64, 128, 1024})
+    void heapsAndQueryWorkersFitTheMachine(long memoryGib) throws IOException {
+        ResourcePlan plan = createPlan("", "0-1", memoryGib);
+        long totalBytes = 0;
+        for (LocalNode node : createLayout().nodes()) {
+            long heapBytes = plan.computeHeapMb(node.group()) << 20;
+            totalBytes += heapBytes + (node.isStorage() ? 0 : computeWorkerBytes(heapBytes, memoryGib << 30));
+        }
+        assertThat(totalBytes).isLessThan(memoryGib << 30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 4", "6, 24", "16, 24", "22, 24", "32, 128"})
+    void singleNodeFitsItsMachine(long heapGib, long memoryGib) {
+        assertThat(computeWorkerBytes(heapGib << 30, memoryGib << 30)).isLessThan((memoryGib - heapGib) << 30);
+    }
+
+    private long computeWorkerBytes(long heapBytes, long machineBytes) {
+        return GeneralExecutorSettings.createDefault(
+                        directory,
+                        directory,
+                        2,
+                        GeneralExecutorSettings.computeDefaultMemoryBytes(heapBytes, machineBytes))
+                .computeTotalBytes();
     }
 
     @Test

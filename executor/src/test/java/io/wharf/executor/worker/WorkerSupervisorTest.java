@@ -1,0 +1,43 @@
+package io.wharf.executor.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.common.Cancellation;
+import io.wharf.data.SqlType;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sends DuckDB SQL that the printer avoids. */
+@Timeout(180)
+class WorkerSupervisorTest {
+    private static final String FAILED_ASSERTION_SQL = """
+            WITH t(x) AS MATERIALIZED (FROM range(1, 4))
+            SELECT count(*) FROM t a LEFT JOIN t b ON 2 IN (SELECT x FROM t) JOIN t c ON a.x < c.x""";
+
+    @Test
+    void replacesInvalidatedInstance(@TempDir Path directory) {
+        try (WorkerSupervisor supervisor = new WorkerSupervisor(
+                new WorkerSettings("light", 1, 1 << 28, 1 << 28, false, directory.toString()), directory)) {
+            assertThatThrownBy(() -> queryValue(supervisor, FAILED_ASSERTION_SQL))
+                    .isInstanceOf(WorkerLostException.class)
+                    .hasMessageContaining("restarted after an internal error of DuckDB");
+            assertThat(queryValue(supervisor, "SELECT count(*) FROM range(5)")).isEqualTo(5L);
+        }
+    }
+
+    private static Object queryValue(WorkerSupervisor supervisor, String sql) {
+        try (WorkerConnection connection = supervisor.acquireConnection(new Cancellation())) {
+            PrintedQuery query = new PrintedQuery(sql, List.of(SqlType.BIGINT), List.of(), List.of());
+            return connection
+                    .requestRows(new WorkerMessage.StartQuery(query, true), _ -> null)
+                    .batches()
+                    .getFirst()
+                    .getColumn(0)
+                    .getValue(0);
+        }
+    }
+}
