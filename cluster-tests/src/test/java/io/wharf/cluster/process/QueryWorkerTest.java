@@ -45,6 +45,10 @@ class QueryWorkerTest {
 
             assertThat(TestCluster.queryLong(connection, "SELECT count(DISTINCT id) FROM t"))
                     .isEqualTo(10_000);
+            // A new worker has not registered the rules of any time zone.
+            TestCluster.executeSql(connection, "SET TIME ZONE 'Asia/Tokyo'");
+            assertThat(TestCluster.queryLong(connection, "SELECT min(extract(hour FROM to_timestamp(x)))::int FROM t"))
+                    .isEqualTo(9);
             TestCluster.executeSql(connection, "SELECT pg_sleep(0); COMMIT");
             assertThat(cluster.queryLong(NODE, "SELECT count(*) FROM t")).isEqualTo(10_000);
             List<ProcessHandle> workers = node.children().toList();

@@ -89,7 +89,7 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
                         call.argumentTypes(),
                         call.body().type(),
                         Expressions.getVolatility(call.body()) == Volatility.VOLATILE),
-                new PrintedQuery.JavaExpression(call, session.getTimeZone()),
+                new PrintedQuery.JavaExpression(call, session.getTimeZone().getId()),
                 arguments);
     }
 

@@ -2,9 +2,11 @@ package io.wharf.executor.worker;
 
 import com.google.common.reflect.Reflection;
 import io.wharf.data.SessionContext;
+import io.wharf.data.TimeZones;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.printer.JavaCall;
+import java.time.ZoneId;
 
 /**
  * Evaluates a {@link JavaCall} in the worker, which knows only the session's time zone. A call that uses more of the
@@ -25,10 +27,11 @@ final class ExpressionCallback {
         this.call = expression.call();
         this.callbackIndex = callbackIndex;
         this.node = node;
+        ZoneId timeZone = TimeZones.getZoneById(expression.timeZoneId());
         // Unlike a class, a proxy also intercepts every default method.
         this.session = Reflection.newProxy(SessionContext.class, (_, method, _) -> {
             if (method.getName().equals("getTimeZone")) {
-                return expression.timeZone();
+                return timeZone;
             }
             throw new SessionRequiredException();
         });

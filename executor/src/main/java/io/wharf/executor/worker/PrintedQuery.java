@@ -2,7 +2,6 @@ package io.wharf.executor.worker;
 
 import io.wharf.data.SqlType;
 import io.wharf.executor.printer.JavaCall;
-import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +44,7 @@ public record PrintedQuery(String sql, List<SqlType> types, List<Relation> relat
 
     public sealed interface CallbackBody {}
 
-    public record JavaExpression(JavaCall call, ZoneId timeZone) implements CallbackBody {}
+    public record JavaExpression(JavaCall call, String timeZoneId) implements CallbackBody {}
 
     /** Tests whether the row with a file index and a position is live. {@code masks} has an entry for each file. */
     public record LivenessTest(List<VectorReference> masks) implements CallbackBody {}
