@@ -106,3 +106,8 @@ COPY half_full TO STDOUT (LOG_VERBOSITY loud);
 SELECT array_length('{1,2}', 1);
 SELECT cardinality(NULL);
 SELECT array_cat('{a}', '{b}'), array_append('{1}', 2), format_type(20, 8);
+SELECT quote_literal(true), quote_nullable('k'::char(3)), quote_nullable(NULL::int), format('%L %L', true, 'k'::char(3));
+SELECT decode('6b 6c', 'hex'), decode('a2 w=', 'base64');
+SELECT decode('6 b', 'hex');
+SELECT decode('a2w', 'base64');
+SELECT jsonb_set('{"k": 1}', ARRAY['k', NULL], '2');

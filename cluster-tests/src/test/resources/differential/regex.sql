@@ -18,3 +18,14 @@ SELECT 'a' ~ 'a)';
 SELECT 'a' ~ 'a(?i)';
 SELECT 'a' ~ '[a';
 SELECT 'a' ~* '[a-😀]'; -- refused
+-- Syntax that RE2 reads differently.
+SELECT 'ж' ~ '^\x436$', 'C6' ~ '\x436', 'Ж' ~* '^[\x430-\x44f]$', regexp_match('xжжy', '(\x436+)(.)');
+SELECT 'm' ~ '[[=m=]]'; -- refused
+SELECT '+' ~ '[[.plus-sign.]]'; -- refused
+SELECT '-' ~ '[\w-]', '-' ~ '[-\d]', '.' ~ '[--/]', ',' ~ '[+--]', '-' ~ '[a-c-]', '[' ~ '[.[]', 'k{x' ~ 'k{x', 'k' ~ '(?:^)?k{1,255}';
+SELECT '-' ~ '[\d-z]';
+SELECT '-' ~ '[k-m-z]';
+SELECT 'k' ~ 'k$+';
+SELECT 'k{2' ~ 'k{2';
+SELECT 'k' ~ 'k{1,256}';
+SELECT 'k' ~ '\x{6b}';

@@ -1,5 +1,7 @@
 package io.wharf.sql.function;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
 import io.wharf.common.WharfException;
 import io.wharf.data.format.Utf8;
@@ -44,8 +46,7 @@ final class BinaryFunctions {
                         ? HexFormat.of().formatHex(call.getBytes(0))
                         : Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'})
                                 .encodeToString(call.getBytes(0)));
-        registry.define("decode(text, text) -> bytea")
-                .withJava(call -> decodeText(call.getText(0).replaceAll("\\s", ""), call.getText(1)));
+        registry.define("decode(text, text) -> bytea").withJava(call -> decodeText(call.getText(0), call.getText(1)));
         registry.define("convert_to(text, name) -> bytea").withJava(call -> {
             checkUtf8(call.getText(1));
             return call.getText(0).getBytes(StandardCharsets.UTF_8);
@@ -75,9 +76,14 @@ final class BinaryFunctions {
 
     private static byte[] decodeText(String text, String format) {
         try {
-            return isHex(format)
-                    ? HexFormat.of().parseHex(text)
-                    : Base64.getDecoder().decode(text);
+            List<String> words =
+                    Splitter.on(CharMatcher.anyOf(" \t\r\n")).omitEmptyStrings().splitToList(text);
+            String digits = String.join("", words);
+            boolean isHex = isHex(format);
+            if (isHex ? words.stream().anyMatch(word -> word.length() % 2 != 0) : digits.length() % 4 != 0) {
+                throw Results.createInvalidParameter("invalid " + format + " data: a group of digits is incomplete");
+            }
+            return isHex ? HexFormat.of().parseHex(digits) : Base64.getDecoder().decode(digits);
         } catch (IllegalArgumentException exception) {
             throw Results.createInvalidParameter("invalid " + format + " data: " + exception.getMessage());
         }

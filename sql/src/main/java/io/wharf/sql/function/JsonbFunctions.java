@@ -153,11 +153,14 @@ final class JsonbFunctions {
 
     /** Replaces the value at {@code path}, or removes it if {@code value} is null. */
     private static void editPath(JsonNode node, List<?> path, @Nullable JsonNode value, boolean createsMissing) {
-        if (path.isEmpty() || !node.isContainerNode()) {
+        if (path.isEmpty() || node.isMissingNode()) {
             return;
         }
         if (!(path.getFirst() instanceof String step)) {
             throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "path element is null");
+        }
+        if (!node.isContainerNode()) {
+            return;
         }
         int index = node.isArray() ? parseIndex(step, node.size()) : -1;
         JsonNode child = node.isArray() ? node.path(index) : node.path(step);

@@ -15,22 +15,23 @@ final class QuotingFunctions {
 
     static void defineAll(Registry registry) {
         registry.define("quote_ident(text) -> text").withJava(call -> Keywords.quoteIdentifier(call.getText(0)));
-        registry.define("quote_literal(any) -> text").withTimeZone().withJava(call -> quoteArgument(call, 0));
+        registry.define("quote_literal(any) -> text").withTimeZone().withJava(QuotingFunctions::quoteArgument);
         registry.define("quote_nullable(any) -> text")
                 .withTimeZone()
                 .withNullArguments()
-                .withJava(call -> quoteArgument(call, 0));
+                .withJava(QuotingFunctions::quoteArgument);
         registry.define("format(text, any?...) -> text")
                 .withTimeZone()
                 .withNullArguments()
                 .withJava(call -> call.findValue(0) == null ? null : formatArguments(call));
     }
 
-    private static String quoteArgument(Arguments call, int index) {
-        if (call.findValue(index) == null) {
-            return "NULL";
-        }
-        String text = call.formatValue(index);
+    /** Quotes the cast to text, whereas {@code %L} quotes the output form. They differ for boolean and char(n). */
+    private static String quoteArgument(Arguments call) {
+        return call.findValue(0) == null ? "NULL" : quoteText(StringFunctions.castToText(call, 0));
+    }
+
+    private static String quoteText(String text) {
         return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
     }
 
@@ -59,7 +60,7 @@ final class QuotingFunctions {
         boolean isNull = call.findValue(index) == null;
         return switch (conversion) {
             case "s" -> isNull ? "" : call.formatValue(index);
-            case "L" -> quoteArgument(call, index);
+            case "L" -> isNull ? "NULL" : quoteText(call.formatValue(index));
             case "I" -> {
                 if (isNull) {
                     throw new WharfException(

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class RegexParser {
     private static final int MAX_NESTING_DEPTH = 200;
     private static final Pattern ATOM = Pattern.compile(
-            "\\\\(?:x\\p{XDigit}{2}|x\\{\\p{XDigit}+}|0[0-7]{0,2}|.)|\\[\\^?]?(?:\\[:\\w+:]|\\\\.|[^]])*+]|.",
-            Pattern.DOTALL);
+            "\\\\(?:x\\p{XDigit}+|0[0-7]{0,2}|.)|\\[\\^?]?(?:\\[:\\w+:]|\\\\.|[^]])*+]|.", Pattern.DOTALL);
     private static final Pattern QUANTIFIER =
             Pattern.compile("(?:(?<symbol>[*+?])|\\{(?<min>\\d{1,9})(?:,(?<max>\\d{0,9}))?})(?<lazy>\\?)?");
+    private static final int MAX_REPETITION_COUNT = 255;
+    private static final Pattern BOUND_START = Pattern.compile("\\{\\d");
+    private static final Pattern BRACKET_ELEMENT = Pattern.compile(
+            "(?<class>\\[:\\w+:]|\\\\[dDsSwW])|(?<collating>\\[[.=])|\\\\(?:x\\p{XDigit}+|0[0-7]{0,2}|.)|.",
+            Pattern.DOTALL);
     private static final Set<String> ASSERTIONS = Set.of("^", "$", "\\A", "\\Z", "\\y", "\\Y");
 
     private final String pattern;
@@ -107,10 +112,14 @@ final class RegexParser {
     }
 
     private RegexNode parsePiece(int depth) {
-        RegexNode body = acceptText("(") ? parseGroup(depth) : parseAtom();
+        boolean isGroup = acceptText("(");
+        RegexNode body = isGroup ? parseGroup(depth) : parseAtom();
         Matcher quantifier = acceptToken(QUANTIFIER);
         if (quantifier == null) {
             return body;
+        }
+        if (!isGroup && body instanceof RegexNode.Atom(String _, boolean isAssertion) && isAssertion) {
+            throw createSyntaxError("quantifier operand invalid");
         }
         Preference preference = quantifier.group("lazy") == null ? Preference.LONGEST : Preference.SHORTEST;
         Traits traits = Traits.of(preference).append(body.traits());
@@ -123,14 +132,43 @@ final class RegexParser {
         String maxText = quantifier.group("max");
         int maxCount =
                 maxText == null ? minCount : maxText.isEmpty() ? Repetition.UNBOUNDED : Integer.parseInt(maxText);
+        if (minCount > MAX_REPETITION_COUNT || (maxCount != Repetition.UNBOUNDED && maxCount > MAX_REPETITION_COUNT)) {
+            throw createSyntaxError("a repetition count exceeds " + MAX_REPETITION_COUNT);
+        }
         return maxCount == 0
                 ? createSequence(List.of())
                 : new Repetition(body, minCount, maxCount, maxText == null ? body.traits() : traits);
     }
 
     private RegexNode parseAtom() {
+        if (acceptToken(BOUND_START) != null) {
+            throw createSyntaxError("invalid repetition count");
+        }
         String atom = Objects.requireNonNull(acceptToken(ATOM)).group();
+        if (atom.startsWith("[") && atom.length() > 2) {
+            checkBracketElements(atom.substring(atom.startsWith("[^") ? 2 : 1, atom.length() - 1));
+        }
         return new RegexNode.Atom(atom, ASSERTIONS.contains(atom));
+    }
+
+    /** Rejects the contents of a bracket expression that RE2 would read as literal characters, unlike PostgreSQL. */
+    private static void checkBracketElements(String contents) {
+        List<MatchResult> elements = BRACKET_ELEMENT.matcher(contents).results().toList();
+        if (elements.stream().anyMatch(element -> element.group("collating") != null)) {
+            throw WharfException.createUnsupported("a collating element or equivalence class in a regular expression");
+        }
+        int index = 0;
+        while (index < elements.size() - 1) {
+            boolean isRange = index + 2 < elements.size()
+                    && elements.get(index + 1).group().equals("-");
+            if ((index > 0 && elements.get(index).group().equals("-"))
+                    || (isRange
+                            && (elements.get(index).group("class") != null
+                                    || elements.get(index + 2).group("class") != null))) {
+                throw createSyntaxError("invalid character range");
+            }
+            index += isRange ? 3 : 1;
+        }
     }
 
     private RegexNode parseGroup(int depth) {

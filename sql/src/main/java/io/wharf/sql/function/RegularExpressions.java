@@ -1,11 +1,13 @@
 package io.wharf.sql.function;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -118,7 +120,13 @@ final class RegularExpressions {
         while (index < pattern.length()) {
             char symbol = pattern.charAt(index);
             int end = index + 1;
-            if (symbol == '\\' && end < pattern.length()) {
+            if (pattern.startsWith("\\x", index)) {
+                end++;
+                while (end < pattern.length() && HexFormat.isHexDigit(pattern.charAt(end))) {
+                    end++;
+                }
+                result.append(translateHexEscape(pattern.substring(index + 2, end), ignoresCase));
+            } else if (symbol == '\\' && end < pattern.length()) {
                 result.append(translateEscape(pattern.charAt(end++), bracketStart >= 0, ignoresCase));
             } else if (bracketStart >= 0 && pattern.startsWith("[:", index) && pattern.indexOf(":]", index + 2) > 0) {
                 end = pattern.indexOf(":]", index + 2) + 2;
@@ -136,6 +144,15 @@ final class RegularExpressions {
             index = end;
         }
         return result.toString();
+    }
+
+    /** RE2 rejects empty {@code digits} and a value that is no code point. */
+    private static String translateHexEscape(String digits, boolean ignoresCase) {
+        if (ignoresCase && CharMatcher.is('0').trimLeadingFrom(digits).length() > 3) {
+            throw WharfException.createUnsupported(
+                    "ignoring case in a regular expression with the escape \\x" + digits);
+        }
+        return "\\x{" + digits + "}";
     }
 
     private static String translateEscape(char letter, boolean isInBrackets, boolean ignoresCase) {

@@ -184,7 +184,7 @@ final class StringFunctions {
         });
     }
 
-    private static String castToText(Arguments call, int index) {
+    static String castToText(Arguments call, int index) {
         return String.valueOf(Casts.castValue(
                 call.getValue(index), call.getType(index), SqlType.TEXT, CastContext.EXPLICIT, call.getTimeZone()));
     }
