@@ -111,3 +111,4 @@ SELECT decode('6b 6c', 'hex'), decode('a2 w=', 'base64');
 SELECT decode('6 b', 'hex');
 SELECT decode('a2w', 'base64');
 SELECT jsonb_set('{"k": 1}', ARRAY['k', NULL], '2');
+SELECT flag::name, flag::text, '[5, 6]'::jsonb #> '{+1}', '[5, 6]'::jsonb #- '{" 0"}' FROM (VALUES (true), (false)) v (flag);

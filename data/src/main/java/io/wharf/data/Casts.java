@@ -111,7 +111,7 @@ public final class Casts {
             return value;
         }
         if (STRING_KINDS.contains(to)) {
-            return value instanceof String || value instanceof Boolean
+            return value instanceof String || (value instanceof Boolean && to != TypeKind.NAME)
                     ? value.toString()
                     : TextFormat.formatValue(value, from, timeZone);
         }

@@ -88,12 +88,18 @@ final class JsonValues {
             if (current == null || step == null) {
                 return null;
             }
-            Integer index = Ints.tryParse((String) step);
+            Integer index = parsePathIndex((String) step);
             current = index != null && hasType(current, "array")
                     ? findElement(current, index)
                     : findMember(current, (String) step);
         }
         return current;
+    }
+
+    /** Returns null unless {@code step} is an integer, which may follow white space and a plus sign. */
+    static @Nullable Integer parsePathIndex(String step) {
+        String number = step.stripLeading();
+        return Ints.tryParse(number.startsWith("+") && !number.startsWith("+-") ? number.substring(1) : number);
     }
 
     /** Returns a JSON string without its quotes and escapes, JSON null as NULL, and anything else unchanged. */

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.primitives.Ints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.format.JsonText;
@@ -185,7 +184,7 @@ final class JsonbFunctions {
     }
 
     private static int parseIndex(String step, int size) {
-        Integer index = Ints.tryParse(step);
+        Integer index = JsonValues.parsePathIndex(step);
         if (index == null) {
             throw new WharfException(
                     SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
