@@ -53,6 +53,17 @@ final class DuckDbErrors {
                     "^[\\w ]+: Overflow in (HUGEINT addition|SUM of DECIMAL)",
                     SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
                     "a sum exceeds 38 digits, or 18 before the point for a numeric of varying scale; cast its operands to a numeric(38, s) with a small scale"),
+            createOverflowRule(16, "smallint"),
+            createOverflowRule(32, "integer"),
+            createOverflowRule(64, "bigint"),
+            new Rule(
+                    "^(Out of Range|Conversion) Error: (Overflow|Could not cast|Casting value).* DECIMAL",
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "numeric field overflow"),
+            new Rule(
+                    "^Out of Range Error: Overflow (in negation|in division|on abs)",
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "integer out of range"),
             new Rule("^(Out of Range|Conversion|Decimal) Error", SqlState.NUMERIC_VALUE_OUT_OF_RANGE, null),
             new Rule("(?i)^[\\w ]+: Max expression depth", SqlState.STATEMENT_TOO_COMPLEX, "statement is too complex"),
             new Rule("^Invalid Input Error", SqlState.INVALID_PARAMETER_VALUE, null));
@@ -70,6 +81,13 @@ final class DuckDbErrors {
             .build();
 
     private DuckDbErrors() {}
+
+    private static Rule createOverflowRule(int bitCount, String typeName) {
+        return new Rule(
+                "^(Out of Range|Conversion) Error: .*(Overflow in \\w+ of|destination type|to type) INT" + bitCount,
+                SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                typeName + " out of range");
+    }
 
     /** Runs the body of a callback, and reports its failure to DuckDB with {@code setError}. */
     static long guardCallback(long callbackInfo, NativeFunction setError, Runnable body) {

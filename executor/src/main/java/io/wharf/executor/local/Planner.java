@@ -143,7 +143,11 @@ final class Planner {
     }
 
     Subquery compileSubquery(Plan plan) {
-        return new Subquery(compilePlan(plan, List.of()), List.copyOf(Plans.getFreeSymbols(plan)));
+        return new Subquery(
+                compilePlan(plan, List.of()),
+                Plans.getFreeSymbols(plan).stream()
+                        .filter(liveSymbols::contains)
+                        .toList());
     }
 
     List<Symbol> listLiveOutputs(Plan plan) {

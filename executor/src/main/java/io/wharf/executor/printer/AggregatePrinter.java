@@ -50,7 +50,7 @@ final class AggregatePrinter {
                     call.distinct()
                             ? FunctionCatalog.getDistinctAggregateForm(call.function())
                             : FunctionCatalog.getAggregateForm(call.function()),
-                    printArguments(call.arguments(), aggregate.input()),
+                    printArguments(call.arguments(), aggregate.input(), call.distinct()),
                     template ->
                             removeEqualElements(insertModifiers(template, call) + printFilter(call.filter()), call)));
         }
@@ -70,15 +70,19 @@ final class AggregatePrinter {
                     call.symbol(),
                     call.function(),
                     FunctionCatalog.getAggregateForm(call.function()),
-                    printArguments(call.arguments(), window.input()),
-                    template -> template + suffix));
+                    printArguments(call.arguments(), window.input(), false),
+                    // Without ORDER BY the two are equal, and DuckDB's dense_rank can crash the process.
+                    template -> (call.orderBy().isEmpty() && template.equals("dense_rank()") ? "rank()" : template)
+                            + suffix));
         }
         return input.addClause(Clause.SELECT, String.join(", ", items));
     }
 
-    /** Such an aggregate collects keys and values separately, so DISTINCT would not apply to the pairs. */
+    /** An aggregate of pairs has parts that read only one argument, so DISTINCT would not apply to the pairs. */
     private static void checkDistinctCall(Plan.AggregateCall call) {
-        if (call.distinct() && call.function().name().endsWith("_object_agg")) {
+        if (call.distinct()
+                && call.arguments().size() > 1
+                && !call.function().name().equals("string_agg")) {
             throw WharfException.createUnsupported(
                     "DISTINCT in " + call.function().name());
         }
@@ -117,16 +121,20 @@ final class AggregatePrinter {
     }
 
     /** DuckDB requires some arguments, such as a separator or a percentile, to be constants and not constant columns. */
-    private List<String> printArguments(List<Symbol> arguments, Plan input) {
+    private List<String> printArguments(List<Symbol> arguments, Plan input, boolean isDistinct) {
         Map<Symbol, Expression> constants = new HashMap<>();
         if (input instanceof Plan.Project project && arguments.size() > 1) {
             project.assignments().stream()
                     .filter(assignment -> assignment.expression() instanceof Expression.Constant)
                     .forEach(assignment -> constants.put(assignment.symbol(), assignment.expression()));
         }
-        return arguments.stream()
-                .map(symbol ->
-                        expressions.printExpression(constants.getOrDefault(symbol, new Expression.Column(symbol))))
+        // The first argument of a DISTINCT call is also its sort key, which is a column.
+        return IntStream.range(0, arguments.size())
+                .mapToObj(index -> {
+                    Expression column = new Expression.Column(arguments.get(index));
+                    return expressions.printExpression(
+                            isDistinct && index == 0 ? column : constants.getOrDefault(arguments.get(index), column));
+                })
                 .toList();
     }
 

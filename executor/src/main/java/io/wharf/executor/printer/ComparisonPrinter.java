@@ -2,14 +2,16 @@ package io.wharf.executor.printer;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
+import io.wharf.data.DateTimes;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.VectorKind;
+import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.sql.function.CastFunctions;
 import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
-import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -17,10 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Prints comparisons. Numerics stay native wherever that is exact, so that filters reach the scans. */
 final class ComparisonPrinter {
-    /** DuckDB moves a constant across these integer operators, which would skip their overflow check. */
+    /** DuckDB moves a constant across these operators, which would skip their overflow check and misorder NaN. */
     private static final Set<String> INVERTIBLE_OPERATORS = Set.of("+", "-", "*");
 
     /** Compares the fields of a numeric ({@code %1$s}) with a number ({@code %2$s}) that has no excess digits. */
@@ -67,6 +70,7 @@ final class ComparisonPrinter {
                 && narrowNumeric(comparison.right()) instanceof Expression.Constant constant
                 && constant.value() != null
                 && CastFunctions.isExactNumber(constant.type())
+                && !exceedsKeyRange(constant.type())
                 && constant.type().scale() <= NumericTypes.MAX_STATIC_SCALE) {
             return template.formatted(expressions.printExpression(column), expressions.printExpression(constant));
         }
@@ -79,17 +83,17 @@ final class ComparisonPrinter {
         return "(" + keys.getFirst() + " IN (" + String.join(", ", keys.subList(1, keys.size())) + "))";
     }
 
+    /** Returns whether {@code comparison} is IN or NOT IN. */
+    static boolean isMembership(Expression.SubqueryComparison comparison) {
+        return comparison.operator() == (comparison.all() ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL);
+    }
+
     String printSubqueryComparison(Expression.SubqueryComparison comparison) {
         ComparisonOperator operator = comparison.operator();
-        boolean isMembership = operator == (comparison.all() ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL);
-        if (comparison.operands().size() > 1) {
-            if (!isMembership) {
-                throw WharfException.createUnsupported(
-                        "comparing a row with a subquery by an operator other than IN or NOT IN");
-            }
-            if (!Plans.getFreeSymbols(comparison.query()).isEmpty()) {
-                return expressions.printExpression(Lowering.lowerRowMembership(comparison));
-            }
+        boolean isMembership = isMembership(comparison);
+        if (comparison.operands().size() > 1 && !isMembership) {
+            throw WharfException.createUnsupported(
+                    "comparing a row with a subquery by an operator other than IN or NOT IN");
         }
         List<String> operandKeys = new ArrayList<>();
         List<String> queryKeys = new ArrayList<>();
@@ -108,6 +112,30 @@ final class ComparisonPrinter {
 
     /** Prints {@code operands} in one form, whose equality and order are PostgreSQL's. */
     private List<String> printKeys(List<Expression> operands) {
+        SqlType type = operands.getFirst().type();
+        if (type.elementType() == null) {
+            return printValueKeys(operands);
+        }
+        // DuckDB hashes an array wrongly as a later key of a join, and fails on a range of arrays, so arrays compare by
+        // their sort keys, which depend on the type.
+        boolean mixesScales = type.elementType().kind() == TypeKind.NUMERIC
+                && operands.stream().anyMatch(operand -> !operand.type().equals(type));
+        return printValueKeys(operands.stream()
+                        .map(operand -> mixesScales
+                                ? new Expression.Cast(
+                                        SqlType.createArray(SqlType.NUMERIC), operand, CastContext.IMPLICIT)
+                                : operand)
+                        .toList())
+                .stream()
+                .map(key -> CorrelatedValues.holdsIntervals(type)
+                        ? "list_transform(" + key + ", lambda i: normalized_interval(i))"
+                        : key)
+                .map(key -> "invoke(lambda a: CASE WHEN a IS NOT NULL THEN create_sort_key(a, 'ASC NULLS LAST') END, "
+                        + key + ")")
+                .toList();
+    }
+
+    private List<String> printValueKeys(List<Expression> operands) {
         List<Expression> narrowed =
                 operands.stream().map(ComparisonPrinter::narrowNumeric).toList();
         SqlType keyType = narrowed.stream()
@@ -117,18 +145,52 @@ final class ComparisonPrinter {
                 .orElse(null);
         if (keyType == null) {
             boolean hasConstant = narrowed.stream().anyMatch(Expression.Constant.class::isInstance);
+            boolean hasInfinity = narrowed.stream().anyMatch(ComparisonPrinter::isInfiniteDateTime);
             return narrowed.stream()
-                    .map(operand -> hasConstant && isInvertible(operand)
-                            ? "greatest(" + expressions.printExpression(operand) + ")"
+                    .map(operand -> (hasConstant && isInvertible(operand))
+                                    || (hasInfinity
+                                            && (operand instanceof Expression.Cast
+                                                    || operand instanceof Expression.Call))
+                            ? hideFromOptimizer(expressions.printExpression(operand))
                             : expressions.printExpression(operand))
                     .toList();
         }
-        return operands.stream()
+        boolean clampsOperand = narrowed.stream()
+                        .filter(operand -> exceedsKeyRange(operand.type()))
+                        .count()
+                == 1;
+        return IntStream.range(0, operands.size())
+                .mapToObj(index ->
+                        clampsOperand && exceedsKeyRange(narrowed.get(index).type())
+                                ? Lowering.clampNumeric(narrowed.get(index))
+                                : operands.get(index))
                 .map(operand -> operand.type().equals(keyType)
                         ? operand
                         : new Expression.Cast(keyType, operand, CastContext.IMPLICIT))
                 .map(operand -> ExpressionPrinter.printKey(expressions.printExpression(operand), keyType))
                 .toList();
+    }
+
+    /** Returns whether {@code type} has more integer digits than DuckDB's form of an unconstrained numeric. */
+    static boolean exceedsKeyRange(SqlType type) {
+        return CastFunctions.isExactNumber(type)
+                && NumericTypes.countIntegerDigits(NumericTypes.findExactType(type))
+                        > NumericTypes.countIntegerDigits(DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE);
+    }
+
+    /** Wraps {@code sql} in an identity function that no rule of DuckDB matches. */
+    private static String hideFromOptimizer(String sql) {
+        return "greatest(" + sql + ")";
+    }
+
+    /** DuckDB turns a comparison of a truncated timestamp into a range, which is wrong for an infinite constant. */
+    private static boolean isInfiniteDateTime(Expression operand) {
+        return operand instanceof Expression.Constant(SqlType type, Long value)
+                && switch (type.kind()) {
+                    case DATE -> DateTimes.isInfiniteDate(value);
+                    case TIMESTAMP, TIMESTAMPTZ -> DateTimes.isInfiniteTimestamp(value);
+                    default -> false;
+                };
     }
 
     private static boolean isInvertible(Expression operand) {
@@ -137,7 +199,8 @@ final class ComparisonPrinter {
                 : operand instanceof Expression.Call call
                         && INVERTIBLE_OPERATORS.contains(call.function().name())
                         && call.type().kind() != TypeKind.NUMERIC
-                        && CastFunctions.isExactNumber(call.type());
+                        && (CastFunctions.isExactNumber(call.type())
+                                || call.type().getVectorKind() == VectorKind.DOUBLE);
     }
 
     private static String printOperator(ComparisonOperator operator, Expression operand) {

@@ -27,7 +27,8 @@ public final class ExactOutputs {
     private final Plan plan;
     private final List<SqlType> resultTypes;
 
-    public ExactOutputs(Plan original) {
+    public ExactOutputs(Plan query) {
+        Plan original = WideAverages.rewritePlan(query);
         resultTypes = original.getOutputTypes();
         Plan rewritten = original;
         List<Plan.Assignment> assignments = new ArrayList<>();

@@ -8,6 +8,7 @@ import io.wharf.data.VectorKind;
 import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -113,7 +114,7 @@ final class ExpressionPrinter {
             case Expression.ArrayConstructor array ->
                 ConstantPrinter.printCast("list_value" + printList(array.elements()), array.type());
             case Expression.ScalarSubquery subquery -> printScalarSubquery(subquery.query());
-            case Expression.ArraySubquery subquery -> "ARRAY(" + plans.printQuery(subquery.query()) + ")";
+            case Expression.ArraySubquery subquery -> throw new IllegalArgumentException("not lowered: " + subquery);
             case Expression.And and -> printShortCircuit(and.operands(), true);
             case Expression.Or or -> printShortCircuit(or.operands(), false);
             case Expression.Not not -> "(NOT " + printExpression(not.operand()) + ")";
@@ -167,7 +168,7 @@ final class ExpressionPrinter {
     private String printConstant(Expression.Constant constant) {
         Object value = constant.value();
         String sql = ConstantPrinter.printConstant(constant.type(), value);
-        if (value == null || !CorrelatedIntervals.holdsIntervals(constant.type())) {
+        if (value == null || !CorrelatedValues.holdsIntervals(constant.type())) {
             return sql;
         }
         Object first = firstIntervals
@@ -186,12 +187,26 @@ final class ExpressionPrinter {
 
     /** DuckDB runs a subquery for all rows, so in a branch the check of its row count is deferred to the rows that use it. */
     private String printScalarSubquery(Plan query) {
-        boolean defersCheck = isInBranch && !Plans.hasAtMostOneRow(query);
+        boolean defersCheck = !Plans.hasAtMostOneRow(query) && (isInBranch || !isEqualityLookup(query));
         String sql = "(" + plans.printQuery(query) + ")";
         return defersCheck
                 ? "invoke(lambda l: CASE WHEN len(l) > 1 THEN error('21000:more than one row returned by a subquery "
                         + "used as an expression') ELSE l[1] END, ARRAY" + sql + ")"
                 : sql;
+    }
+
+    /** Returns whether {@code query} is correlated only by equalities in its WHERE. Otherwise DuckDB may miss a second row. */
+    private static boolean isEqualityLookup(Plan query) {
+        return switch (query) {
+            case Plan.Project project -> isEqualityLookup(project.input());
+            case Plan.Filter(Plan input, Expression condition) ->
+                isEqualityLookup(input)
+                        && Expressions.splitConjuncts(condition).stream()
+                                .allMatch(conjunct -> (conjunct instanceof Expression.Comparison comparison
+                                                && comparison.operator() == ComparisonOperator.EQUAL)
+                                        || input.outputs().containsAll(Expressions.getReferencedSymbols(conjunct)));
+            default -> Plans.getFreeSymbols(query).isEmpty();
+        };
     }
 
     private String printList(List<Expression> expressions) {

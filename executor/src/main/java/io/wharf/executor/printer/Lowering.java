@@ -1,10 +1,12 @@
 package io.wharf.executor.printer;
 
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.Values;
 import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Rewrites the constructs that DuckDB lacks, or evaluates differently from PostgreSQL, into simpler ones. */
 final class Lowering {
+    /** Stands for no limit. DuckDB rejects a limit or an offset of 2^62 or more. */
+    private static final long MAX_ROW_COUNT = 1L << 60;
+
     private Lowering() {}
 
     static Expression lowerArrayComparison(Expression.ArrayComparison comparison) {
@@ -52,6 +57,23 @@ final class Lowering {
         return new Expression.Call(function, List.of(numeric));
     }
 
+    /** Converts an exact {@code number} to an unconstrained numeric for a comparison, saturating where it is out of range. */
+    static Expression clampNumeric(Expression number) {
+        int integerDigits = NumericTypes.countIntegerDigits(DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE);
+        String limit = "1" + "0".repeat(integerDigits);
+        String maxValue = "9".repeat(integerDigits) + "." + "9".repeat(NumericTypes.MAX_STATIC_SCALE);
+        // The excess 'a' sorts after all digits.
+        String template = """
+                CASE WHEN {0} >= %1$s THEN struct_pack(value := %2$s, excess := 'a', scale := 0) \
+                WHEN {0} <= -%1$s THEN struct_pack(value := -%2$s, excess := '', scale := 0) \
+                WHEN {0} IS NOT NULL THEN struct_pack(value := %3$s, excess := '', scale := 0) END""".formatted(
+                        limit, maxValue, ConstantPrinter.printCast("{0}", DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE));
+        return new Expression.Call(
+                new ScalarFunction(
+                        "clamp", List.of(number.type()), SqlType.NUMERIC, Volatility.IMMUTABLE, true, template, null),
+                List.of(number));
+    }
+
     /** Returns, for each row, the elapsed time that {@code offset} spans from {@code key} in the session's time zone. */
     static Expression lowerCalendarOffset(SortKey key, WindowCall.BoundKind kind, Expression offset) {
         Expression timestamp = new Expression.Column(key.symbol());
@@ -60,23 +82,44 @@ final class Lowering {
                 : applyOperator("-", applyOperator("+", timestamp, offset), timestamp);
     }
 
-    private static Expression applyOperator(String symbol, Expression left, Expression right) {
+    static Expression applyOperator(String symbol, Expression left, Expression right) {
         return new Expression.Call(
                 FunctionCatalog.resolveOperator(symbol, List.of(left.type(), right.type())), List.of(left, right));
     }
 
-    /** Lowers {@code (a, b) IN (query)} and its negation to EXISTS tests with the same three-valued result. */
-    static Expression lowerRowMembership(Expression.SubqueryComparison comparison) {
-        Plan query = comparison.query();
-        Expression equality = compareColumns(ComparisonOperator.EQUAL, comparison.operands(), query);
-        List<Expression.When> whens = List.of(
-                new Expression.When(
-                        new Expression.Exists(new Plan.Filter(query, equality)),
-                        new Expression.Constant(SqlType.BOOLEAN, !comparison.all())),
-                new Expression.When(
-                        new Expression.Exists(new Plan.Filter(query, new Expression.IsNull(equality))),
-                        new Expression.Constant(SqlType.BOOLEAN, null)));
-        return new Expression.Case(SqlType.BOOLEAN, whens, new Expression.Constant(SqlType.BOOLEAN, comparison.all()));
+    /** Returns the row count of {@code limit} as a value that is not NULL and that DuckDB accepts. */
+    static Expression lowerCount(Plan.Limit limit) {
+        return lowerRowCount(limit.count(), SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT", MAX_ROW_COUNT);
+    }
+
+    static Expression lowerOffset(Plan.Limit limit) {
+        return lowerRowCount(limit.offset(), SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET", 0);
+    }
+
+    private static Expression lowerRowCount(
+            Expression count, SqlState negativeState, String keyword, long defaultCount) {
+        if (count instanceof Expression.Constant constant) {
+            return new Expression.Constant(
+                    SqlType.BIGINT, convertRowCount(constant.value(), negativeState, keyword, defaultCount));
+        }
+        ScalarFunction function = new ScalarFunction(
+                keyword,
+                List.of(SqlType.BIGINT),
+                SqlType.BIGINT,
+                Volatility.IMMUTABLE,
+                false,
+                null,
+                (values, _) -> convertRowCount(values[0], negativeState, keyword, defaultCount));
+        return new Expression.Call(function, List.of(count));
+    }
+
+    private static long convertRowCount(
+            @Nullable Object value, SqlState negativeState, String keyword, long defaultCount) {
+        long rowCount = value == null ? defaultCount : (Long) value;
+        if (rowCount < 0) {
+            throw new WharfException(negativeState, keyword + " must not be negative");
+        }
+        return Math.min(rowCount, MAX_ROW_COUNT);
     }
 
     /** Lowers a set operation on unconstrained numerics or jsonb, in which 1.0 and 1.00 are duplicates. */
@@ -106,7 +149,7 @@ final class Lowering {
         return new Plan.DistinctOn(new Plan.Project(filtered, assignments), outputs, List.of());
     }
 
-    private static Expression compareColumns(ComparisonOperator operator, List<Expression> operands, Plan query) {
+    static Expression compareColumns(ComparisonOperator operator, List<Expression> operands, Plan query) {
         List<Symbol> columns = query.outputs();
         return new Expression.And(IntStream.range(0, operands.size())
                 .<Expression>mapToObj(index -> new Expression.Comparison(

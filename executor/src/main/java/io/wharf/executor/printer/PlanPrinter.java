@@ -1,7 +1,7 @@
 package io.wharf.executor.printer;
 
-import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.TypeKind;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.printer.SelectBlock.Clause;
 import io.wharf.executor.rewrite.EvaluationBarriers;
@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -43,7 +44,8 @@ public final class PlanPrinter {
 
     /** Returns a query whose first columns are the outputs of {@code original}. */
     public static String printPlan(Plan original, PrintTarget target, ZoneId timeZone) {
-        Plan plan = EvaluationBarriers.insertBarriers(CorrelatedIntervals.rewritePlan(original));
+        Plan plan =
+                EvaluationBarriers.insertBarriers(CorrelatedValues.rewritePlan(SubqueryLowering.rewritePlan(original)));
         PlanPrinter printer = new PlanPrinter(target, timeZone);
         Plans.forEachNode(plan, node -> printer.usedSymbols.addAll(Plans.getReferencedSymbols(node)));
         return printer.printQuery(plan);
@@ -91,22 +93,12 @@ public final class PlanPrinter {
             case Plan.Aggregate aggregate -> aggregates.printAggregate(aggregate, printBlock(aggregate.input()));
             case Plan.Window window -> aggregates.printWindow(window, printBlock(window.input()));
             case Plan.Sort sort -> printSort(printBlock(sort.input()), sort.keys());
-            case Plan.Limit limit ->
-                printBlock(limit.input())
-                        .addClause(
-                                Clause.LIMIT,
-                                printRowCount(limit.count(), SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT", "ALL")
-                                        + " OFFSET "
-                                        + printRowCount(
-                                                limit.offset(),
-                                                SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
-                                                "OFFSET",
-                                                "0"));
+            case Plan.Limit limit -> printBlock(limit.input()).addClause(Clause.LIMIT, printLimit(limit));
             case Plan.DistinctOn distinct -> printDistinctOn(distinct);
             case Plan.SetOperation operation ->
                 comparesKeys(operation)
                         ? printBlock(Lowering.lowerSetOperation(operation))
-                        : createBlock("(" + printSetOperation(operation) + ")", operation.outputs());
+                        : printSetOperationBlock(operation);
             case Plan.With with ->
                 printBlock(with.input())
                         .addClause(
@@ -228,22 +220,35 @@ public final class PlanPrinter {
                 : left.addJoin(
                         join.kind() + " JOIN",
                         printBlock(join.right()),
-                        " ON " + expressions.printCondition(join.condition()));
+                        " ON " + expressions.printCondition(JoinLowering.limitInequalities(join)));
     }
 
     private static SelectBlock printSort(SelectBlock input, List<SortKey> keys) {
         return keys.isEmpty() ? input : input.addClause(Clause.ORDER_BY, ExpressionPrinter.printSortKeys(keys));
     }
 
-    private String printRowCount(Expression count, SqlState negativeState, String keyword, String defaultSql) {
-        if (!(count instanceof Expression.Constant constant)) {
-            return expressions.printExpression(count);
+    private String printRowCount(Expression count) {
+        if (count instanceof Expression.Constant(var _, Long value)) {
+            return Long.toString(value);
         }
-        if (constant.value() instanceof Long value && value < 0) {
-            throw new WharfException(negativeState, keyword + " must not be negative");
-        }
-        // DuckDB rejects a limit of 2^62 or more.
-        return constant.value() instanceof Long value ? Long.toString(Math.min(value, 1L << 60)) : defaultSql;
+        return expressions.printExpression(count);
+    }
+
+    private String printLimit(Plan.Limit limit) {
+        boolean isUnlimited = limit.count() instanceof Expression.Constant count && count.value() == null;
+        return (isUnlimited ? "ALL" : printRowCount(Lowering.lowerCount(limit))) + " OFFSET "
+                + printRowCount(Lowering.lowerOffset(limit));
+    }
+
+    /** DuckDB pushes a filter into both inputs of EXCEPT, although it may distinguish equal values. OFFSET prevents that. */
+    private SelectBlock printSetOperationBlock(Plan.SetOperation operation) {
+        SelectBlock block = createBlock("(" + printSetOperation(operation) + ")", operation.outputs());
+        boolean needsBarrier = operation.operator() == Plan.SetOperator.EXCEPT
+                && operation.getOutputTypes().stream()
+                        .map(type -> Objects.requireNonNullElse(type.elementType(), type)
+                                .kind())
+                        .anyMatch(Set.of(TypeKind.INTERVAL, TypeKind.REAL, TypeKind.DOUBLE)::contains);
+        return needsBarrier ? block.addClause(Clause.LIMIT, "ALL OFFSET 0") : block;
     }
 
     private SelectBlock printDistinctOn(Plan.DistinctOn distinct) {

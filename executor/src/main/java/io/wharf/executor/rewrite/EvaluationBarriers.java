@@ -58,7 +58,9 @@ public final class EvaluationBarriers {
         List<Symbol> outputs = query.outputs();
         usedSymbols.addAll(outputs);
         Plan rewritten = rewriteNode(query);
-        return rewritten.outputs().equals(outputs) ? rewritten : new Plan.Project(rewritten, passSymbols(outputs));
+        return rewritten.outputs().equals(outputs)
+                ? rewritten
+                : new Plan.Project(rewritten, Plans.passSymbols(outputs));
     }
 
     /** The result may have additional outputs, and may lack unused ones. */
@@ -263,7 +265,7 @@ public final class EvaluationBarriers {
                             List.of(new Expression.When(alwaysTrue, new Expression.Column(symbol))),
                             new Expression.Constant(symbol.type(), null)));
         }
-        List<Plan.Assignment> assignments = new ArrayList<>(passSymbols(symbols));
+        List<Plan.Assignment> assignments = new ArrayList<>(Plans.passSymbols(symbols));
         assignments.add(new Plan.Assignment(zero, ZERO));
         return new Plan.Project(input, assignments);
     }
@@ -289,12 +291,6 @@ public final class EvaluationBarriers {
                 + Expressions.getOperands(expression).stream()
                         .mapToLong(EvaluationBarriers::countNodes)
                         .sum();
-    }
-
-    private static List<Plan.Assignment> passSymbols(List<Symbol> symbols) {
-        return symbols.stream()
-                .map(symbol -> new Plan.Assignment(symbol, new Expression.Column(symbol)))
-                .toList();
     }
 
     private static Plan addFilter(Plan input, List<Expression> conjuncts) {

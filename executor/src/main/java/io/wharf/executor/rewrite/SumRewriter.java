@@ -59,7 +59,7 @@ public final class SumRewriter {
                 return node;
             }
             Replacement replacement = new Replacement(aggregate.input());
-            replacement.outputs.addAll(passSymbols(aggregate.keys()));
+            replacement.outputs.addAll(Plans.passSymbols(aggregate.keys()));
             for (Plan.AggregateCall call : aggregate.calls()) {
                 Expression result = isPlainSum(call) ? rule.apply(call, replacement) : null;
                 if (result == null) {
@@ -100,7 +100,7 @@ public final class SumRewriter {
         Expression anyScale = new Expression.Column(defineBeside(replacement, call, decimal.scale()));
         Symbol scale = createSymbol(SqlType.INTEGER);
         replacement.input = addAssignment(
-                new Plan.Project(replacement.input, passSymbols(replacement.input.outputs())),
+                new Plan.Project(replacement.input, Plans.passSymbols(replacement.input.outputs())),
                 new Plan.Assignment(scale, new Expression.Case(SqlType.INTEGER, List.of(whenNull), anyScale)));
         Expression sum = addCall(replacement, "sum", value, call);
         Expression scaledSum = ScaledDecimal.createCall(
@@ -148,7 +148,7 @@ public final class SumRewriter {
         Plan input = insertAssignment((Plan.Project) project.input(), column.symbol(), assignment);
         return addAssignment(
                 new Plan.Project(input, project.assignments()),
-                passSymbols(List.of(assignment.symbol())).getFirst());
+                Plans.passSymbols(List.of(assignment.symbol())).getFirst());
     }
 
     private static Expression getExpression(Plan.Project project, Symbol symbol) {
@@ -160,12 +160,6 @@ public final class SumRewriter {
                 project.input(),
                 Stream.concat(project.assignments().stream(), Stream.of(assignment))
                         .toList());
-    }
-
-    private static List<Plan.Assignment> passSymbols(List<Symbol> symbols) {
-        return symbols.stream()
-                .map(symbol -> new Plan.Assignment(symbol, new Expression.Column(symbol)))
-                .toList();
     }
 
     private Symbol createSymbol(SqlType type) {

@@ -28,7 +28,18 @@ final class Aggregation {
             List<Expression> arguments,
             boolean distinct,
             @Nullable Expression filter,
-            List<SortExpression> orderBy) {}
+            List<SortExpression> orderBy) {
+        Set<Symbol> getReferencedSymbols() {
+            Set<Symbol> symbols = new HashSet<>();
+            Stream.of(
+                            arguments.stream(),
+                            Stream.ofNullable(filter),
+                            orderBy.stream().map(SortExpression::expression))
+                    .flatMap(expressions -> expressions)
+                    .forEach(expression -> symbols.addAll(Expressions.getReferencedSymbols(expression)));
+            return symbols;
+        }
+    }
 
     private final BindContext context;
     private final Namespace namespace;
@@ -45,15 +56,8 @@ final class Aggregation {
     }
 
     Expression addCall(Call call) {
-        Set<Symbol> referenced = new HashSet<>();
-        Stream.of(
-                        call.arguments().stream(),
-                        Stream.ofNullable(call.filter()),
-                        call.orderBy().stream().map(SortExpression::expression))
-                .flatMap(expressions -> expressions)
-                .forEach(expression -> referenced.addAll(Expressions.getReferencedSymbols(expression)));
-        if (!referenced.isEmpty() && Collections.disjoint(referenced, rowSymbols)) {
-            throw WharfException.createUnsupported("an aggregate over only the columns of an outer query");
+        if (definesAny(call.getReferencedSymbols())) {
+            throw new WharfException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
         }
         return new Expression.Column(calls.computeIfAbsent(
                 call, _ -> context.createSymbol(call.function().resultType())));
@@ -64,7 +68,11 @@ final class Aggregation {
     }
 
     boolean isReferencedBy(Expression expression) {
-        return !Collections.disjoint(Expressions.getReferencedSymbols(expression), calls.values());
+        return definesAny(Expressions.getReferencedSymbols(expression));
+    }
+
+    boolean definesAny(Set<Symbol> symbols) {
+        return !Collections.disjoint(symbols, calls.values());
     }
 
     /** Adds the grouping keys to {@code projection}. Must precede {@link #rewriteOverGroups}. */

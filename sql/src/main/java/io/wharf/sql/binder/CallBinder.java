@@ -192,14 +192,6 @@ final class CallBinder {
     }
 
     private Expression bindAggregateCall(String name, FunctionCall call, CallModifiers modifiers) {
-        if (clause.aggregation() == null) {
-            throw new WharfException(
-                    SqlState.GROUPING_ERROR,
-                    clause.name().equals(Aggregation.ARGUMENT_CLAUSE)
-                            ? "aggregate function calls cannot be nested"
-                            : (name.equals(Aggregation.GROUPING) ? "grouping operations" : "aggregate functions")
-                                    + " are not allowed in " + clause.name());
-        }
         if (modifiers.withinGroup() != FunctionCatalog.isOrderedSetAggregate(name)) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE,
@@ -231,15 +223,33 @@ final class CallBinder {
             orderBy = SortExpression.mapAll(orderBy, key -> coerced.get(arguments.lastIndexOf(key)));
         }
         Expression filter = bindFilter(modifiers, binder.withClause(Clause.of("FILTER")));
-        return clause.aggregation()
-                .addCall(new Aggregation.Call(
-                        function,
-                        coerced.stream()
-                                .map(argument -> guardArgument(argument, filter))
-                                .toList(),
-                        modifiers.distinct(),
-                        filter,
-                        SortExpression.mapAll(orderBy, key -> guardArgument(key, filter))));
+        return addAggregateCall(new Aggregation.Call(
+                function,
+                coerced.stream()
+                        .map(argument -> guardArgument(argument, filter))
+                        .toList(),
+                modifiers.distinct(),
+                filter,
+                SortExpression.mapAll(orderBy, key -> guardArgument(key, filter))));
+    }
+
+    /** A call belongs to the innermost query whose columns it reads. */
+    private Expression addAggregateCall(Aggregation.Call call) {
+        Aggregation aggregation = binder.findAggregation(call.getReferencedSymbols());
+        if (aggregation == null) {
+            throw new WharfException(
+                    SqlState.GROUPING_ERROR,
+                    clause.name().equals(Aggregation.ARGUMENT_CLAUSE)
+                            ? "aggregate function calls cannot be nested"
+                            : (call.function().name().equals(Aggregation.GROUPING)
+                                            ? "grouping operations"
+                                            : "aggregate functions")
+                                    + " are not allowed in "
+                                    + (clause.aggregation() == null
+                                            ? clause.name()
+                                            : "the enclosing clause of the outer query"));
+        }
+        return aggregation.addCall(call);
     }
 
     /** Returns a value that is never NULL, and is equal for exactly the rows of {@code fields} that are not distinct. */
@@ -292,6 +302,10 @@ final class CallBinder {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE,
                     "OVER specified, but " + name + " is not a window function nor an aggregate function");
+        }
+        if (FunctionCatalog.isOrderedSetAggregate(name) && !modifiers.withinGroup()) {
+            throw new WharfException(
+                    SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate " + name);
         }
         if (modifiers.distinct()
                 || !modifiers.orderBy().isEmpty()

@@ -7,6 +7,7 @@ import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import java.util.ArrayList;
@@ -27,11 +28,17 @@ final class CommonTables {
         private List<String> columnNames = List.of();
         private @Nullable Plan query;
         private boolean recursive;
+        private boolean bound;
         private int referenceCount;
 
         private Entry(int id, QuerySyntax.NamedQuery syntax) {
             this.id = id;
             this.syntax = syntax;
+        }
+
+        /** Returns false while the table's own query is being bound. */
+        boolean isBound() {
+            return bound;
         }
 
         BoundQuery createScan(BindContext context) {
@@ -59,7 +66,7 @@ final class CommonTables {
 
     CommonTables(BindContext context, QuerySyntax.@Nullable WithClause with, Scope outer) {
         this.context = context;
-        this.scope = with == null ? outer : new Scope(outer, Namespace.EMPTY, entries);
+        this.scope = with == null ? outer : new Scope(outer, Namespace.EMPTY, entries, null);
         if (with != null) {
             with.queries().forEach(query -> bindEntry(query, with.recursive()));
             with.queries().forEach(_ -> context.leaveNode());
@@ -85,18 +92,69 @@ final class CommonTables {
         if (mayRecurse) {
             entries.put(name.name(), entry);
         }
+        QuerySyntax definition = syntax.query();
         BoundQuery query = mayRecurse
-                        && syntax.query().isBare()
-                        && syntax.query().body() instanceof QuerySyntax.Combination union
+                        && definition.orderBy().isEmpty()
+                        && definition.limit() == null
+                        && definition.skip() == null
+                        && definition.body() instanceof QuerySyntax.Combination union
                         && union.operator() == Plan.SetOperator.UNION
-                ? bindRecursiveUnion(entry, union)
-                : QueryBinder.bindQuery(context, syntax.query(), scope);
+                ? bindRecursiveQuery(entry, union)
+                : QueryBinder.bindQuery(context, definition, scope);
         entry.define(query.toPlan(context), query.names());
+        entry.bound = true;
         entries.put(name.name(), entry);
     }
 
-    private BoundQuery bindRecursiveUnion(Entry entry, QuerySyntax.Combination union) {
-        BoundQuery seed = QueryBinder.bindQuery(context, union.left(), scope);
+    /** A recursive table's plan must be a union, so each term gets the tables of a nested WITH. */
+    private BoundQuery bindRecursiveQuery(Entry entry, QuerySyntax.Combination union) {
+        CommonTables nested = new CommonTables(context, entry.syntax.query().with(), scope);
+        BoundQuery query = bindRecursiveUnion(entry, union, nested.scope);
+        Plan plan = query.toPlan(context);
+        if (entry.recursive
+                && nested.entries.values().stream()
+                        .anyMatch(table -> Plans.isVolatile(Objects.requireNonNull(table.query)))) {
+            throw WharfException.createUnsupported("a volatile WITH query inside a recursive query");
+        }
+        return BoundQuery.of(
+                entry.recursive ? Plans.mapInputs(plan, nested::attachTo) : nested.attachTo(plan), query.names());
+    }
+
+    /** Rejects a reference of {@code entry} to itself where {@code step} would not be monotonic in it. */
+    private static void checkRecursiveTerm(Entry entry, Plan step) {
+        Plans.forEachNode(step, node -> {
+            if (node instanceof Plan.Join join) {
+                if (join.kind() == Plan.JoinKind.LEFT || join.kind() == Plan.JoinKind.FULL) {
+                    rejectReference(entry, join.right(), "an outer join");
+                }
+                if (join.kind() == Plan.JoinKind.RIGHT || join.kind() == Plan.JoinKind.FULL) {
+                    rejectReference(entry, join.left(), "an outer join");
+                }
+            } else if (node instanceof Plan.SetOperation set
+                    && (set.operator() == Plan.SetOperator.EXCEPT
+                            || (set.operator() == Plan.SetOperator.INTERSECT && set.all()))) {
+                rejectReference(
+                        entry, set.all() ? set : set.right(), set.operator().name());
+            }
+            Plans.getExpressions(node)
+                    .forEach(expression -> Expressions.forEachNode(
+                            expression, part -> rejectReference(entry, Expressions.getSubquery(part), "a subquery")));
+        });
+    }
+
+    private static void rejectReference(Entry entry, @Nullable Plan plan, String constructName) {
+        if (plan != null
+                && Plans.containsNode(
+                        plan, node -> node instanceof Plan.CommonTableScan scan && scan.id() == entry.id)) {
+            throw new WharfException(
+                    SqlState.INVALID_RECURSION,
+                    "recursive reference to query \"" + entry.syntax.name().name() + "\" must not appear within "
+                            + constructName);
+        }
+    }
+
+    private BoundQuery bindRecursiveUnion(Entry entry, QuerySyntax.Combination union, Scope termScope) {
+        BoundQuery seed = QueryBinder.bindQuery(context, union.left(), termScope);
         // Later rows may have other lengths and scales than the first.
         List<Expression> outputs = seed.outputs().stream()
                 .map(context.getCoercions()::resolveUnknown)
@@ -105,7 +163,7 @@ final class CommonTables {
                 .toList();
         Plan seedPlan = Projection.projectOutputs(context, seed.input(), outputs);
         entry.define(seedPlan, seed.names());
-        BoundQuery step = QueryBinder.bindQuery(context, union.right(), scope);
+        BoundQuery step = QueryBinder.bindQuery(context, union.right(), termScope);
         if (entry.referenceCount == 0) {
             return QueryBinder.combineQueries(context, union, seed, step);
         }
@@ -127,6 +185,7 @@ final class CommonTables {
                         .withHint("Cast the output of the non-recursive term to the correct type.");
             }
         }
+        checkRecursiveTerm(entry, combined.input());
         return combined;
     }
 

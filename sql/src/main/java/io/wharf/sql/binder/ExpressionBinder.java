@@ -16,11 +16,13 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.CatalogVectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,14 @@ final class ExpressionBinder {
 
     Clause getClause() {
         return clause;
+    }
+
+    /** Returns the aggregation that receives a call over {@code symbols}, or null if its clause allows none. */
+    @Nullable
+    Aggregation findAggregation(Set<Symbol> symbols) {
+        Scope definingScope =
+                (clause.aggregation() == null ? scope : scope.withClause(clause)).findDefiningScope(symbols);
+        return definingScope == null ? clause.aggregation() : definingScope.aggregation();
     }
 
     ExpressionBinder withClause(Clause otherClause) {
@@ -303,7 +313,7 @@ final class ExpressionBinder {
                     symbol,
                     quantified.all(),
                     bindFields(quantified.left()),
-                    QueryBinder.bindQuery(context, subquery.query(), scope));
+                    QueryBinder.bindQuery(context, subquery.query(), scope.withClause(clause)));
         }
         return comparisons.compareWithArray(
                 symbol, quantified.all(), bind(quantified.left()), bind(quantified.right()));
@@ -352,8 +362,8 @@ final class ExpressionBinder {
 
     private Expression bindSubquery(ExpressionSyntax.Subquery subquery) {
         if (subquery.kind() == SubqueryKind.EXISTS) {
-            return new Expression.Exists(
-                    QueryBinder.bindQuery(context, subquery.query(), scope).toPlan(context));
+            return new Expression.Exists(QueryBinder.bindQuery(context, subquery.query(), scope.withClause(clause))
+                    .toPlan(context));
         }
         Plan query = bindSingleColumnQuery(subquery.query());
         SqlType type = query.outputs().getFirst().type();
@@ -363,7 +373,7 @@ final class ExpressionBinder {
     }
 
     private Plan bindSingleColumnQuery(QuerySyntax syntax) {
-        BoundQuery bound = QueryBinder.bindQuery(context, syntax, scope);
+        BoundQuery bound = QueryBinder.bindQuery(context, syntax, scope.withClause(clause));
         Plan query = bound.toPlan(context);
         if (query.outputs().size() != 1) {
             throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
@@ -373,7 +383,7 @@ final class ExpressionBinder {
     }
 
     private Expression bindSubqueryColumn(ExpressionSyntax.SubqueryColumn column) {
-        BoundQuery query = QueryBinder.bindQuery(context, column.query(), scope);
+        BoundQuery query = QueryBinder.bindQuery(context, column.query(), scope.withClause(clause));
         if (query.outputs().size() != column.columnCount()) {
             throw new WharfException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
         }

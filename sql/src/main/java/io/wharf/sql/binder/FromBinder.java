@@ -212,7 +212,7 @@ final class FromBinder {
         List<Expression> elements = arrays.stream()
                 .map(array -> calls.addCall("unnest", List.of(array)))
                 .toList();
-        return Projection.projectOutputs(context, calls.buildPlan(SINGLE_ROW, elements), elements);
+        return Projection.projectOutputs(context, calls.buildPlan(SINGLE_ROW, elements, null), elements);
     }
 
     private Source bindJoin(TableSyntax.JoinedTable join, Namespace preceding) {

@@ -4,16 +4,47 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Symbol;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The columns and common tables that are visible at one query level, and those of the levels around it. */
-record Scope(@Nullable Scope parent, Namespace namespace, Map<String, CommonTables.Entry> commonTables) {
-    static final Scope EMPTY = new Scope(null, Namespace.EMPTY, Map.of());
+/**
+ * The columns and common tables that are visible at one query level, and those of the levels around it.
+ *
+ * @param aggregation receives the aggregate calls of subqueries over this level's columns; null where they are not allowed
+ */
+record Scope(
+        @Nullable Scope parent,
+        Namespace namespace,
+        Map<String, CommonTables.Entry> commonTables,
+        @Nullable Aggregation aggregation) {
+    static final Scope EMPTY = new Scope(null, Namespace.EMPTY, Map.of(), null);
 
     Scope createChild(Namespace childNamespace) {
-        return new Scope(this, childNamespace, Map.of());
+        return new Scope(this, childNamespace, Map.of(), null);
+    }
+
+    /** Returns this scope as the subqueries in {@code clause} see it. */
+    Scope withClause(Clause clause) {
+        return new Scope(parent, namespace, commonTables, clause.aggregation());
+    }
+
+    /** Returns the innermost level with a column or an aggregate among {@code symbols}, or null. */
+    @Nullable
+    Scope findDefiningScope(Set<Symbol> symbols) {
+        boolean definesSymbol = Stream.concat(
+                        namespace.fields().stream(),
+                        namespace.relations().stream().flatMap(relation -> relation.fields().stream()))
+                .anyMatch(field -> !Collections.disjoint(Expressions.getReferencedSymbols(field.value()), symbols));
+        if (definesSymbol || (aggregation != null && aggregation.definesAny(symbols))) {
+            return this;
+        }
+        return parent == null ? null : parent.findDefiningScope(symbols);
     }
 
     CommonTables.@Nullable Entry findCommonTable(String name) {

@@ -3,14 +3,18 @@ package io.wharf.sql.binder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -60,18 +64,37 @@ final class SelectBinder {
         if (select.distinctOn() != null) {
             selectList.bindDistinct(select.distinctOn(), binder);
         }
+        if (aggregation.hasCalls() && select.from().stream().anyMatch(this::isRecursiveReference)) {
+            throw new WharfException(
+                    SqlState.INVALID_RECURSION,
+                    "aggregate functions are not allowed in a recursive query's recursive term");
+        }
         if (select.groupingSets() != null || select.having() != null || aggregation.hasCalls()) {
             plan = groupRows(plan, selectList, having);
         }
-        plan = setCalls.buildPlan(windows.buildPlan(plan), selectList.getExpressions());
+        plan = selectList.expandSetCalls(windows.buildPlan(plan), setCalls);
         return selectList.buildQuery(plan, query, outer);
+    }
+
+    private boolean isRecursiveReference(TableSyntax table) {
+        return switch (table) {
+            case TableSyntax.NamedTable(QualifiedName name, var _) -> {
+                CommonTables.Entry entry =
+                        name.getQualifier() == null ? outer.findCommonTable(name.getLastPart()) : null;
+                yield entry != null && !entry.isBound();
+            }
+            case TableSyntax.JoinedTable join ->
+                isRecursiveReference(join.left()) || isRecursiveReference(join.right());
+            case TableSyntax.AliasedJoin aliased -> isRecursiveReference(aliased.join());
+            default -> false;
+        };
     }
 
     private Plan groupRows(Plan rows, SelectList selectList, Expression having) {
         List<List<Expression>> sets = bindGroupingSets(selectList);
         Projection projection = new Projection(
                 context,
-                setCalls.buildPlan(rows, sets.stream().flatMap(List::stream).toList()));
+                setCalls.buildPlan(rows, sets.stream().flatMap(List::stream).toList(), null));
         aggregation.setGroupingSets(sets, projection);
         selectList.getExpressions().replaceAll(aggregation::rewriteOverGroups);
         windows.mapExpressions(aggregation::rewriteOverGroups);
@@ -94,14 +117,50 @@ final class SelectBinder {
                 sets.add(set);
             }
         }
+        if (select.groupingSets() != null && select.groupingSets().size() > 1) {
+            checkKeyAliases(select.groupingSets(), keys, selectList);
+        }
         return sets;
     }
 
-    private Expression bindGroupingKey(ExpressionSyntax syntax, SelectList selectList) {
-        boolean namesInputColumn = syntax instanceof ExpressionSyntax.ColumnReference column
+    /** To PostgreSQL, two outputs with one expression are two keys, of which a grouping set can make only one NULL. */
+    private void checkKeyAliases(
+            List<List<ExpressionSyntax>> sets,
+            IdentityHashMap<ExpressionSyntax, Expression> keys,
+            SelectList selectList) {
+        Map<Integer, Set<Integer>> setIndexesByOutput = new HashMap<>();
+        for (int setIndex = 0; setIndex < sets.size(); setIndex++) {
+            for (ExpressionSyntax syntax : sets.get(setIndex)) {
+                int namedIndex = namesInputColumn(syntax) ? -1 : selectList.findOutputIndex(syntax, "GROUP BY");
+                int outputIndex = namedIndex >= 0
+                        ? namedIndex
+                        : selectList.getExpressions().indexOf(keys.get(syntax));
+                if (outputIndex >= 0) {
+                    setIndexesByOutput
+                            .computeIfAbsent(outputIndex, _ -> new HashSet<>())
+                            .add(setIndex);
+                }
+            }
+        }
+        Map<Expression, Set<Integer>> setIndexesByKey = new HashMap<>();
+        setIndexesByOutput.forEach((outputIndex, setIndexes) -> {
+            Set<Integer> previous =
+                    setIndexesByKey.put(selectList.getExpressions().get(outputIndex), setIndexes);
+            if (previous != null && !previous.equals(setIndexes)) {
+                throw WharfException.createUnsupported(
+                        "one expression under two output names in different grouping sets");
+            }
+        });
+    }
+
+    private boolean namesInputColumn(ExpressionSyntax syntax) {
+        return syntax instanceof ExpressionSyntax.ColumnReference column
                 && source.namespace().fields().stream()
                         .anyMatch(field -> field.name().equals(column.name().getLastPart()));
-        Expression output = namesInputColumn ? null : selectList.findOutput(syntax, "GROUP BY");
+    }
+
+    private Expression bindGroupingKey(ExpressionSyntax syntax, SelectList selectList) {
+        Expression output = namesInputColumn(syntax) ? null : selectList.findOutput(syntax, "GROUP BY");
         Expression key = output != null
                 ? output
                 : binder.withClause(new Clause("GROUP BY", null, null, setCalls, null))

@@ -8,10 +8,14 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +52,8 @@ final class SelectList {
         return index < 0 ? null : resolveType(index);
     }
 
-    private int findOutputIndex(ExpressionSyntax syntax, String clauseName) {
+    /** Returns the index of the output that {@code syntax} names or numbers, or -1. */
+    int findOutputIndex(ExpressionSyntax syntax, String clauseName) {
         return switch (syntax) {
             case ExpressionSyntax.IntegerLiteral position -> {
                 if (position.value() < 1 || position.value() > names.size()) {
@@ -132,6 +137,57 @@ final class SelectList {
         }
     }
 
+    /**
+     * Joins {@code input} to the results of the set-returning calls. If the query has ORDER BY and no key uses a call, they
+     * follow DISTINCT ON, and the results of each input row stay adjacent and in order.
+     */
+    Plan expandSetCalls(Plan input, SetReturningCalls calls) {
+        List<Integer> distinctKeys = distinctOn;
+        boolean keysUseCalls = Stream.concat(
+                        orderBy.stream().map(SortIndex::index),
+                        Stream.ofNullable(distinctKeys).flatMap(List::stream))
+                .map(expressions::get)
+                .anyMatch(calls::isReferencedBy);
+        if (orderBy.isEmpty()
+                || keysUseCalls
+                || (distinctKeys != null && distinctKeys.isEmpty())
+                || expressions.stream().noneMatch(calls::isReferencedBy)) {
+            return calls.buildPlan(input, expressions, null);
+        }
+        Projection projection = Projection.extendInput(context, input);
+        Map<Integer, Symbol> keys = new HashMap<>();
+        IntFunction<Symbol> projectKey =
+                index -> keys.computeIfAbsent(index, _ -> projection.add(expressions.get(index)));
+        List<SortKey> sortKeys = createSortKeys(projectKey);
+        List<Symbol> distinctSymbols = distinctKeys == null
+                ? List.of()
+                : distinctKeys.stream().map(projectKey::apply).toList();
+        keys.forEach((index, symbol) -> expressions.set(index, new Expression.Column(symbol)));
+        Plan rows = distinctKeys == null
+                ? projection.build()
+                : new Plan.DistinctOn(projection.build(), distinctSymbols, sortKeys);
+        distinctOn = null;
+        Symbol rowNumber = addTieBreaker();
+        return calls.buildPlan(
+                new Plan.Window(rows, List.of(WindowCall.createRowNumber(rowNumber, List.of()))),
+                expressions,
+                addTieBreaker());
+    }
+
+    /** Appends a new bigint symbol to the sort keys. */
+    private Symbol addTieBreaker() {
+        Symbol symbol = context.createSymbol(SqlType.BIGINT);
+        orderBy.add(new SortIndex(expressions.size(), false, false));
+        expressions.add(new Expression.Column(symbol));
+        return symbol;
+    }
+
+    private List<SortKey> createSortKeys(IntFunction<Symbol> getSymbol) {
+        return orderBy.stream()
+                .map(key -> new SortKey(getSymbol.apply(key.index()), key.descending(), key.nullsFirst()))
+                .toList();
+    }
+
     /** Builds the query from the rows over which the expressions are evaluated. LIMIT may refer to {@code outer}. */
     BoundQuery buildQuery(Plan input, QuerySyntax syntax, Scope outer) {
         BoundQuery unordered = new BoundQuery(input, names, expressions);
@@ -142,9 +198,7 @@ final class SelectList {
         Projection projection = new Projection(context, input);
         List<Expression> columns = unordered.projectTypedOutputs(projection);
         IntFunction<Symbol> symbolAt = index -> ((Expression.Column) columns.get(index)).symbol();
-        List<SortKey> sortKeys = orderBy.stream()
-                .map(key -> new SortKey(symbolAt.apply(key.index()), key.descending(), key.nullsFirst()))
-                .toList();
+        List<SortKey> sortKeys = createSortKeys(symbolAt);
         Plan plan = projection.build();
         if (distinctOn != null && distinctOn.isEmpty()) {
             List<Symbol> keys = IntStream.range(0, names.size())

@@ -7,6 +7,7 @@ import io.wharf.sql.function.SetFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.CatalogVectors;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the set-returning calls of one select list. Several calls advance in lockstep, as in PostgreSQL. */
 final class SetReturningCalls {
@@ -73,8 +75,12 @@ final class SetReturningCalls {
         calls = mapped;
     }
 
-    /** Joins {@code input} to the results of the calls that {@code users} refer to, and removes those calls. */
-    Plan buildPlan(Plan input, List<Expression> users) {
+    /**
+     * Joins {@code input} to the results of the calls that {@code users} refer to, and removes those calls.
+     *
+     * @param ordinality if present, receives the number of each result within its input row
+     */
+    Plan buildPlan(Plan input, List<Expression> users, @Nullable Symbol ordinality) {
         if (calls.isEmpty()) {
             return input;
         }
@@ -85,15 +91,25 @@ final class SetReturningCalls {
                         .toList());
         calls.keySet().removeAll(used.keySet());
         if (used.size() != 1) {
-            return used.isEmpty() ? input : zipCalls(input, used);
+            return used.isEmpty() ? input : zipCalls(input, used, ordinality);
         }
         Call call = used.keySet().iterator().next();
         return FromBinder.createCrossJoin(
                 input,
-                new Plan.TableFunction(call.function().name(), call.arguments(), false, List.copyOf(used.values())));
+                createNumberedFunction(
+                        call.function().name(),
+                        call.arguments(),
+                        used.values().iterator().next(),
+                        ordinality));
     }
 
-    private Plan zipCalls(Plan input, Map<Call, Symbol> used) {
+    private static Plan createNumberedFunction(
+            String name, List<Expression> arguments, Symbol value, @Nullable Symbol ordinality) {
+        return new Plan.TableFunction(
+                name, arguments, ordinality != null, ordinality == null ? List.of(value) : List.of(value, ordinality));
+    }
+
+    private Plan zipCalls(Plan input, Map<Call, Symbol> used, @Nullable Symbol ordinality) {
         CallBinder builder = new CallBinder(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));
         Projection projection = Projection.extendInput(context, input);
         List<Expression> arrays = Field.referenceSymbols(projection.addAll(used.keySet().stream()
@@ -105,10 +121,14 @@ final class SetReturningCalls {
                 arrays.stream()
                         .map(array -> builder.createFunctionCall("cardinality", List.of(array)))
                         .toList());
-        Plan positions = createTableFunction(
-                context, "generate_series", List.of(new Expression.Constant(SqlType.INTEGER, 1L), rowCount), false);
-        List<Plan.Assignment> assignments = new ArrayList<>();
-        input.outputs().forEach(symbol -> assignments.add(new Plan.Assignment(symbol, new Expression.Column(symbol))));
+        Plan positions = createNumberedFunction(
+                "generate_series",
+                List.of(new Expression.Constant(SqlType.INTEGER, 1L), rowCount),
+                context.createSymbol(SqlType.INTEGER),
+                ordinality);
+        List<Plan.Assignment> assignments =
+                new ArrayList<>(Plans.passSymbols(Stream.concat(input.outputs().stream(), Stream.ofNullable(ordinality))
+                        .toList()));
         Iterator<Expression> array = arrays.iterator();
         for (Symbol symbol : used.values()) {
             assignments.add(new Plan.Assignment(

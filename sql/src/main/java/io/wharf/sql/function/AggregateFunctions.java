@@ -9,12 +9,14 @@ import io.wharf.sql.function.AggregateForm.Part;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The general-purpose and ordered-set aggregates. */
 final class AggregateFunctions {
     static final Part COUNT = new Part("count({key0})", SqlType.BIGINT);
 
+    private static final Part MAX_MAGNITUDE = new Part("max(abs({0}))", SqlType.DOUBLE);
     private static final String ORDERED_TYPES =
             "int2, int4, int8, oid, float4, float8, numeric, text, bpchar, bytea, date, time, timestamp, timestamptz, interval";
 
@@ -66,22 +68,25 @@ final class AggregateFunctions {
 
     private static void defineSums(Registry registry) {
         defineNative(registry.define("sum(T) -> int8 for T in int2, int4"), "sum({0})", SqlType.BIGINT);
-        defineSameType(registry.define("sum(float4) -> float4"), "sum({0})");
-        defineCheckedFloat(registry.define("sum(float8) -> float8"), "sum({0})");
-        defineCheckedFloat(registry.define("avg(T) -> float8 for T in float4, float8"), "avg({0})");
+
+        // DuckDB starts a sum at 0, so it loses the sign of a sum of -0.
+        Part isAllNegative = new Part("bool_and(signbit({0}))", SqlType.BOOLEAN);
+        registry.define("sum(T) -> T for T in float4, float8")
+                .withParts(_ -> List.of(new Part("sum({0})", SqlType.DOUBLE), MAX_MAGNITUDE, isAllNegative))
+                .withSql("{0}", "NOT isfinite({0}) OR ({0} = 0 AND {2})")
+                .withJava(call -> call.getDouble(0) == 0 && call.getBoolean(2) ? -0.0 : checkFloatResult(call));
+        registry.define("avg(T) -> float8 for T in float4, float8")
+                .withParts(_ -> List.of(new Part("avg({0})", SqlType.DOUBLE), MAX_MAGNITUDE))
+                .withSql("{0}", "NOT isfinite({0})")
+                .withJava(AggregateFunctions::checkFloatResult);
     }
 
-    /** Defines a float8 aggregate that fails with 22003 if all of its inputs are finite and its result is not. */
-    private static void defineCheckedFloat(Definition definition, String template) {
-        definition
-                .withParts(_ -> List.of(new Part(template, SqlType.DOUBLE), new Part("max(abs({0}))", SqlType.DOUBLE)))
-                .withSql("{0}", "NOT isfinite({0})")
-                .withJava(call -> {
-                    if (!Double.isFinite(call.getDouble(0)) && Double.isFinite(call.getDouble(1))) {
-                        throw Results.createOverflow(SqlType.DOUBLE);
-                    }
-                    return call.getDouble(0);
-                });
+    /** Returns the first part, or throws 22003 if it is not finite although the second, {@link #MAX_MAGNITUDE}, is. */
+    private static double checkFloatResult(Arguments call) {
+        if (!Double.isFinite(call.getDouble(0)) && Double.isFinite(call.getDouble(1))) {
+            throw Results.createOverflow(SqlType.DOUBLE);
+        }
+        return call.getDouble(0);
     }
 
     /** DuckDB cannot sum intervals, so this sums their fields. */
@@ -100,14 +105,23 @@ final class AggregateFunctions {
     }
 
     private static void defineOrderedSets(Registry registry) {
-        defineNative(
-                registry.define("percentile_cont(float8, float8) -> float8"),
-                "percentile_cont({0}) WITHIN GROUP ()",
-                SqlType.DOUBLE);
-        defineNative(
-                registry.define("percentile_cont(float8[], float8) -> float8[]"),
-                "percentile_cont({0}) WITHIN GROUP ()",
-                SqlType.createArray(SqlType.DOUBLE));
+        // DuckDB rejects a NULL fraction and an empty array of them.
+        registry.define("percentile_cont(float8, float8) -> float8")
+                .withParts(_ -> List.of(
+                        new Part("min({0})", SqlType.DOUBLE),
+                        new Part("percentile_cont(coalesce({0}, 0)) WITHIN GROUP ()", SqlType.DOUBLE)))
+                .withSql("CASE WHEN {0} IS NOT NULL THEN {1} END");
+        registry.define("percentile_cont(float8[], float8) -> float8[]")
+                .withParts(site -> List.of(
+                        new Part("min({0})", site.getType(0)),
+                        new Part(
+                                "percentile_cont(list_transform(list_append({0}, 0), lambda f: coalesce(f, 0))) WITHIN GROUP ()",
+                                site.getType(0))))
+                .withJava(call -> IntStream.range(0, call.getList(0).size())
+                        .mapToObj(index -> call.getList(0).get(index) == null
+                                ? null
+                                : call.getList(1).get(index))
+                        .toList());
         registry.define("percentile_cont(float8, interval) -> interval")
                 .withParts(site -> List.of(new Part("any_value({0})", SqlType.DOUBLE), collectValues(site, 1)))
                 .withJava(call -> interpolateIntervals(call.getList(1), call.getDouble(0)));

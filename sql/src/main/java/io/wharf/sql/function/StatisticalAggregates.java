@@ -6,7 +6,6 @@ import io.wharf.sql.function.AggregateForm.Part;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Variance, standard deviation and regression. */
@@ -17,46 +16,21 @@ final class StatisticalAggregates {
     private StatisticalAggregates() {}
 
     static void defineAll(Registry registry) {
-        defineDispersion(registry, "var_samp, variance", "var_samp", true);
-        defineDispersion(registry, "var_pop", "var_pop", false);
-        defineDispersion(registry, "stddev_samp, stddev", "stddev_samp", true);
-        defineDispersion(registry, "stddev_pop", "stddev_pop", false);
-        for (String name : List.of(
-                "covar_pop",
-                "covar_samp",
-                "regr_avgx",
-                "regr_avgy",
-                "regr_intercept",
-                "regr_r2",
-                "regr_sxx",
-                "regr_sxy",
-                "regr_syy")) {
-            AggregateFunctions.defineNative(
-                    registry.define(name + "(float8, float8) -> float8"), name + "({0}, {1})", SqlType.DOUBLE);
-        }
-        AggregateFunctions.defineNative(
-                registry.define("regr_count(float8, float8) -> int8"), "regr_count({0}, {1})", SqlType.BIGINT);
-        // Where a variance is zero, DuckDB yields NaN and PostgreSQL NULL.
-        registry.define("corr(float8, float8) -> float8")
-                .withParts(_ -> createPairParts("corr", "regr_sxx", "regr_syy"))
-                .withSql("CASE WHEN {1} <> 0 AND {2} <> 0 THEN {0} END");
-        registry.define("regr_slope(float8, float8) -> float8")
-                .withParts(_ -> createPairParts("regr_slope", "regr_sxx"))
-                .withSql("CASE WHEN {1} <> 0 THEN {0} END");
+        defineDispersion(registry, "var_samp, variance", true, false);
+        defineDispersion(registry, "var_pop", false, false);
+        defineDispersion(registry, "stddev_samp, stddev", true, true);
+        defineDispersion(registry, "stddev_pop", false, true);
+        FloatMoments.defineRegression(registry);
     }
 
-    private static List<Part> createPairParts(String... names) {
-        return Stream.of(names)
-                .map(name -> new Part(name + "({0}, {1})", SqlType.DOUBLE))
-                .toList();
-    }
-
-    private static void defineDispersion(Registry registry, String names, String nativeName, boolean isSample) {
-        AggregateFunctions.defineNative(
-                registry.define(names + "(T) -> float8 for T in float4, float8"), nativeName + "({0})", SqlType.DOUBLE);
+    private static void defineDispersion(Registry registry, String names, boolean isSample, boolean takesRoot) {
+        registry.define(names + "(T) -> float8 for T in float4, float8")
+                .withParts(_ -> FloatMoments.createVarianceParts())
+                .withNullArguments()
+                .withJava(call -> FloatMoments.computeVariance(call, isSample, takesRoot));
         registry.define(names + "(T) -> numeric for T in int2, int4, int8, numeric")
                 .withParts(StatisticalAggregates::createMomentParts)
-                .withJava(call -> computeDispersion(call, isSample, nativeName.startsWith("stddev")));
+                .withJava(call -> computeDispersion(call, isSample, takesRoot));
     }
 
     /** Returns the count, then either the sum and the sum of squares, or all values if DuckDB cannot square them. */

@@ -2,6 +2,7 @@ package io.wharf.sql.function;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.TypeKind;
 import io.wharf.data.Values;
 import java.util.Objects;
 import java.util.UUID;
@@ -92,7 +93,12 @@ final class SystemFunctions {
     private static void defineExtreme(Registry registry, String name, int direction) {
         registry.define(name + "(anyelement...) -> anyelement")
                 .withNullArguments()
-                .withSql(name + "({*})")
+                // DuckDB compares these intervals field by field.
+                .withSqlRule(site -> Objects.requireNonNullElse(site.getType(0).elementType(), site.getType(0))
+                                        .kind()
+                                == TypeKind.INTERVAL
+                        ? null
+                        : name + "({*})")
                 .withJava(call -> {
                     Object extreme = null;
                     for (int index = 0; index < call.size(); index++) {

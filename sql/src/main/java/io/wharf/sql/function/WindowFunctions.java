@@ -2,6 +2,7 @@ package io.wharf.sql.function;
 
 import io.wharf.data.SqlType;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The functions that require an OVER clause. */
 final class WindowFunctions {
@@ -14,10 +15,15 @@ final class WindowFunctions {
         for (String name : List.of("percent_rank", "cume_dist")) {
             AggregateFunctions.defineNative(registry.define(name + "() -> float8"), name + "()", SqlType.DOUBLE);
         }
-        AggregateFunctions.defineNative(
-                registry.define("ntile(int4) -> int4"),
-                "ntile(CASE WHEN {0} < 1 THEN error('22014:argument of ntile must be greater than zero') ELSE {0} END)",
-                SqlType.INTEGER);
+        // PostgreSQL reads the argument once for each partition, and DuckDB for each row.
+        registry.define("ntile(int4) -> int4")
+                .withParts(_ -> Stream.of(
+                                "ntile(CASE WHEN {0} < 1 THEN error('22014:argument of ntile must be greater than zero') ELSE {0} END)",
+                                "lag({0}, 0)", "lag({0}, 1, {0})")
+                        .map(template -> new AggregateForm.Part(template, SqlType.INTEGER))
+                        .toList())
+                .withSql(
+                        "CASE WHEN {1} IS DISTINCT FROM {2} THEN error('0A000:an argument of ntile that varies within a partition is not supported') ELSE {0} END");
         for (String name : List.of("lag", "lead")) {
             AggregateFunctions.defineSameType(
                     registry.define(name + "(anyelement, int4?, anyelement?) -> anyelement"), name + "({*})");

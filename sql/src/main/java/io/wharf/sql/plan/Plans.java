@@ -8,7 +8,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Generic traversal and rewriting of {@link Plan} trees. */
@@ -237,5 +239,34 @@ public final class Plans {
             symbols.addAll(inputFreeSymbols);
         }
         return symbols;
+    }
+
+    /** Returns assignments that pass each of {@code symbols} on under the same symbol. */
+    public static List<Plan.Assignment> passSymbols(List<Symbol> symbols) {
+        return symbols.stream()
+                .map(symbol -> new Plan.Assignment(symbol, new Expression.Column(symbol)))
+                .toList();
+    }
+
+    /** Returns {@code plan} with exactly {@code outputs}, all of which it produces. */
+    public static Plan selectOutputs(Plan plan, List<Symbol> outputs) {
+        return plan.outputs().equals(outputs) ? plan : new Plan.Project(plan, passSymbols(outputs));
+    }
+
+    /** Returns a plan with the outputs of {@code plan}, followed by those of {@code assignments}. */
+    public static Plan appendOutputs(Plan plan, List<Plan.Assignment> assignments) {
+        return assignments.isEmpty()
+                ? plan
+                : new Plan.Project(
+                        plan,
+                        Stream.concat(passSymbols(plan.outputs()).stream(), assignments.stream())
+                                .toList());
+    }
+
+    /** Returns whether {@code predicate} holds for any node, including those inside subqueries. */
+    public static boolean containsNode(Plan plan, Predicate<Plan> predicate) {
+        List<Plan> nodes = new ArrayList<>();
+        forEachNode(plan, nodes::add);
+        return nodes.stream().anyMatch(predicate);
     }
 }

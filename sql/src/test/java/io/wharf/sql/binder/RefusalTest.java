@@ -61,7 +61,7 @@ class RefusalTest {
             SELECT * FROM t FOR UPDATE | FOR UPDATE
             SELECT * FROM t TABLESAMPLE SYSTEM (1) | TABLESAMPLE
             SELECT t FROM t | whole-row
-            SELECT (SELECT max(t.a)) FROM t | outer query
+            SELECT a AS x, a AS y FROM t GROUP BY x, ROLLUP (y) | two output names
             SELECT ARRAY[[1]] | multidimensional
             SELECT * FROM other.public.t | cross-database
             WITH d AS (DELETE FROM t RETURNING a) SELECT 1 | data-modifying

@@ -207,13 +207,18 @@ abstract class Accumulator {
 
         @Override
         boolean applyValue(int groupId, ColumnVector values, int index, int sign) {
-            sums[groupId] += ((DoubleVector) values).getDouble(index);
+            addToSum(groupId, ((DoubleVector) values).getDouble(index));
             return sign > 0;
         }
 
         @Override
         void mergeValue(int groupId, Accumulator other, int otherId) {
-            sums[groupId] += ((DoubleSum) other).sums[otherId];
+            addToSum(groupId, ((DoubleSum) other).sums[otherId]);
+        }
+
+        /** A sum starts at its first value, which may be -0, and an average at 0. */
+        private void addToSum(int groupId, double value) {
+            sums[groupId] = counts[groupId] == 0 && !average ? value : sums[groupId] + value;
         }
 
         @Override

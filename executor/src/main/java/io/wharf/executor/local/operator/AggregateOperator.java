@@ -1,6 +1,7 @@
 package io.wharf.executor.local.operator;
 
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Operator;
@@ -57,8 +58,11 @@ public final class AggregateOperator implements Operator, Summarizer<Aggregation
     private static boolean isSupported(Plan.AggregateCall call) {
         boolean hasComparableArguments =
                 call.arguments().stream().allMatch(argument -> Vectors.isComparable(argument.type()));
+        // The rounding of a floating-point sum depends on its order.
+        boolean dependsOnOrder =
+                !call.orderBy().isEmpty() && call.symbol().type().kind() == TypeKind.DOUBLE;
         return Accumulator.findFactory(call.function()) != null
-                ? hasComparableArguments
+                ? hasComparableArguments && !dependsOnOrder
                 : Finishers.findFinisher(call.function()) != null
                         && (hasComparableArguments || !call.distinct())
                         && call.orderBy().stream()

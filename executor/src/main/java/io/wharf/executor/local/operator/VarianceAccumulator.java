@@ -6,11 +6,11 @@ import io.wharf.executor.local.runtime.FallbackException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The variance or standard deviation of floating-point values, by Welford's method. It cannot remove a value. */
+/** The variance or standard deviation of floating-point values, by the method of Youngs and Cramer, as in PostgreSQL. It cannot remove a value. */
 final class VarianceAccumulator extends Accumulator {
     private final boolean isSample;
     private final boolean takesRoot;
-    private double[] means = new double[0];
+    private double[] sums = new double[0];
     private double[] squaredDeviations = new double[0];
 
     VarianceAccumulator(String functionName) {
@@ -20,27 +20,31 @@ final class VarianceAccumulator extends Accumulator {
 
     @Override
     void resizeValues(int groupCount) {
-        means = Arrays.copyOf(means, groupCount);
+        sums = Arrays.copyOf(sums, groupCount);
         squaredDeviations = Arrays.copyOf(squaredDeviations, groupCount);
     }
 
     @Override
     boolean applyValue(int groupId, ColumnVector values, int index, int sign) {
-        addSample(groupId, 1, ((DoubleVector) values).getDouble(index), 0);
+        double value = ((DoubleVector) values).getDouble(index);
+        double count = (double) counts[groupId];
+        sums[groupId] += value;
+        if (count > 0) {
+            double deviation = value * (count + 1) - sums[groupId];
+            squaredDeviations[groupId] += deviation * deviation / ((count + 1) * count);
+        }
         return sign > 0;
     }
 
     @Override
     void mergeValue(int groupId, Accumulator other, int otherId) {
         VarianceAccumulator source = (VarianceAccumulator) other;
-        addSample(groupId, source.counts[otherId], source.means[otherId], source.squaredDeviations[otherId]);
-    }
-
-    private void addSample(int groupId, long count, double mean, double sampleDeviations) {
-        double difference = mean - means[groupId];
-        double share = (double) count / (counts[groupId] + count);
-        means[groupId] += difference * share;
-        squaredDeviations[groupId] += sampleDeviations + difference * difference * share * counts[groupId];
+        double count = (double) counts[groupId];
+        double otherCount = (double) source.counts[otherId];
+        double difference = count == 0 ? 0 : sums[groupId] / count - source.sums[otherId] / otherCount;
+        sums[groupId] += source.sums[otherId];
+        squaredDeviations[groupId] +=
+                source.squaredDeviations[otherId] + count * otherCount * difference * difference / (count + otherCount);
     }
 
     @Override
@@ -52,7 +56,7 @@ final class VarianceAccumulator extends Accumulator {
     @Override
     Object computeResult(int groupId) {
         double variance = squaredDeviations[groupId] / (counts[groupId] - (isSample ? 1 : 0));
-        if (!Double.isFinite(variance)) {
+        if (!Double.isFinite(variance) || !Double.isFinite(sums[groupId])) {
             throw new FallbackException("a variance may have overflowed");
         }
         return takesRoot ? Math.sqrt(variance) : variance;

@@ -1,0 +1,126 @@
+package io.wharf.executor.printer;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Rewrites the join conditions that DuckDB plans or evaluates wrongly. */
+final class JoinLowering {
+    private static final Set<ComparisonOperator> EQUALITIES =
+            Set.of(ComparisonOperator.EQUAL, ComparisonOperator.NOT_DISTINCT);
+    private static final Set<ComparisonOperator> INEQUALITIES = Set.of(
+            ComparisonOperator.LESS,
+            ComparisonOperator.LESS_OR_EQUAL,
+            ComparisonOperator.GREATER,
+            ComparisonOperator.GREATER_OR_EQUAL);
+
+    private final Plan.Join join;
+    private final Function<SqlType, Symbol> createSymbol;
+    private final List<Plan.Assignment> leftValues = new ArrayList<>();
+    private final List<Plan.Assignment> rightValues = new ArrayList<>();
+
+    private JoinLowering(Plan.Join join, Function<SqlType, Symbol> createSymbol) {
+        this.join = join;
+        this.createSymbol = createSymbol;
+    }
+
+    /** Moves the subqueries out of the condition of {@code join}. */
+    static Plan lowerJoin(Plan.Join join, Function<SqlType, Symbol> createSymbol) {
+        if (!hasSubquery(join.condition())) {
+            return join;
+        }
+        if (join.kind() != Plan.JoinKind.INNER) {
+            return Plans.selectOutputs(new JoinLowering(join, createSymbol).lowerOuterJoin(), join.outputs());
+        }
+        List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());
+        Expression plainCondition = Expressions.combineConjuncts(
+                conjuncts.stream().filter(conjunct -> !hasSubquery(conjunct)).toList());
+        return new Plan.Filter(
+                new Plan.Join(join.kind(), join.left(), join.right(), plainCondition, join.lateral()),
+                Expressions.combineConjuncts(
+                        conjuncts.stream().filter(JoinLowering::hasSubquery).toList()));
+    }
+
+    /**
+     * Returns the condition of {@code join}, with at most two keys if it is an outer join without an equality. With a third
+     * key and a residual condition, DuckDB's inequality join marks the wrong rows as matched.
+     */
+    static Expression limitInequalities(Plan.Join join) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());
+        if (join.kind() == Plan.JoinKind.INNER
+                || conjuncts.stream().anyMatch(conjunct -> isJoinKey(conjunct, join, EQUALITIES))) {
+            return join.condition();
+        }
+        List<Expression> keys = conjuncts.stream()
+                .filter(conjunct -> isJoinKey(conjunct, join, INEQUALITIES))
+                .limit(2)
+                .toList();
+        return Expressions.combineConjuncts(conjuncts.stream()
+                .map(conjunct -> keys.contains(conjunct)
+                                || keys.size() < 2
+                                || !readsInput(conjunct, join.left())
+                                || !readsInput(conjunct, join.right())
+                        ? conjunct
+                        : new Expression.Coalesce(SqlType.BOOLEAN, List.of(conjunct, Expressions.FALSE)))
+                .toList());
+    }
+
+    private static boolean isJoinKey(Expression conjunct, Plan.Join join, Set<ComparisonOperator> operators) {
+        return conjunct instanceof Expression.Comparison(var operator, var left, var right)
+                && operators.contains(operator)
+                && readsInput(left, join.left()) != readsInput(left, join.right())
+                && readsInput(left, join.left()) == readsInput(right, join.right())
+                && readsInput(left, join.right()) == readsInput(right, join.left());
+    }
+
+    private static boolean readsInput(Expression expression, Plan input) {
+        return !Collections.disjoint(Expressions.getReferencedSymbols(expression), input.outputs());
+    }
+
+    static boolean hasSubquery(Expression expression) {
+        return Expressions.anyMatch(expression, node -> Expressions.getSubquery(node) != null);
+    }
+
+    /** A subquery that reads both inputs makes the join a lateral one, with the condition as a filter. */
+    private Plan lowerOuterJoin() {
+        Expression condition = extractSubqueries(join.condition());
+        Plan left = Plans.appendOutputs(join.left(), leftValues);
+        Plan right = Plans.appendOutputs(join.right(), rightValues);
+        if (!hasSubquery(condition)) {
+            return new Plan.Join(join.kind(), left, right, condition, join.lateral());
+        }
+        if (join.kind() == Plan.JoinKind.FULL) {
+            throw WharfException.createUnsupported("a subquery that reads both inputs in the condition of a FULL JOIN");
+        }
+        boolean keepsLeft = join.kind() == Plan.JoinKind.LEFT;
+        return new Plan.Join(
+                Plan.JoinKind.LEFT,
+                keepsLeft ? left : right,
+                new Plan.Filter(keepsLeft ? right : left, condition),
+                Expressions.TRUE,
+                true);
+    }
+
+    /** Replaces each subquery that reads at most one input by a column of that input. */
+    private Expression extractSubqueries(Expression expression) {
+        if (Expressions.getSubquery(expression) != null) {
+            boolean readsLeft = readsInput(expression, join.left());
+            if (!readsLeft || !readsInput(expression, join.right())) {
+                Symbol value = createSymbol.apply(expression.type());
+                (readsLeft ? leftValues : rightValues).add(new Plan.Assignment(value, expression));
+                return new Expression.Column(value);
+            }
+        }
+        return Expressions.mapOperands(expression, this::extractSubqueries);
+    }
+}

@@ -1,0 +1,110 @@
+package io.wharf.executor.printer;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Lowers correlated IN, ANY and ALL subqueries. DuckDB distinguishes FALSE from NULL correctly only for one operand and
+ * a query without nested subqueries, volatile calls and outer arrays.
+ */
+record QuantifierLowering(Predicate<Plan> isCorrelated, Function<SqlType, Symbol> createSymbol) {
+    Plan lowerNode(Plan node) {
+        return Plans.mapExpressions(node, expression -> lowerExpression(expression, node instanceof Plan.Filter));
+    }
+
+    /** @param isCondition whether NULL has the same effect as FALSE */
+    private Expression lowerExpression(Expression expression, boolean isCondition) {
+        boolean hasConditions =
+                isCondition && (expression instanceof Expression.And || expression instanceof Expression.Or);
+        Expression lowered = Expressions.mapOperands(expression, operand -> lowerExpression(operand, hasConditions));
+        if (!(lowered instanceof Expression.SubqueryComparison comparison) || !isCorrelated.test(comparison.query())) {
+            return lowered;
+        }
+        boolean isSemiJoin = isCondition && !comparison.all();
+        if (comparison.operands().size() == 1
+                ? (isSemiJoin || isPlainQuery(comparison.query()))
+                : !ComparisonPrinter.isMembership(comparison)) {
+            return comparison;
+        }
+        if (Expressions.getVolatility(comparison) == Volatility.VOLATILE) {
+            throw WharfException.createUnsupported("comparing a volatile value with this correlated subquery");
+        }
+        return isSemiJoin
+                ? new Expression.Exists(new Plan.Filter(comparison.query(), compareRow(comparison)))
+                : aggregateComparisons(comparison);
+    }
+
+    private static boolean isPlainQuery(Plan query) {
+        return !Plans.containsNode(query, node -> !isPlainNode(node))
+                && !Plans.isVolatile(query)
+                && Plans.getFreeSymbols(query).stream()
+                        .allMatch(symbol -> symbol.type().elementType() == null);
+    }
+
+    private static boolean isPlainNode(Plan node) {
+        boolean isAllowed = switch (node) {
+            case Plan.TableScan _, Plan.InputRelation _, Plan.Filter _, Plan.Project _, Plan.Aggregate _, Plan.Sort _ ->
+                true;
+            case Plan.Limit limit -> Plans.getReferencedSymbols(limit).isEmpty();
+            case Plan.Join join -> !join.lateral();
+            default -> false;
+        };
+        return isAllowed && Plans.getExpressions(node).stream().noneMatch(JoinLowering::hasSubquery);
+    }
+
+    /** Returns the comparison of the operands with one row of the query. */
+    private static Expression compareRow(Expression.SubqueryComparison comparison) {
+        return comparison.all() && ComparisonPrinter.isMembership(comparison)
+                ? new Expression.Not(
+                        Lowering.compareColumns(ComparisonOperator.EQUAL, comparison.operands(), comparison.query()))
+                : Lowering.compareColumns(comparison.operator(), comparison.operands(), comparison.query());
+    }
+
+    /** Ranks each row's comparison as 1 (neutral), 2 (NULL) or 3 (deciding), and selects the result by the highest rank. */
+    private Expression aggregateComparisons(Expression.SubqueryComparison comparison) {
+        Symbol decides = createSymbol.apply(SqlType.BOOLEAN);
+        Symbol rank = createSymbol.apply(SqlType.INTEGER);
+        Symbol maxRank = createSymbol.apply(SqlType.INTEGER);
+        Expression rowResult = compareRow(comparison);
+        Plan compared = new Plan.Project(
+                comparison.query(),
+                List.of(new Plan.Assignment(decides, comparison.all() ? new Expression.Not(rowResult) : rowResult)));
+        Expression column = new Expression.Column(decides);
+        List<Expression.When> whens = List.of(
+                new Expression.When(column, createInteger(3)),
+                new Expression.When(new Expression.IsNull(column), createInteger(2)));
+        Plan ranked = new Plan.Project(
+                compared,
+                List.of(new Plan.Assignment(rank, new Expression.Case(SqlType.INTEGER, whens, createInteger(1)))));
+        Plan.AggregateCall call = new Plan.AggregateCall(
+                maxRank,
+                FunctionCatalog.resolveAggregate("max", List.of(SqlType.INTEGER)),
+                List.of(rank),
+                false,
+                null,
+                List.of());
+        Expression subquery = new Expression.ScalarSubquery(
+                SqlType.INTEGER, new Plan.Aggregate(ranked, List.of(), List.of(List.of()), List.of(call)));
+        Expression results = new Expression.Constant(
+                SqlType.createArray(SqlType.BOOLEAN), Arrays.asList(comparison.all(), null, !comparison.all()));
+        return new Expression.Call(
+                FunctionCatalog.resolveScalar("array_subscript", List.of(results.type(), SqlType.INTEGER)),
+                List.of(results, new Expression.Coalesce(SqlType.INTEGER, List.of(subquery, createInteger(1)))));
+    }
+
+    private static Expression createInteger(long value) {
+        return new Expression.Constant(SqlType.INTEGER, value);
+    }
+}
