@@ -37,3 +37,9 @@ SELECT interval '5.5 seconds 3 milliseconds';
 SELECT interval '2147483647 months 2147483647 days 9223372036854775807 us'; -- refused
 SELECT interval '-1073741824 months -1073741824 days -4611686018427387904 us' * 2;
 SELECT t - interval '7000 years' FROM inputs;
+SELECT substring('wharf' SIMILAR '#"w#"h#"%' ESCAPE '#');
+ANALYZE missing_table;
+ANALYZE inputs (missing_column);
+ANALYZE VERBOSE public.inputs (i2, i4);
+VACUUM (ANALYZE, VERBOSE false) inputs, missing_table;
+VACUUM FULL ANALYZE inputs;

@@ -147,11 +147,12 @@ final class ZoneDatabase extends ZoneRulesProvider {
                 earliest.getOffsetAfter());
     }
 
+    /** Joda-Time has a transition at 24:00 on December 31 one millisecond early, so the time is rounded up. */
     private static List<ZoneOffsetTransition> listTransitions(DateTimeZone zone, int startYear, int endYear) {
         return streamTransitionMillis(zone, startYear, endYear)
                 .filter(millis -> zone.getOffset(millis - 1) != zone.getOffset(millis))
                 .mapToObj(millis -> ZoneOffsetTransition.of(
-                        LocalDateTime.ofEpochSecond(millis / 1000, 0, getOffset(zone, millis - 1)),
+                        LocalDateTime.ofEpochSecond(Math.ceilDiv(millis, 1000), 0, getOffset(zone, millis - 1)),
                         getOffset(zone, millis - 1),
                         getOffset(zone, millis)))
                 .toList();

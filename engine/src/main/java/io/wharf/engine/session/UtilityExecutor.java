@@ -144,7 +144,13 @@ final class UtilityExecutor {
                 session.namedStatements.deallocateStatement(name, session.client);
                 yield name == null ? "DEALLOCATE ALL" : "DEALLOCATE";
             }
-            case Command.Housekeeping housekeeping -> housekeeping.commandTag();
+            case Command.Housekeeping housekeeping -> {
+                housekeeping
+                        .targetQueries()
+                        .forEach(sql -> commands.prepareStatement(
+                                session.parseStatements(sql).getFirst(), List.of()));
+                yield housekeeping.commandTag();
+            }
             default -> new ClusterCommands(session).executeCommand(command);
         };
     }

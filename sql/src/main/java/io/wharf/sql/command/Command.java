@@ -120,5 +120,5 @@ public sealed interface Command
             String databaseName, @Nullable String intervalText) implements Utility {}
 
     /** VACUUM or ANALYZE, which background maintenance makes unnecessary. */
-    record Housekeeping(String commandTag) implements Utility {}
+    record Housekeeping(String commandTag, List<String> targetQueries) implements Utility {}
 }

@@ -115,7 +115,7 @@ final class LikeFunctions {
                     regex.append('\\').appendCodePoint(codePoint);
                 } else if (++separatorCount > 2) {
                     throw new WharfException(
-                            SqlState.INVALID_REGULAR_EXPRESSION,
+                            SqlState.INVALID_USE_OF_ESCAPE_CHARACTER,
                             "SQL regular expression may not contain more than two escape-double-quote separators");
                 } else {
                     regex.append(separatorCount == 1 ? "){1,1}?(" : "){1,1}(?:");

@@ -3,6 +3,7 @@ package io.wharf.sql.parser;
 import io.wharf.sql.command.Command;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the statements that control transactions, settings, prepared statements and cursors. */
@@ -52,19 +53,42 @@ final class SessionParser {
             }
             case "close" -> new Command.CloseCursor(parseNameOrAll());
             case "fetch", "move" -> parseFetch(keyword.equals("move"));
-            case "checkpoint" -> new Command.Housekeeping("CHECKPOINT");
-            case "vacuum", "analyze", "analyse" -> {
-                while (!tokens.isAtStatementEnd()) {
-                    tokens.next();
-                }
-                yield new Command.Housekeeping(
-                        keyword.replace("analyse", "analyze").toUpperCase(Locale.ROOT));
-            }
+            case "checkpoint" -> new Command.Housekeeping("CHECKPOINT", List.of());
+            case "vacuum" -> new Command.Housekeeping("VACUUM", parseHousekeepingTargets());
+            case "analyze", "analyse" -> new Command.Housekeeping("ANALYZE", parseHousekeepingTargets());
             default -> {
                 tokens.rewindTo(startIndex);
                 yield null;
             }
         };
+    }
+
+    /** Skips the options of VACUUM or ANALYZE. Returns, for each table, a query that binds only if it and its columns exist. */
+    private List<String> parseHousekeepingTargets() {
+        if (tokens.accept("(")) {
+            while (!tokens.isAt(")") && !tokens.isAtStatementEnd()) {
+                tokens.next();
+            }
+            tokens.expect(")");
+        }
+        for (String option : List.of("full", "freeze", "verbose", "analyze", "analyse")) {
+            tokens.accept(option);
+        }
+        return tokens.isAtStatementEnd() ? List.of() : tokens.parseList(this::parseHousekeepingTarget);
+    }
+
+    private String parseHousekeepingTarget() {
+        String tableName = quoteNames(tokens.parseQualifiedName().parts(), ".");
+        String selectList = "1";
+        if (tokens.accept("(")) {
+            selectList = quoteNames(tokens.parseList(tokens::parseName), ", ");
+            tokens.expect(")");
+        }
+        return "SELECT " + selectList + " FROM " + tableName;
+    }
+
+    private static String quoteNames(List<String> names, String separator) {
+        return names.stream().map(Keywords::quoteIdentifier).collect(Collectors.joining(separator));
     }
 
     private @Nullable String parseNameOrAll() {
