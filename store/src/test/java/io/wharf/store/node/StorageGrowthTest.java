@@ -109,6 +109,19 @@ class StorageGrowthTest extends StorageClusterFixture {
     }
 
     @Test
+    void learnsNoAddressFromTheMapOfARelocatedCluster() throws IOException {
+        cluster.addNode(3);
+        cluster.awaitBalance();
+        var original = cluster.createClient(Duration.ofSeconds(30));
+        var relocated = cluster.createRelocatedClient();
+        original.putObject("key", createRandomContent(10));
+        assertThat(relocated.getObject("key")).isPresent();
+
+        assertThat(original.fetchNodeStatus(3, Duration.ofSeconds(30))).isPresent();
+        assertThat(relocated.fetchNodeStatus(3, Duration.ofSeconds(30))).isEmpty();
+    }
+
+    @Test
     void opensAndGrowsAStoreOfFormat1() throws IOException {
         putLogsAndBlobs();
         IntStream.range(0, 3).forEach(cluster::stopNode);
