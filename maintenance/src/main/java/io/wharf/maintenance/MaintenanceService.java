@@ -1,5 +1,6 @@
 package io.wharf.maintenance;
 
+import io.wharf.catalog.NodeAddress;
 import com.google.common.base.Suppliers;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
@@ -41,8 +42,7 @@ public final class MaintenanceService implements AutoCloseable {
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("maintenance-", 0).daemon().factory());
 
-    // Confined to the compaction task. Assigning takes time in nodes times databases, so it runs once for each
-    // topology.
+    // Guarded by this.
     private long assignedRevision = -1;
     private List<DatabaseRecord> assignedDatabases = List.of();
 
@@ -51,7 +51,7 @@ public final class MaintenanceService implements AutoCloseable {
         this.compactor = new Compactor(commitService);
         this.garbageCollector = new GarbageCollector(commitService, retention);
         this.latestVersions = Suppliers.memoizeWithExpiration(
-                () -> commitService.readLatestVersions(assignedDatabases), VERSION_READ_INTERVAL);
+                () -> commitService.readLatestVersions(listLiveDatabases()), VERSION_READ_INTERVAL);
     }
 
     public static MaintenanceService start(CommitService commitService) {
@@ -74,41 +74,42 @@ public final class MaintenanceService implements AutoCloseable {
         compactor.close();
     }
 
-    /** Returns the node that is responsible for {@code subject}. */
-    static Optional<NodeRecord> chooseNode(Topology topology, String subject) {
-        return Stream.concat(
+        /** Returns the databases, dropped ones included, that {@code node} maintains. Nodes of other groups examine none. */
+    static List<DatabaseRecord> listAssignedDatabases(Topology topology, NodeAddress node) {
+        if (!chooseGroup(topology).equals(Optional.of(node.groupName()))) {
+            return List.of();
+        }
+        return topology.databases().values().stream().filter(database -> topology.chooseNode(node.groupName(), database.id()).orElseThrow().getNodeId().equals(node.nodeId())).toList();
+    }
+
+    private static Optional<String> chooseGroup(Topology topology) {
+    List<String> groupNames = topology.getUpNodes().stream().map(NodeRecord::getGroupName).sorted().toList();
+    return Stream.concat(
                         PREFERRED_GROUPS.stream(),
-                        topology.getUpNodes().stream()
-                                .map(NodeRecord::getGroupName)
-                                .sorted())
-                .map(groupName -> topology.chooseNode(groupName, subject))
-                .filter(Optional::isPresent)
-                .findFirst()
-                .flatMap(node -> node);
+                        groupNames.stream()).filter(groupNames::contains).findFirst();
     }
 
     private void scheduleCompaction() {
-        Topology topology = commitService.getTopology();
+compactor.scheduleWork(listLiveDatabases(), latestVersions.get());
+}
+
+private void collectGarbage() {
+garbageCollector.collectGarbage(getAssignedDatabases());
+}
+
+private List<DatabaseRecord> listLiveDatabases() {
+return getAssignedDatabases().stream().filter(database -> !database.dropped()).toList();
+}
+
+
+private synchronized List<DatabaseRecord> getAssignedDatabases() {
+Topology topology = commitService.getTopology();
         if (topology.revision() != assignedRevision) {
             assignedRevision = topology.revision();
-            assignedDatabases = topology.getLiveDatabases().stream()
-                    .filter(database -> isResponsible(database.id()))
-                    .toList();
-        }
-        compactor.scheduleWork(assignedDatabases, latestVersions.get());
-    }
-
-    private void collectGarbage() {
-        if (isResponsible("garbage collection")) {
-            garbageCollector.collectGarbage();
-        }
-    }
-
-    private boolean isResponsible(String subject) {
-        return chooseNode(commitService.getTopology(), subject)
-                .filter(node -> node.getNodeId().equals(commitService.getNode().getNodeId()))
-                .isPresent();
-    }
+            assignedDatabases = listAssignedDatabases(topology, commitService.getNode().address());
+}
+return assignedDatabases;
+}
 
     private void repeatTask(String name, Runnable task, Duration interval) {
         var _ = scheduler.scheduleWithFixedDelay(

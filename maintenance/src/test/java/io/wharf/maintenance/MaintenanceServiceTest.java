@@ -96,17 +96,30 @@ class MaintenanceServiceTest {
     @Test
     void assignsWorkToAnotherGroupWhenTheMaintenanceGroupIsAbsent() {
         Topology topology = Topology.EMPTY.registerNode(createAddress("ingest"));
-        assertThat(MaintenanceService.chooseNode(topology, "database"))
-                .map(NodeRecord::getGroupName)
-                .contains("ingest");
+topology = topology.createDatabase("id", "wharf", topology.getUpNodes().getFirst());
+        assertThat(listWorkingGroups(topology)).containsExactly("ingest");
         topology = topology.registerNode(createAddress("dashboards")).registerNode(createAddress("etl"));
-        assertThat(MaintenanceService.chooseNode(topology, "database"))
-                .map(NodeRecord::getGroupName)
-                .contains("etl");
+        assertThat(listWorkingGroups(topology)).containsExactly("etl");
         topology = topology.registerNode(createAddress("maintenance"));
-        assertThat(MaintenanceService.chooseNode(topology, "database"))
-                .map(NodeRecord::getGroupName)
-                .contains("maintenance");
+        assertThat(listWorkingGroups(topology)).containsExactly("maintenance");
+    }
+
+    @Test
+    void dividesTheDatabasesAmongTheNodesOfTheGroup() {
+        NodeAddress first = createAddress("maintenance");
+        NodeAddress second = new NodeAddress("maintenance-1", "maintenance", "127.0.0.1", 0, 0);
+        Topology topology = Topology.EMPTY.registerNode(first).registerNode(second);
+        for (int index = 0; index < 40; index++) {
+            topology = topology.createDatabase("id" + index, "name" + index, topology.getUpNodes().getFirst());
+        }
+
+        var firstDatabases = MaintenanceService.listAssignedDatabases(topology, first);
+        assertThat(firstDatabases).hasSizeBetween(10, 30);
+        assertThat(MaintenanceService.listAssignedDatabases(topology, second)).hasSize(40 - firstDatabases.size()).doesNotContainAnyElementsOf(firstDatabases);
+    }
+
+    private static List<String> listWorkingGroups(Topology topology) {
+        return topology.getUpNodes().stream().filter(node -> !MaintenanceService.listAssignedDatabases(topology, node.address()).isEmpty()).map(NodeRecord::getGroupName).toList();
     }
 
     private CommitService startNode(String groupName) throws IOException {

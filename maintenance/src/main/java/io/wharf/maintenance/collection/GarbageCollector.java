@@ -1,5 +1,6 @@
 package io.wharf.maintenance.collection;
 
+import java.util.Collection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
@@ -18,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reclaims the storage of all databases: old log entries and checkpoints, replaced files, abandoned uploads and dropped
+ * Reclaims the storage of databases: old log entries and checkpoints, replaced files, abandoned uploads and dropped
  * databases. It is safe to run on several nodes at once, and to stop at any step.
  */
 public final class GarbageCollector {
@@ -45,17 +46,16 @@ public final class GarbageCollector {
     }
 
     /**
-     * Runs one round on each database that has new commits or pending garbage. A database whose round fails is logged
-     * and retried in a later call.
+     * Runs one round on each of {@code databases} that has new commits or pending garbage. A database whose round fails
+     * is logged and retried in a later call.
      *
      * @throws StoreUnavailableException if the heartbeats or pins cannot be read
      */
-    public synchronized void collectGarbage() {
-        Map<String, Long> latestVersions =
-                commitService.readLatestVersions(commitService.getTopology().getLiveDatabases());
+    public synchronized void collectGarbage(Collection<DatabaseRecord> databases) {
+Map<String, Long> latestVersions = commitService.readLatestVersions(databases.stream().filter(database -> !database.dropped()).toList());
         Map<CollectorKey, Collector> currentCollectors = new HashMap<>();
         Map<DatabaseRecord, Collector> startedRounds = new LinkedHashMap<>();
-        for (DatabaseRecord database : commitService.getTopology().databases().values()) {
+        for (DatabaseRecord database : databases) {
             CollectorKey key = new CollectorKey(database.id(), database.dropped());
             Collector collector = Objects.requireNonNullElseGet(collectors.get(key), () -> createCollector(database));
             currentCollectors.put(key, collector);
@@ -70,6 +70,11 @@ public final class GarbageCollector {
             startedRounds.forEach((database, collector) ->
                     runPhase(database, () -> collector.deleteGarbage(PinSet.combinePins(pins, database.id()))));
         }
+    }
+
+    /** Runs one round on all databases. */
+    public void collectGarbage() {
+        collectGarbage(commitService.getTopology().databases().values());
     }
 
     private Collector createCollector(DatabaseRecord database) {
