@@ -9,6 +9,7 @@ import java.util.Map;
  * @param writtenAtEpochMillis the node's wall clock, for status displays only
  * @param commitRequestBytes the size of all commit requests that the process has received as an owner
  * @param ownedVersions the last durable version of each database that the node accepts writes for, by database id
+ * @param slowWriteMillis the duration of the node's last write probe if it was slow, and otherwise 0
  */
 public record Heartbeat(
         long incarnation,
@@ -16,4 +17,5 @@ public record Heartbeat(
         long writtenAtEpochMillis,
         long processId,
         long commitRequestBytes,
-        Map<String, Long> ownedVersions) {}
+        Map<String, Long> ownedVersions,
+        long slowWriteMillis) {}

@@ -5,6 +5,7 @@ import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.node.FailureDetector;
+import io.wharf.commit.node.WriteProbe;
 import io.wharf.commit.owner.LeaseTransfers;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** A node's periodic work. Each task has a thread of its own, which neither user load nor another task can occupy. */
 final class NodeTasks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTasks.class);
-    private static final int TASK_COUNT = 4;
+    private static final int TASK_COUNT = 5;
 
     private final Catalog catalog;
     private final NodeServices node;
@@ -38,7 +39,13 @@ final class NodeTasks implements AutoCloseable {
         scheduleTask("lease renewal", interval, this::renewLeases);
         scheduleTask("failure detection", interval.dividedBy(2), failureDetector::checkNodes);
         scheduleTask("lease transfer", interval, leaseTransfers::reclaimLeases);
-        // The next two tasks never block, so they share the fourth thread.
+        scheduleTask(
+                "write probe",
+                interval.dividedBy(2),
+                () -> node.membership()
+                        .getWriteProbe()
+                        .probeIfSlow(node.owners().hasSlowOwner()));
+        // The next two tasks never block, so they share the last thread.
         scheduleTask("pin publication", interval.multipliedBy(4), node.replicas()::refreshPins);
         scheduleTask("owner checks", interval.dividedBy(5), () -> {
             node.membership().requestRefresh(interval.multipliedBy(2));
@@ -50,7 +57,8 @@ final class NodeTasks implements AutoCloseable {
 
     void writeHeartbeat() {
         NodeRecord self = node.membership().getNode();
-        catalog.writeHeartbeat(
+        WriteProbe probe = node.membership().getWriteProbe();
+        probe.timeHeartbeat(() -> catalog.writeHeartbeat(
                 self.getNodeId(),
                 new Heartbeat(
                         self.incarnation(),
@@ -58,7 +66,8 @@ final class NodeTasks implements AutoCloseable {
                         System.currentTimeMillis(),
                         ProcessHandle.current().pid(),
                         node.owners().getCommitRequestBytes(),
-                        node.owners().getOwnedVersions()));
+                        node.owners().getOwnedVersions(),
+                        probe.getSlowWriteMillis())));
     }
 
     /** Stops the tasks, and waits briefly so that none registers the node again after its shutdown. */

@@ -1,8 +1,8 @@
 package io.wharf.maintenance;
 
-import io.wharf.catalog.NodeAddress;
 import com.google.common.base.Suppliers;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
@@ -74,42 +74,52 @@ public final class MaintenanceService implements AutoCloseable {
         compactor.close();
     }
 
-        /** Returns the databases, dropped ones included, that {@code node} maintains. Nodes of other groups examine none. */
+    /** Returns the databases, dropped ones included, that {@code node} maintains. Nodes of other groups examine none. */
     static List<DatabaseRecord> listAssignedDatabases(Topology topology, NodeAddress node) {
         if (!chooseGroup(topology).equals(Optional.of(node.groupName()))) {
             return List.of();
         }
-        return topology.databases().values().stream().filter(database -> topology.chooseNode(node.groupName(), database.id()).orElseThrow().getNodeId().equals(node.nodeId())).toList();
+        return topology.databases().values().stream()
+                .filter(database -> topology.chooseNode(node.groupName(), database.id())
+                        .orElseThrow()
+                        .getNodeId()
+                        .equals(node.nodeId()))
+                .toList();
     }
 
     private static Optional<String> chooseGroup(Topology topology) {
-    List<String> groupNames = topology.getUpNodes().stream().map(NodeRecord::getGroupName).sorted().toList();
-    return Stream.concat(
-                        PREFERRED_GROUPS.stream(),
-                        groupNames.stream()).filter(groupNames::contains).findFirst();
+        List<String> groupNames = topology.getUpNodes().stream()
+                .map(NodeRecord::getGroupName)
+                .sorted()
+                .toList();
+        return Stream.concat(PREFERRED_GROUPS.stream(), groupNames.stream())
+                .filter(groupNames::contains)
+                .findFirst();
     }
 
     private void scheduleCompaction() {
-compactor.scheduleWork(listLiveDatabases(), latestVersions.get());
-}
+        compactor.scheduleWork(listLiveDatabases(), latestVersions.get());
+    }
 
-private void collectGarbage() {
-garbageCollector.collectGarbage(getAssignedDatabases());
-}
+    private void collectGarbage() {
+        garbageCollector.collectGarbage(getAssignedDatabases());
+    }
 
-private List<DatabaseRecord> listLiveDatabases() {
-return getAssignedDatabases().stream().filter(database -> !database.dropped()).toList();
-}
+    private List<DatabaseRecord> listLiveDatabases() {
+        return getAssignedDatabases().stream()
+                .filter(database -> !database.dropped())
+                .toList();
+    }
 
-
-private synchronized List<DatabaseRecord> getAssignedDatabases() {
-Topology topology = commitService.getTopology();
+    private synchronized List<DatabaseRecord> getAssignedDatabases() {
+        Topology topology = commitService.getTopology();
         if (topology.revision() != assignedRevision) {
             assignedRevision = topology.revision();
-            assignedDatabases = listAssignedDatabases(topology, commitService.getNode().address());
-}
-return assignedDatabases;
-}
+            assignedDatabases =
+                    listAssignedDatabases(topology, commitService.getNode().address());
+        }
+        return assignedDatabases;
+    }
 
     private void repeatTask(String name, Runnable task, Duration interval) {
         var _ = scheduler.scheduleWithFixedDelay(

@@ -96,7 +96,7 @@ class MaintenanceServiceTest {
     @Test
     void assignsWorkToAnotherGroupWhenTheMaintenanceGroupIsAbsent() {
         Topology topology = Topology.EMPTY.registerNode(createAddress("ingest"));
-topology = topology.createDatabase("id", "wharf", topology.getUpNodes().getFirst());
+        topology = topology.createDatabase("id", "wharf", topology.getUpNodes().getFirst());
         assertThat(listWorkingGroups(topology)).containsExactly("ingest");
         topology = topology.registerNode(createAddress("dashboards")).registerNode(createAddress("etl"));
         assertThat(listWorkingGroups(topology)).containsExactly("etl");
@@ -110,16 +110,23 @@ topology = topology.createDatabase("id", "wharf", topology.getUpNodes().getFirst
         NodeAddress second = new NodeAddress("maintenance-1", "maintenance", "127.0.0.1", 0, 0);
         Topology topology = Topology.EMPTY.registerNode(first).registerNode(second);
         for (int index = 0; index < 40; index++) {
-            topology = topology.createDatabase("id" + index, "name" + index, topology.getUpNodes().getFirst());
+            topology = topology.createDatabase(
+                    "id" + index, "name" + index, topology.getUpNodes().getFirst());
         }
 
         var firstDatabases = MaintenanceService.listAssignedDatabases(topology, first);
         assertThat(firstDatabases).hasSizeBetween(10, 30);
-        assertThat(MaintenanceService.listAssignedDatabases(topology, second)).hasSize(40 - firstDatabases.size()).doesNotContainAnyElementsOf(firstDatabases);
+        assertThat(MaintenanceService.listAssignedDatabases(topology, second))
+                .hasSize(40 - firstDatabases.size())
+                .doesNotContainAnyElementsOf(firstDatabases);
     }
 
     private static List<String> listWorkingGroups(Topology topology) {
-        return topology.getUpNodes().stream().filter(node -> !MaintenanceService.listAssignedDatabases(topology, node.address()).isEmpty()).map(NodeRecord::getGroupName).toList();
+        return topology.getUpNodes().stream()
+                .filter(node -> !MaintenanceService.listAssignedDatabases(topology, node.address())
+                        .isEmpty())
+                .map(NodeRecord::getGroupName)
+                .toList();
     }
 
     private CommitService startNode(String groupName) throws IOException {

@@ -3,6 +3,7 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.catalog.Lease;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.common.SqlState;
@@ -28,6 +29,52 @@ class FailoverTest extends InProcessCluster {
         dev = startNode("dev-0");
         owner.createCounters(DATABASE);
         counters = etl.openCounters(DATABASE);
+    }
+
+    @Test
+    void movesTheLeasesOfASlowOwnerUntilItIsFastAgain() {
+        startNodes(createOptions(TIMEOUT, Duration.ZERO, TIMEOUT, TIMEOUT));
+        delayLargeWrites(owner);
+        waitUntil(() -> !commitAndReadLease().nodeId().equals("ingest-0"));
+
+        Lease movedLease = readLease(DATABASE);
+        commitFor(Duration.ofSeconds(2));
+        assertThat(readLease(DATABASE)).isEqualTo(movedLease);
+
+        owner.store.clearFaults();
+        waitUntil(() -> commitAndReadLease().nodeId().equals("ingest-0"));
+    }
+
+    @Test
+    void keepsTheOwnerWhenStorageIsSlowForAllNodes() {
+        startNodes(createOptions(TIMEOUT, Duration.ZERO, TIMEOUT, TIMEOUT));
+        Lease lease = readLease(DATABASE);
+        Stream.of(owner, etl, dev).forEach(FailoverTest::delayLargeWrites);
+
+        commitFor(Duration.ofSeconds(4));
+
+        assertThat(catalog.findHeartbeat("ingest-0").orElseThrow().slowWriteMillis())
+                .isPositive();
+        assertThat(readLease(DATABASE)).isEqualTo(lease);
+    }
+
+    private static void delayLargeWrites(InProcessNode node) {
+        Stream.of("databases/", "write-probe")
+                .forEach(keyPart -> node.store.injectAlways(FaultyStore.Operation.WRITE, keyPart, request -> {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
+                    return request.get();
+                }));
+    }
+
+    private void commitFor(Duration duration) {
+        for (long endNanos = System.nanoTime() + duration.toNanos(); System.nanoTime() < endNanos; ) {
+            var _ = commitAndReadLease();
+        }
+    }
+
+    private Lease commitAndReadLease() {
+        waitUntilAsserted(() -> counters.incrementCounter(1));
+        return readLease(DATABASE);
     }
 
     @Test

@@ -117,10 +117,13 @@ class ConsoleTest {
     @Order(Integer.MAX_VALUE)
     void showsFailedNodesAndTheNewOwner() throws Exception {
         cluster.executeSql("etl-0", "CREATE DATABASE \"<b>sales\"");
-        awaitText("&lt;b&gt;sales etl etl etl-0 up 1", "storage-2 up");
+        awaitText("&lt;b&gt;sales etl etl etl-0 up 1", "storage-2 up", "All nodes serve.");
         cluster.killNode("etl-0");
         cluster.pauseNode("storage-2");
         awaitText("etl-0 down", "&lt;b&gt;sales etl ingest ingest-0 up 2", "storage-1 up", "storage-2 unresponsive");
+        awaitText(
+                "storage-2 cannot serve: its process does not answer",
+                "etl-0 cannot serve: its process is not running");
     }
 
     /** Waits until the page, without its tags, contains all of {@code expectedTexts}. */

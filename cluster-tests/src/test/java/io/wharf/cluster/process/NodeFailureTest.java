@@ -1,6 +1,7 @@
 package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +9,7 @@ import io.wharf.cluster.harness.TestCluster;
 import io.wharf.server.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +92,29 @@ class NodeFailureTest {
                         .equals("up"));
         cluster.killNode("storage-1");
         load.awaitCommits("etl-0", RECOVERY_TIMEOUT);
+        load.verifyHistory(COMPUTE_NODES);
+    }
+
+    @Test
+    void nodeWithoutStorageSaysSoAndRefusesWithoutWaiting() throws Exception {
+        try (Connection connection = cluster.openConnection(OWNER)) {
+            cluster.pauseNode("storage-0");
+            cluster.pauseNode("storage-1");
+            await().atMost(RECOVERY_TIMEOUT)
+                    .untilAsserted(() -> assertThatThrownBy(() ->
+                                    TestCluster.executeSql(connection, "CREATE TABLE IF NOT EXISTS refused (id int)"))
+                            .hasMessageContaining("storage has answered no request of this node")
+                            .hasFieldOrPropertyWithValue("SQLState", "57P03"));
+        }
+        JsonNode status = cluster.readNodeStatus(OWNER);
+        assertThat(status.get("state").asText()).isEqualTo("unavailable");
+        assertThat(status.get("problem").asText()).contains("storage does not answer");
+        assertThat(cluster.readMetric(OWNER, "wharf_owned_databases")).isZero();
+
+        cluster.resumeNode("storage-0");
+        cluster.resumeNode("storage-1");
+        load.awaitCommits(OWNER, RECOVERY_TIMEOUT);
+        assertThat(cluster.readNodeStatus(OWNER).get("state").asText()).isEqualTo("up");
         load.verifyHistory(COMPUTE_NODES);
     }
 

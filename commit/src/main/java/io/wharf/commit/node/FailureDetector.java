@@ -20,16 +20,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Watches the few nodes for which this node is a ranked watcher, and evicts one that refuses connections, has stopped
- * renewing, or is unreachable from both this node and a witness. All times are on this node's clock. A wrong eviction
- * costs a takeover, never a commit.
+ * renewing, writes far slower than this node, or is unreachable from both this node and a witness. All times are on
+ * this node's clock. A wrong eviction costs a takeover, never a commit.
  */
 public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final ByteString UNREACHABLE = ByteString.copyFromUtf8("unreachable");
 
+    /** One report may be older than the end of a slow period of storage itself. */
+    private static final int MIN_SLOW_HEARTBEAT_COUNT = 2;
+
     private enum Failure {
         CONNECTION_REFUSED("it refuses connections"),
         RENEWAL_TIMEOUT("it has stopped renewing its leases"),
+        SLOW_WRITES("it writes to storage far slower than this node"),
         UNREACHABLE_FROM_PEERS("its peers cannot reach it");
 
         final String description;
@@ -42,6 +46,10 @@ public final class FailureDetector {
     /** What this node has observed of one incarnation of another. */
     private static final class Watch {
         long heartbeatSequence;
+
+        /** The consecutive heartbeats that reported a write probe far slower than this node's. */
+        int slowHeartbeatCount;
+
         long renewedAtNanos;
         long readAtNanos;
         volatile long reachedAtNanos;
@@ -118,6 +126,9 @@ public final class FailureDetector {
         if (ticker.read() - watch.readAtNanos >= options.heartbeatInterval().toNanos()) {
             readHeartbeat(node, watch);
         }
+        if (watch.slowHeartbeatCount >= MIN_SLOW_HEARTBEAT_COUNT + rank) {
+            return Optional.of(Failure.SLOW_WRITES);
+        }
         long timeoutNanos = options.failureTimeout().toNanos() + rankDelayNanos;
         if (watch.readAtNanos - watch.renewedAtNanos >= timeoutNanos) {
             return Optional.of(Failure.RENEWAL_TIMEOUT);
@@ -132,10 +143,13 @@ public final class FailureDetector {
     }
 
     private void readHeartbeat(NodeRecord node, Watch watch) {
-        long sequence = catalog.findHeartbeat(node.getNodeId())
-                .filter(heartbeat -> heartbeat.incarnation() == node.incarnation())
-                .map(Heartbeat::sequence)
-                .orElse(0L);
+        Optional<Heartbeat> heartbeat =
+                catalog.findHeartbeat(node.getNodeId()).filter(found -> found.incarnation() == node.incarnation());
+        long sequence = heartbeat.map(Heartbeat::sequence).orElse(0L);
+        if (sequence != watch.heartbeatSequence) {
+            watch.slowHeartbeatCount =
+                    heartbeat.filter(this::isSlowOwner).isPresent() ? watch.slowHeartbeatCount + 1 : 0;
+        }
         long nowNanos = ticker.read();
         // After a storage outage or a pause of this node, the silence says nothing about the watched node.
         boolean interrupted =
@@ -148,6 +162,12 @@ public final class FailureDetector {
             watch.renewedAtNanos = nowNanos;
         }
         watch.readAtNanos = nowNanos;
+    }
+
+    private boolean isSlowOwner(Heartbeat heartbeat) {
+        return heartbeat.slowWriteMillis() > 0
+                && !heartbeat.ownedVersions().isEmpty()
+                && membership.getWriteProbe().isFasterThan(heartbeat.slowWriteMillis());
     }
 
     private void sendPing(NodeRecord node, Watch watch) {

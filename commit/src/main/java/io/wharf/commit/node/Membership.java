@@ -24,6 +24,7 @@ public final class Membership {
     private final CommitEnvironment environment;
     private final NodeAddress address;
     private final SharedRefresh topologyRefresh;
+    private final WriteProbe writeProbe;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Topology topology;
     private volatile NodeRecord node;
@@ -35,6 +36,7 @@ public final class Membership {
         this.catalog = catalog;
         this.environment = environment;
         this.address = address;
+        this.writeProbe = new WriteProbe(environment);
         this.topologyRefresh = new SharedRefresh(
                 () -> installTopology(catalog.refreshTopology(getTopology())), executor, environment.ticker());
         this.topology = catalog.updateTopology(current -> current.registerNode(address));
@@ -57,9 +59,15 @@ public final class Membership {
         return topology;
     }
 
-    /** Returns whether the node has been up long enough to take back its group's databases. */
+    public WriteProbe getWriteProbe() {
+        return writeProbe;
+    }
+
+    /** Returns whether the node is fast enough, and has been up long enough, to take back its group's databases. */
     public boolean isStable() {
-        return topology.isUp(node) && environment.ticker().read() - stableAtNanos >= 0;
+        return topology.isUp(node)
+                && writeProbe.getSlowWriteMillis() == 0
+                && environment.ticker().read() - stableAtNanos >= 0;
     }
 
     /** Starts a refresh unless the cached topology is younger than {@code maxAge}. */

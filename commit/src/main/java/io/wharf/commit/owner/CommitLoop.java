@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -35,6 +36,9 @@ final class CommitLoop {
     private static final Logger LOG = LoggerFactory.getLogger(CommitLoop.class);
     private static final long RESERVATION_POLL_NANOS = Duration.ofMillis(1).toNanos();
     private static final Duration PUT_RETRY_DELAY = Duration.ofMillis(20);
+
+    private static final long SLOW_PUT_NANOS = Duration.ofMillis(100).toNanos();
+    private static final int MIN_SLOW_PUT_COUNT = 2;
 
     /** After storage has refused an entry, rows are refused for this long without a put, which would use up its reserve. */
     private static final Duration FULL_STORAGE_BACKOFF = Duration.ofSeconds(1);
@@ -59,6 +63,7 @@ final class CommitLoop {
     private volatile boolean stopped;
     private volatile boolean putInFlight;
     private volatile long putStartNanos;
+    private final AtomicInteger slowPutCount = new AtomicInteger();
     private volatile long storageFullUntilNanos;
 
     /** Continues the log after {@code head}, which is this epoch's fence. */
@@ -91,6 +96,11 @@ final class CommitLoop {
     /** Returns whether the current put has been in flight for longer than the stall timeout. */
     boolean isStalled() {
         return putInFlight && ticker.read() - putStartNanos > stallTimeoutNanos;
+    }
+
+    /** Returns whether a put is in flight and the puts before it were slow. */
+    boolean isSlow() {
+        return putInFlight && slowPutCount.get() >= MIN_SLOW_PUT_COUNT;
     }
 
     /** Queues or refuses {@code request} without blocking. */
@@ -237,6 +247,7 @@ final class CommitLoop {
                 }
             });
         } finally {
+            slowPutCount.updateAndGet(count -> ticker.read() - putStartNanos > SLOW_PUT_NANOS ? count + 1 : 0);
             putInFlight = false;
         }
     }

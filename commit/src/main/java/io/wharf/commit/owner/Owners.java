@@ -166,6 +166,10 @@ public final class Owners {
         return owners.values().stream().anyMatch(Owner::isStalled);
     }
 
+    public boolean hasSlowOwner() {
+        return owners.values().stream().map(Owner::findActiveLoop).anyMatch(loop -> loop != null && loop.isSlow());
+    }
+
     public void runPeriodicChecks() {
         owners.values().forEach(Owner::runPeriodicChecks);
     }

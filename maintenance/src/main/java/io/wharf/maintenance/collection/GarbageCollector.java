@@ -1,6 +1,5 @@
 package io.wharf.maintenance.collection;
 
-import java.util.Collection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
@@ -10,6 +9,7 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +52,8 @@ public final class GarbageCollector {
      * @throws StoreUnavailableException if the heartbeats or pins cannot be read
      */
     public synchronized void collectGarbage(Collection<DatabaseRecord> databases) {
-Map<String, Long> latestVersions = commitService.readLatestVersions(databases.stream().filter(database -> !database.dropped()).toList());
+        Map<String, Long> latestVersions = commitService.readLatestVersions(
+                databases.stream().filter(database -> !database.dropped()).toList());
         Map<CollectorKey, Collector> currentCollectors = new HashMap<>();
         Map<DatabaseRecord, Collector> startedRounds = new LinkedHashMap<>();
         for (DatabaseRecord database : databases) {

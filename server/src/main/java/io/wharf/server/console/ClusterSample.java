@@ -5,6 +5,7 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.server.node.NodeState;
+import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;
 import java.time.Duration;
@@ -45,7 +46,8 @@ record ClusterSample(
                             .exceptionally(_ -> null))
                     .toList();
             Map<Integer, CompletableFuture<Optional<StorageNodeStatus>>> storageCalls = new HashMap<>();
-            if (commits.getEnvironment().store() instanceof ReplicatedObjectStore store) {
+            if (commits.getEnvironment().store() instanceof CircuitBreakingStore breaker
+                    && breaker.getDelegate() instanceof ReplicatedObjectStore store) {
                 store.listNodes()
                         .forEach(index -> storageCalls.put(
                                 index,

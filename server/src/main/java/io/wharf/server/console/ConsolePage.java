@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ record ConsolePage(
         String userName,
         Instant time,
         int minuteCount,
+        List<String> problems,
         List<GroupPanel> groups,
         List<DatabaseRow> databases,
         List<StorageRow> storageNodes,
@@ -49,10 +51,16 @@ record ConsolePage(
                         NodeRecord::getGroupName,
                         TreeMap::new,
                         Collectors.mapping(NodeRecord::getNodeId, Collectors.toList())));
+        List<StorageRow> storageNodes = sample.storageNodes().entrySet().stream()
+                .map(node -> node.getValue()
+                        .map(status -> describeStorageNode(node.getKey(), status))
+                        .orElseGet(() -> new StorageRow(node.getKey(), NodeState.UNRESPONSIVE, "", "")))
+                .toList();
         return new ConsolePage(
                 viewer.getRoleName(),
                 sample.time().truncatedTo(ChronoUnit.SECONDS),
                 minuteCount,
+                listProblems(sample, storageNodes),
                 nodeIdsByGroup.entrySet().stream()
                         .map(group -> GroupPanel.createPanel(
                                 group.getKey(), group.getValue(), sample, minuteCount * GroupPanel.WINDOWS_PER_MINUTE))
@@ -62,16 +70,25 @@ record ConsolePage(
                         .map(database -> new DatabaseRow(
                                 database, sample.getNodeState(database.lease().nodeId())))
                         .toList(),
-                sample.storageNodes().entrySet().stream()
-                        .map(node -> node.getValue()
-                                .map(status -> describeStorageNode(node.getKey(), status))
-                                .orElseGet(() -> new StorageRow(node.getKey(), NodeState.UNRESPONSIVE, "", "")))
-                        .toList(),
+                storageNodes,
                 listStatements(sample, viewer));
     }
 
     String renderHtml() {
         return TEMPLATE.execute(this);
+    }
+
+    /** A compute node that was shut down or removed is no problem. */
+    private static List<String> listProblems(ClusterSample sample, List<StorageRow> storageNodes) {
+        Map<String, NodeState> states = new LinkedHashMap<>();
+        storageNodes.forEach(node -> states.put("storage-" + node.index(), node.state()));
+        sample.topology().nodes().values().stream()
+                .filter(node -> node.state() != NodeRecord.State.STOPPED)
+                .forEach(node -> states.put(node.getNodeId(), sample.getNodeState(node.getNodeId())));
+        return states.entrySet().stream()
+                .filter(node -> node.getValue() != NodeState.UP)
+                .map(node -> node.getValue().describeProblem(node.getKey()))
+                .toList();
     }
 
     private static StorageRow describeStorageNode(int index, StorageNodeStatus status) {
@@ -86,8 +103,8 @@ record ConsolePage(
         return sample.reports().entrySet().stream()
                 .flatMap(report -> report.getValue().statements().stream()
                         .filter(statement -> viewer.actsAs(statement.userName()))
-                        .map(statement -> new StatementRow(report.getKey(), statement, GroupPanel.formatLatency((double)
-                                statement.elapsedMicros()))))
+                        .map(statement -> new StatementRow(
+                                report.getKey(), statement, GroupPanel.formatLatency(statement.elapsedMicros() / 1e3))))
                 .sorted(Comparator.comparingLong(row -> -row.statement().elapsedMicros()))
                 .limit(ActivityRecorder.MAX_STATEMENT_COUNT)
                 .toList();

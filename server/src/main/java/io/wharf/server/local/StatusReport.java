@@ -41,6 +41,7 @@ public record StatusReport(
             @JsonUnwrapped LocalNode node,
             @Nullable Long pid,
             NodeState state,
+            @Nullable String problem,
             @Nullable Long commitRequestBytes) {}
 
     /** {@code writable} says whether the owner is up and has finished its takeover. */
@@ -59,7 +60,7 @@ public record StatusReport(
                     .findProcess()
                     .map(ProcessHandle::pid)
                     .orElse(null);
-            nodes.add(new NodeEntry(node, pid, NodeState.DOWN, null));
+            nodes.add(new NodeEntry(node, pid, NodeState.DOWN, null, null));
             states.add(
                     pid == null
                             ? CompletableFuture.completedFuture(NodeState.DOWN)
@@ -93,12 +94,14 @@ public record StatusReport(
             // A resumed storage node considers itself up until it learns that its peers excluded it.
             boolean excluded =
                     state == NodeState.UP && entry.node.isStorage() && excludedNodes.contains(entry.node.parseIndex());
+            state = excluded ? NodeState.RECOVERING : state;
             nodes.set(
                     index,
                     new NodeEntry(
                             entry.node,
                             entry.pid,
-                            excluded ? NodeState.RECOVERING : state,
+                            state,
+                            state.getProblem(),
                             findCommitRequestBytes(status, entry.node)));
         }
         return new StatusReport(
@@ -123,6 +126,10 @@ public record StatusReport(
                         entry.state,
                         Objects.toString(entry.node.sqlPort(), "-"),
                         Objects.toString(entry.pid, "-"))));
+        nodes.stream()
+                .filter(entry -> entry.problem != null)
+                .forEach(entry -> text.append(entry.state.describeProblem(entry.node.id()))
+                        .append('\n'));
         if (databasesError != null) {
             return text + "\nThe databases are unknown: " + databasesError;
         }

@@ -13,6 +13,7 @@ import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.node.RegistrationCheck;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
@@ -33,6 +34,7 @@ import io.wharf.server.config.PrivateFiles;
 import io.wharf.server.console.ActivityRecorder;
 import io.wharf.server.console.ClusterSampler;
 import io.wharf.server.console.ConsoleHandler;
+import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
 import java.io.IOException;
@@ -64,8 +66,10 @@ public record ComputeNode(
     public void startNode(@Nullable Path adminPasswordFile) throws IOException {
         SSLContext clientTls = createClientTls();
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
+        CircuitBreakingStore store = runtime.addService(
+                new CircuitBreakingStore(connection.getStore(), CommitOptions.DEFAULT.failureTimeout()));
         Path cacheDirectory = Directories.resetDirectory(directory.resolve("cache"));
-        TableStorage tableStorage = openTableStorage(connection.getStore(), cacheDirectory);
+        TableStorage tableStorage = openTableStorage(store, cacheDirectory);
         GeneralExecutor general = openGeneralExecutor(tableStorage, cacheDirectory);
         if (WarmupThread.isWarmupEnabled()) {
             general.startWorkers();
@@ -89,9 +93,8 @@ public record ComputeNode(
 
         QueryExecutor executor = new ExecutorSwitch(keyJoins.withDelegate(localExecutor), scans.getExecutor());
 
-        Catalog catalog = new Catalog(connection.getStore());
-        CommitEnvironment environment =
-                CommitEnvironment.createDefault(connection.getStore(), tableStorage, connection.getTransport());
+        Catalog catalog = new Catalog(store);
+        CommitEnvironment environment = CommitEnvironment.createDefault(store, tableStorage, connection.getTransport());
         // A registration can also time out while storage is up, when many nodes start together.
         CommitService commits = runtime.addService(StoreConnection.retryUntilAvailable(() -> {
             RegistrationCheck.evictUnconfirmedNodes(address.nodeId(), environment);
@@ -118,12 +121,12 @@ public record ComputeNode(
                 engine,
                 ProtocolOptions.createDefault(
                         sqlAddress, configuration.compute().maxConnections(), clientTls)));
-        registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage);
+        registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, store);
         runtime.addService(new ActivityRecorder(engine, server, commits));
         ClusterSampler sampler = new ClusterSampler(commits);
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);
         runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler));
-        runtime.markStarted(() -> NodeState.UP);
+        runtime.markStarted(() -> store.isAvailable() ? NodeState.UP : NodeState.UNAVAILABLE);
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
     }
 
@@ -183,9 +186,15 @@ public record ComputeNode(
     }
 
     private static void registerMetrics(
-            MeterRegistry registry, ProtocolServer server, CommitService commits, TableStorage tableStorage) {
+            MeterRegistry registry,
+            ProtocolServer server,
+            CommitService commits,
+            TableStorage tableStorage,
+            CircuitBreakingStore store) {
         Gauge.builder("wharf.sessions", server::getSessionCount).register(registry);
-        Gauge.builder("wharf.owned.databases", () -> commits.getOwnedVersions().size())
+        Gauge.builder(
+                        "wharf.owned.databases",
+                        () -> store.isAvailable() ? commits.getOwnedVersions().size() : 0)
                 .register(registry);
         Gauge.builder("wharf.owner.subscribers", commits::countOwnerSubscribers).register(registry);
         Gauge.builder("wharf.relay.subscribers", commits::countRelaySubscribers).register(registry);

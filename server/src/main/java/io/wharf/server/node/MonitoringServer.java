@@ -41,7 +41,7 @@ public final class MonitoringServer implements AutoCloseable {
             sendText(
                     exchange,
                     state == NodeState.UP ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
-                    state + "\n");
+                    state + "\n" + (state == NodeState.UP ? "" : state.describeProblem("This node") + "\n"));
         });
         server.createContext("/metrics", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, registry.scrape()));
         server.start();

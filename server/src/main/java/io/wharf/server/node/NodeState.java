@@ -3,16 +3,31 @@ package io.wharf.server.node;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.wharf.store.StorageNodeStatus;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** The state of a node process. A node reports the first three itself. */
+/** The state of a node process. A node reports the first four itself. */
 public enum NodeState {
-    STARTING,
-    /** A storage node is catching up, and does not vote yet. */
-    RECOVERING,
-    UP,
-    /** The process exists but does not answer, as when it is paused. */
-    UNRESPONSIVE,
-    DOWN;
+    STARTING("it is starting. If this lasts, its log says what it waits for"),
+    RECOVERING("it does not vote until it has caught up with its peers. Start the other storage nodes"),
+    UNAVAILABLE("storage does not answer it, so it refuses statements. Check the storage nodes and its network"),
+    UP(null),
+    UNRESPONSIVE("its process does not answer. Check whether it is paused, overloaded or cut off"),
+    DOWN("its process is not running. Start it");
+
+    private final @Nullable String problem;
+
+    NodeState(@Nullable String problem) {
+        this.problem = problem;
+    }
+
+    /** Returns why a node in this state cannot serve and what to do, or null if it serves. */
+    public @Nullable String getProblem() {
+        return problem;
+    }
+
+    public String describeProblem(String nodeName) {
+        return nodeName + " cannot serve: " + problem + ".";
+    }
 
     public static NodeState convertStorageState(StorageNodeStatus.State state) {
         return state == StorageNodeStatus.State.UP ? UP : RECOVERING;

@@ -51,7 +51,8 @@ final class RetryTimer {
     void checkDeadline() {
         if (environment.getTimeNanos() - deadlineNanos >= 0) {
             throw new StoreUnavailableException(
-                    "no storage majority completed the request for key " + key.toStringUtf8() + " within "
+                    "no storage majority completed the request for "
+                            + (key.equals(MapRegister.KEY) ? "the shard map" : "key " + key.toStringUtf8()) + " within "
                             + timeout.toMillis() + " ms",
                     null);
         }
