@@ -84,6 +84,13 @@ class DestructiveDdlTest extends EngineTestBase {
     }
 
     @Test
+    void abortsGrantOnConcurrentlyReplacedTable() {
+        local.execute("BEGIN; GRANT SELECT ON accounts TO PUBLIC");
+        remote.execute("ALTER TABLE accounts RENAME TO rotated; CREATE TABLE accounts (LIKE rotated)");
+        local.expectError("COMMIT", "40001");
+    }
+
+    @Test
     void commitsMigrationThatSawCommit() {
         local.execute("BEGIN ISOLATION LEVEL READ COMMITTED; CREATE TABLE copied (LIKE accounts)");
         remote.execute(INSERT);

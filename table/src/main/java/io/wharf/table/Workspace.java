@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
@@ -323,6 +324,8 @@ public final class Workspace {
                     alteredIds.add(alter.definition().id());
                 }
                 case SchemaChange.DropRelation drop -> relationIds.add(drop.relationId());
+                case SchemaChange.ReplaceAccessList replace
+                when replace.key() instanceof AccessKey.Relation relation -> relationIds.add(relation.relationId());
                 default -> {}
             }
         }
