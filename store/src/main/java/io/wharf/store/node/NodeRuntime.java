@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** One incarnation of a storage node: its open files and its threads. */
 final class NodeRuntime implements AutoCloseable {
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SEQUENCE_SYNC_INTERVAL = Duration.ofSeconds(1);
 
     private interface DiskTask {
         void runTask() throws IOException;
@@ -57,6 +58,7 @@ final class NodeRuntime implements AutoCloseable {
         tasks.startTasks();
         Scrubber scrubber = new Scrubber(config, replicas, blobs, environment, this::reportSuspectBlob);
         startThread("scrub", () -> repeatTask(config.scrubInterval(), scrubber::scrubNode));
+        startThread("sequence", () -> repeatTask(SEQUENCE_SYNC_INTERVAL, rows::syncSequenceFile));
         startThread("reclaim", () -> repeatTask(RECLAIM_INTERVAL, blobs::reclaimSpace));
     }
 

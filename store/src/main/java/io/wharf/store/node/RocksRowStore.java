@@ -48,12 +48,15 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     private final ColumnFamilyHandle metadataFamily;
     private final ColumnFamilyHandle contentFamily;
     private final WriteOptions syncedWrite;
+    private final SequenceFile sequenceFile;
 
     RocksRowStore(NodeDirectory directory) throws IOException {
         this.directory = directory;
         RocksDB.loadLibrary();
         Path path = directory.openSubdirectory(
                 directory.getRecordsPath().getFileName().toString());
+        sequenceFile = new SequenceFile(path);
+        long syncedSequenceNumber = sequenceFile.readSequenceNumber();
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try {
             database = registerResource(RocksDB.open(
@@ -71,6 +74,19 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         metadataFamily = registerResource(families.getFirst());
         contentFamily = registerResource(families.getLast());
         syncedWrite = registerResource(new WriteOptions()).setSync(true);
+        long recoveredSequenceNumber = database.getLatestSequenceNumber();
+        if (recoveredSequenceNumber < syncedSequenceNumber) {
+            close();
+            throw new CorruptRecordException(
+                    "the write-ahead log in " + path + " is corrupt: it ends at sequence number "
+                            + recoveredSequenceNumber + ", but was synced up to " + syncedSequenceNumber,
+                    null);
+        }
+    }
+
+    /** Makes corruption of the log that has been written so far detectable after a power loss too. */
+    void syncSequenceFile() throws IOException {
+        sequenceFile.syncFile();
     }
 
     private DBOptions createDatabaseOptions() {
@@ -157,6 +173,9 @@ final class RocksRowStore implements RowStore, AutoCloseable {
                 }
             }
             database.write(syncedWrite, batch);
+            sequenceFile.writeSequenceNumber(database.getLatestSequenceNumber());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         } catch (RocksDBException e) {
             throw convertException(e);
         }
@@ -178,6 +197,7 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         while (!resources.isEmpty()) {
             resources.pop().close();
         }
+        sequenceFile.close();
     }
 
     private <T extends AbstractNativeReference> T registerResource(T resource) {

@@ -4,6 +4,7 @@ import static io.wharf.store.ObjectStoreContract.createRandomContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StorageNodeStatus.State;
 import io.wharf.store.StoreFullException;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -192,6 +195,50 @@ class StorageFaultTest extends StorageClusterFixture {
         cluster.awaitUp(0);
         cluster.stopNode(1);
         verifyObjects();
+    }
+
+    @Test
+    void treatsCorruptWriteAheadLogAsBadDisk() throws IOException {
+        putLogAndBlob("before");
+        awaitBlobCount(1);
+        cluster.stopNode(0);
+        cluster.stopNode(1);
+        corruptFile(findWriteAheadLog(0));
+        cluster.startNode(cluster.getConfig(0).withTrustDisk(true));
+        assertThat(getNodePath(0).resolve("records.corrupt")).exists();
+        assertStaysRecovering(0);
+        cluster.startNodeAndAwaitUp(1);
+        cluster.awaitUp(0);
+        cluster.stopNode(2);
+        verifyObjects();
+    }
+
+    @Test
+    void keepsRecordsIfOnlyUnsyncedTailOfWriteAheadLogIsTorn() throws IOException {
+        cluster.stopNode(0);
+        NodeDirectory nodeDirectory = new NodeDirectory(cluster.getConfig(0));
+        Path sequenceFile = nodeDirectory.getRecordsPath().resolve(SequenceFile.FILE_NAME);
+        ByteString syncedKey = ByteString.copyFromUtf8("synced");
+        ByteString tornKey = ByteString.copyFromUtf8("torn");
+        byte[] sequenceBeforeTornWrite;
+        try (RocksRowStore rows = new RocksRowStore(nodeDirectory)) {
+            rows.writeRows(Map.of(syncedKey, Optional.of(syncedKey)));
+            sequenceBeforeTornWrite = Files.readAllBytes(sequenceFile);
+            rows.writeRows(Map.of(tornKey, Optional.of(createRandomContent(100_000))));
+        }
+        Files.write(sequenceFile, sequenceBeforeTornWrite);
+        corruptFile(findWriteAheadLog(0));
+        try (RocksRowStore rows = new RocksRowStore(nodeDirectory)) {
+            assertThat(rows.getRow(syncedKey)).isEqualTo(syncedKey);
+            assertThat(rows.getRow(tornKey)).isNull();
+        }
+    }
+
+    private Path findWriteAheadLog(int node) throws IOException {
+        return listFiles(node, "records").stream()
+                .filter(file -> file.toString().endsWith(".log"))
+                .max(Path::compareTo)
+                .orElseThrow();
     }
 
     @Test
