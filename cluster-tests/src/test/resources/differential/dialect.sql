@@ -112,3 +112,6 @@ SELECT decode('6 b', 'hex');
 SELECT decode('a2w', 'base64');
 SELECT jsonb_set('{"k": 1}', ARRAY['k', NULL], '2');
 SELECT flag::name, flag::text, '[5, 6]'::jsonb #> '{+1}', '[5, 6]'::jsonb #- '{" 0"}' FROM (VALUES (true), (false)) v (flag);
+SELECT count(*) FROM (SELECT n, row_number() OVER (ORDER BY id) AS position FROM (SELECT n, uuidv7() AS id FROM generate_series(1, 500) n) s) r WHERE n <> position;
+SELECT ARRAY['k'] COLLATE "C", 'k' COLLATE "C";
+SELECT 1 COLLATE "C";

@@ -222,12 +222,8 @@ final class ExpressionBinder {
     }
 
     private Expression bindCollate(ExpressionSyntax.Collate collate) {
-        Collations.checkCollation(collate.collationName());
         Expression operand = bind(collate.operand());
-        if (!Coercions.isUnknown(operand) && !Comparisons.isDirectlyComparable(operand.type(), SqlType.TEXT)) {
-            throw new WharfException(
-                    SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + operand.type());
-        }
+        Collations.checkCollation(collate.collationName(), operand.type());
         return operand;
     }
 

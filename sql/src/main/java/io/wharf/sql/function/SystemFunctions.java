@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 
 /** Functions of the session, and those that accept any type. */
 final class SystemFunctions {
-    private static final long UUID_VERSION_7 = 0x7000;
 
     private SystemFunctions() {}
 
@@ -28,12 +27,9 @@ final class SystemFunctions {
                 .withVolatility(Volatility.VOLATILE)
                 .withSql("uuid()")
                 .withJava(_ -> UUID.randomUUID());
-        registry.define("uuidv7() -> uuid").withVolatility(Volatility.VOLATILE).withJava(_ -> {
-            UUID random = UUID.randomUUID();
-            return new UUID(
-                    System.currentTimeMillis() << 16 | UUID_VERSION_7 | (random.getMostSignificantBits() & 0xFFF),
-                    random.getLeastSignificantBits());
-        });
+        registry.define("uuidv7() -> uuid")
+                .withVolatility(Volatility.VOLATILE)
+                .withJava(_ -> TimeOrderedUuids.generateUuid());
         // It has no Java form, because only DuckDB's sleep can be cancelled.
         registry.define("pg_sleep(float8) -> text")
                 .withVolatility(Volatility.VOLATILE)

@@ -23,10 +23,7 @@ public final class Collations {
                 Objects.requireNonNullElse(type.elementType(), type).kind())) {
             throw new WharfException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type);
         }
-        checkCollation(collationName);
-    }
 
-    public static void checkCollation(String collationName) {
         if (!BYTEWISE_NAMES.contains(collationName)) {
             throw WharfException.createUnsupported("collation \"" + collationName + "\"");
         }
