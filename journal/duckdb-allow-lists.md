@@ -67,3 +67,6 @@ has other changes too, so only large ratios mean anything.
 | `stddev` of floats; as a window | 47; 86 | 135; 212 |
 | `corr` | 112 | 618 |
 | `ntile` | 202 | 314 |
+
+Open: an aggregate in an inner lateral join, `FROM c, LATERAL (SELECT max(v) FROM o WHERE cid = c.id)`, takes either about
+0.4 s or 6 to 8 s, with 10 s of CPU time. The slow case occurred in 1 of 12 runs before, and in 5 of 8 after. The cause is unknown.
