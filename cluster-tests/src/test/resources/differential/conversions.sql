@@ -43,3 +43,4 @@ ANALYZE inputs (missing_column);
 ANALYZE VERBOSE public.inputs (i2, i4);
 VACUUM (ANALYZE, VERBOSE false) inputs, missing_table;
 VACUUM FULL ANALYZE inputs;
+SELECT interval 'PT2000000000.0152155019444'::text, interval 'P1.1M2.3DT4.7S'::text;

@@ -79,7 +79,7 @@ final class IntervalText {
         IntervalText parser = new IntervalText(text);
         try {
             return parser.parseText();
-        } catch (ArithmeticException exception) {
+        } catch (ArithmeticException | NumberFormatException exception) {
             throw parser.createOverflowError();
         }
     }
@@ -242,7 +242,10 @@ final class IntervalText {
         if (!seenUnits.add(unit)) {
             throw createSyntaxError();
         }
-        BigDecimal quantity = new BigDecimal(number.replaceAll("\\s", ""));
+        // PostgreSQL reads the numbers of an ISO 8601 duration in double precision.
+        BigDecimal quantity = text.startsWith("P")
+                ? new BigDecimal(Double.parseDouble(number))
+                : new BigDecimal(number.replaceAll("\\s", ""));
         long wholePart = quantity.toBigInteger().longValueExact();
         double fraction = quantity.subtract(BigDecimal.valueOf(wholePart)).doubleValue();
         if (unit == Unit.SECOND && fraction != 0) {
