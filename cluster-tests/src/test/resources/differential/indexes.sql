@@ -10,6 +10,10 @@ SELECT generate_subscripts, indkey[generate_subscripts] FROM main_index, generat
 SELECT k, n FROM main_index, unnest(indkey) WITH ORDINALITY u (k, n);
 COPY (SELECT indkey, indoption FROM pg_index WHERE indrelid = 't'::regclass ORDER BY indnatts) TO STDOUT;
 CREATE TABLE saved AS SELECT indkey FROM main_index; -- refused
+SELECT indkey::int2[] FROM main_index; -- refused
+SELECT indkey::int2[]::text FROM main_index; -- refused
+SELECT (indkey::int2[] || 7::int2)[1] FROM main_index; -- refused
+SELECT (indkey::int2[])[:], (indkey::int2[])[:] || 7::int2 FROM main_index;
 CREATE INDEX ON t (lower(b), (c + 1), (c - 1));
 CREATE INDEX ON t ((c::text), (coalesce(c, 0)), ((c + 1)::bigint), (CASE WHEN c > 0 THEN 1 END));
 CREATE INDEX named ON t (b) INCLUDE (c) WHERE c > 0;

@@ -5,8 +5,11 @@ package io.wharf.catalog;
  *
  * @param incarnation rises at each registration: at process start, and after an eviction
  * @param recovered whether the previous incarnation ended without a graceful shutdown
+ * @param number distinguishes the process ids of its sessions from those of other nodes; 0 if it has none
  */
-public record NodeRecord(NodeAddress address, long incarnation, State state, boolean recovered) {
+public record NodeRecord(NodeAddress address, long incarnation, State state, boolean recovered, int number) {
+    public static final int NUMBER_BIT_COUNT = 13;
+
     public enum State {
         UP,
         /** The node shut down gracefully. */
@@ -30,6 +33,15 @@ public record NodeRecord(NodeAddress address, long incarnation, State state, boo
     }
 
     NodeRecord withState(State newState) {
-        return new NodeRecord(address, incarnation, newState, recovered);
+        return new NodeRecord(address, incarnation, newState, recovered, number);
+    }
+
+    /** Returns whether the process may still have sessions. */
+    public boolean mayBeRunning() {
+        return state == State.UP || state == State.EVICTED;
+    }
+
+    NodeRecord releaseNumber() {
+        return new NodeRecord(address, incarnation, state, recovered, 0);
     }
 }

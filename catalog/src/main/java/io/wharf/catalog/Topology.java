@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -102,14 +103,41 @@ public record Topology(
     /** Registers the next incarnation of a node, which takes every lease whose holder is not up. */
     public Topology registerNode(NodeAddress address) {
         NodeRecord previous = nodes.get(address.nodeId());
+        int number = previous == null || previous.number() == 0 ? chooseNodeNumber() : previous.number();
         NodeRecord node = previous == null
-                ? new NodeRecord(address, 1, NodeRecord.State.UP, false)
+                ? new NodeRecord(address, 1, NodeRecord.State.UP, false, number)
                 : new NodeRecord(
                         address,
                         previous.incarnation() + 1,
                         NodeRecord.State.UP,
-                        previous.state() != NodeRecord.State.STOPPED);
-        return putNode(node).transferVacantLeases(node);
+                        previous.state() != NodeRecord.State.STOPPED,
+                        number);
+        Topology released =
+                findNode(number).map(holder -> putNode(holder.releaseNumber())).orElse(this);
+        return released.putNode(node).transferVacantLeases(node);
+    }
+
+    public Optional<NodeRecord> findNode(int number) {
+        return nodes.values().stream()
+                .filter(node -> number != 0 && node.number() == number)
+                .findAny();
+    }
+
+    /** Returns the lowest unused number, or else that of a node that has exited. */
+    private int chooseNodeNumber() {
+        BitSet usedNumbers = new BitSet();
+        nodes.values().forEach(node -> usedNumbers.set(node.number()));
+        int maxNumber = (1 << NodeRecord.NUMBER_BIT_COUNT) - 1;
+        int number = usedNumbers.nextClearBit(1);
+        return number <= maxNumber
+                ? number
+                : nodes.values().stream()
+                        .filter(node -> node.number() != 0 && !node.mayBeRunning())
+                        .min(Comparator.comparing(NodeRecord::state))
+                        .orElseThrow(() -> new WharfException(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                                "the cluster has reached its limit of " + maxNumber + " compute nodes"))
+                        .number();
     }
 
     /** Evicts {@code node} and gives its leases to {@code watcher}, unless either incarnation is no longer up. */

@@ -10,6 +10,7 @@ import io.wharf.store.InMemoryObjectStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +23,41 @@ class CatalogTest {
         IntStream.range(0, 24).parallel().forEach(index -> registerNode("dev-" + index));
         assertThat(catalog.readTopology().nodes()).hasSize(24);
         assertThat(catalog.readTopology().revision()).isEqualTo(24);
+    }
+
+    @Test
+    void numbersNodesThatWereStoredWithoutANumber() {
+        registerNode("ingest-0");
+        registerNode("etl-0");
+        String stored =
+                store.getObject("catalog/topology").orElseThrow().content().toStringUtf8();
+        store.putObject("catalog/topology", ByteString.copyFromUtf8(stored.replaceAll(",\"number\":[0-9]+", "")));
+        assertThat(List.of("etl-0", "dev-0", "ingest-0", "etl-0"))
+                .map(nodeId -> registerNode(nodeId).number())
+                .containsExactly(1, 2, 3, 1);
+    }
+
+    @Test
+    void reusesTheNumberOfAStoppedNodeOnlyWhenNoneIsFree() {
+        TreeMap<String, NodeRecord> nodes = new TreeMap<>();
+        for (int number = 1; number < 1 << NodeRecord.NUMBER_BIT_COUNT; number++) {
+            nodes.put(
+                    "dev-" + number,
+                    new NodeRecord(
+                            new NodeAddress("dev-" + number, "dev", "127.0.0.1", 1, 2),
+                            1,
+                            NodeRecord.State.UP,
+                            false,
+                            number));
+        }
+        Topology full = new Topology(1, nodes, new TreeMap<>());
+        NodeAddress address = new NodeAddress("etl-0", "etl", "127.0.0.1", 1, 2);
+        assertThatThrownBy(() -> full.registerNode(address)).hasMessageContaining("limit of 8191 compute nodes");
+        assertThat(full.stopNode(nodes.get("dev-7"))
+                        .registerNode(address)
+                        .findNode(7)
+                        .map(NodeRecord::getNodeId))
+                .contains("etl-0");
     }
 
     @Test

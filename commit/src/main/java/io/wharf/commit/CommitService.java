@@ -179,6 +179,28 @@ public final class CommitService implements AutoCloseable {
         return node.peers().callPeer(peer, PeerMethod.REPORT_ACTIVITY, ByteString.EMPTY, timeout);
     }
 
+    /** Answers {@link #cancelPeerSession} with {@code handler}, which may block. */
+    public void serveSessionCancellation(UnaryOperator<ByteString> handler) {
+        server.registerHandler(
+                PeerMethod.CANCEL_SESSION.getId(),
+                (_, request) -> CompletableFuture.supplyAsync(() -> handler.apply(request), executor));
+    }
+
+    public CompletableFuture<ByteString> cancelPeerSession(NodeRecord peer, ByteString request, Duration timeout) {
+        return node.peers().callPeer(peer, PeerMethod.CANCEL_SESSION, request, timeout);
+    }
+
+    /** Returns the node with {@code number}, unless it has exited. It reads storage if the cached topology has none. */
+    public Optional<NodeRecord> findRunningNode(int number) {
+        return getTopology()
+                .findNode(number)
+                .filter(NodeRecord::mayBeRunning)
+                .or(() -> node.membership()
+                        .refreshTopology(Duration.ZERO)
+                        .findNode(number)
+                        .filter(NodeRecord::mayBeRunning));
+    }
+
     /** Returns the database that has {@code name} now, or throws 3D000. Concurrent calls share one storage read. */
     public Database openDatabase(String name) {
         return getDatabase(readDatabase(name));

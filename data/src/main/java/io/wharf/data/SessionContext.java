@@ -29,9 +29,14 @@ public interface SessionContext {
     /** Changes a setting as {@code set_config} does. */
     void changeSetting(String name, String value, boolean transactionLocal);
 
-    /** Cancels the statement of a session of this node, or ends the session. Returns false if there is no such session. */
+    /** Cancels the statement of a session on any node, or ends the session. Returns false if there is no such session. */
     default boolean cancelBackend(int processId, boolean disconnect) {
         throw WharfException.createUnsupported("pg_cancel_backend outside a session");
+    }
+
+    /** Returns the stored size of all tables of a database. */
+    default long computeDatabaseSizeBytes(String databaseName) {
+        throw WharfException.createUnsupported("pg_database_size outside a session");
     }
 
     /** Returns {@code committed}, {@code not committed} or {@code unknown} for the transaction id of error 40003. */

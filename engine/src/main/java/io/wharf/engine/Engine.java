@@ -15,6 +15,7 @@ import io.wharf.engine.api.SqlService;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.session.NodeServices;
 import io.wharf.engine.session.Session;
+import io.wharf.engine.session.SessionCanceller;
 import io.wharf.engine.session.SessionRegistry;
 import io.wharf.engine.session.StatementHistory;
 import io.wharf.engine.session.StorageErrors;
@@ -48,6 +49,7 @@ public final class Engine implements SqlService, AutoCloseable {
         timer = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name("statement-timer").daemon().factory());
         timer.setRemoveOnCancelPolicy(true);
+        SessionRegistry sessions = new SessionRegistry();
         services = new NodeServices(
                 options.nodeId(),
                 options.groupName(),
@@ -60,7 +62,8 @@ public final class Engine implements SqlService, AutoCloseable {
                 new SessionMemory(options.sessionLimits()),
                 new PolicyCache(catalog),
                 new TemporarySchemas(options.nodeId()),
-                new SessionRegistry(),
+                sessions,
+                new SessionCanceller(sessions, commitService),
                 new StatementHistory(),
                 new ConcurrentHashMap<>(),
                 timer);
@@ -78,6 +81,17 @@ public final class Engine implements SqlService, AutoCloseable {
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
         }
+    }
+
+    @Override
+    public int allocateProcessId() {
+        return services.sessions()
+                .allocateProcessId(services.commitService().getNode().number());
+    }
+
+    @Override
+    public void cancelStatement(int processId, int secretKey) {
+        services.canceller().cancelWithKey(processId, secretKey);
     }
 
     @Override

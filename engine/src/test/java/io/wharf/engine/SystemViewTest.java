@@ -3,6 +3,11 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SystemViewTest extends EngineTestBase {
@@ -46,6 +51,105 @@ class SystemViewTest extends EngineTestBase {
             assertThat(local.queryValue(cancel)).isEqualTo("true");
         });
         assertThat(local.queryValue(selectActivity)).isEqualTo("idle|null");
+    }
+
+    @Test
+    void cancelsSessionsOfOtherNodesOnlyWithPermission() throws Exception {
+        local.execute("CREATE USER runner");
+        local.execute("CREATE USER bystander");
+        TestSession sleeper = openSession(0, "runner");
+        TestSession bystander = openSession(1, "bystander");
+        TestSession sameUser = openSession(1, "runner");
+        String selectState = "SELECT state FROM pg_stat_activity WHERE pid = " + sleeper.processId;
+        String cancel = "SELECT pg_cancel_backend(%d)".formatted(sleeper.processId);
+        String terminate = "SELECT pg_terminate_backend(%d)".formatted(sleeper.processId);
+        for (Runnable signal : List.<Runnable>of(
+                () -> assertThat(sameUser.queryValue(cancel)).isEqualTo("true"),
+                () -> cluster.getEngine(1).cancelStatement(sleeper.processId, TestSession.SECRET_KEY),
+                () -> assertThat(remote.queryValue(terminate)).isEqualTo("true"))) {
+            assertThat(sleeper.disconnected).isFalse();
+            runConcurrently(2, threadIndex -> {
+                if (threadIndex == 0) {
+                    sleeper.expectError("SELECT pg_sleep(30)", "57014");
+                    return;
+                }
+                await().until(() -> local.queryValue(selectState).equals("active"));
+                cluster.getEngine(1).cancelStatement(sleeper.processId, TestSession.SECRET_KEY + 1);
+                bystander.expectError(cancel, "42501");
+                bystander.expectError(terminate, "42501");
+                assertThat(local.queryValue(selectState)).isEqualTo("active");
+                signal.run();
+            });
+        }
+        assertThat(sleeper.disconnected).isTrue();
+        assertThat(remote.queryValue(
+                        "SELECT pg_cancel_backend(%d), pg_cancel_backend(0), pg_cancel_backend(-1), pg_cancel_backend(2147483647)"
+                                .formatted(cluster.getEngine(0).allocateProcessId())))
+                .isEqualTo("false|false|false|false");
+        local.execute("GRANT admin TO bystander");
+        openSession(0, "bystander").expectError("SELECT pg_cancel_backend(%d)".formatted(remote.processId), "42501");
+    }
+
+    @Test
+    void processIdsOfNodesStayDisjointAfterWraparound() {
+        List<IntSummaryStatistics> ranges = Stream.of(0, 1)
+                .map(nodeIndex -> IntStream.generate(cluster.getEngine(nodeIndex)::allocateProcessId)
+                        .limit(300_000)
+                        .summaryStatistics())
+                .toList();
+        assertThat(ranges.getFirst().getMin()).isPositive();
+        assertThat(ranges.getFirst().getMax()).isLessThan(ranges.getLast().getMin());
+        assertThat(IntStream.generate(cluster.getEngine(0)::allocateProcessId)
+                        .limit(300_000)
+                        .filter(id -> id == local.processId))
+                .isEmpty();
+    }
+
+    @Test
+    void showsARoleOnlyWhatConcernsIt() {
+        String otherDatabaseName = "other_" + databaseName;
+        cluster.createDatabase(otherDatabaseName);
+        cluster.getEngine(0)
+                .supplySystemTable(
+                        "wharf_node_usage", () -> List.of(Map.of("node_id", "ingest-0"), Map.of("node_id", "etl-0")));
+        Stream.of(
+                        "CREATE USER tenant",
+                        "CREATE USER neighbor",
+                        "GRANT SELECT ON accounts TO neighbor",
+                        "GRANT INSERT ON accounts TO tenant",
+                        "REVOKE ALL ON DATABASE " + otherDatabaseName + " FROM PUBLIC")
+                .forEach(local::execute);
+        TestSession tenant = openSession(0, "tenant");
+        tenant.execute("CREATE TEMPORARY TABLE scratch (id int)");
+        assertThat(tenant.query("SELECT table_name FROM wharf_table_storage")).containsExactly("scratch");
+        assertThat(openSession(0, "neighbor").query("SELECT table_name FROM wharf_table_storage"))
+                .containsExactly("accounts");
+        assertThat(tenant.query("SELECT database_name FROM wharf_databases"))
+                .contains(databaseName)
+                .doesNotContain(otherDatabaseName);
+
+        String selectGrantees =
+                "SELECT DISTINCT grantee FROM wharf_privileges WHERE object_name = 'accounts' ORDER BY 1";
+        assertThat(tenant.query(selectGrantees)).containsExactly("tenant");
+        assertThat(local.query(selectGrantees)).containsExactly("admin", "neighbor", "tenant");
+        assertThat(tenant.queryValue("SELECT has_table_privilege('neighbor', 'accounts', 'SELECT')"))
+                .isEqualTo("true");
+        for (String sql : List.of(
+                "TABLE wharf_effective_privileges",
+                "COPY pg_catalog.wharf_all_privileges TO STDOUT",
+                "CREATE TEMPORARY VIEW grants AS TABLE wharf_all_privileges",
+                "SELECT pg_get_expr((SELECT max(grantee::text) FROM wharf_all_privileges), 0)")) {
+            tenant.expectError(sql, "42P01");
+        }
+
+        String selectGroups = "SELECT group_name FROM wharf_group_usage ORDER BY 1";
+        assertThat(tenant.query(selectGroups)).containsExactly("ingest");
+        local.execute("GRANT USAGE ON COMPUTE GROUP etl TO tenant");
+        assertThat(tenant.query(selectGroups)).containsExactly("etl", "ingest");
+        local.execute("REVOKE USAGE ON COMPUTE GROUP etl FROM PUBLIC");
+        List<String> nodeIds = openSession(0, "neighbor").query("SELECT node_id FROM wharf_nodes");
+        local.execute("GRANT USAGE ON COMPUTE GROUP etl TO PUBLIC");
+        assertThat(nodeIds).containsExactly("ingest-0");
     }
 
     @Test
@@ -109,6 +213,27 @@ class SystemViewTest extends EngineTestBase {
                                 "SELECT pg_has_role('readers', 'USAGE'), pg_has_role('team', 'member', 'MEMBER'), pg_has_role('pg_read_all_stats', 'USAGE')"))
                 .isEqualTo("true|false|false");
         member.expectError("SELECT has_table_privilege('nobody', 'accounts', 'SELECT')", "42704");
+    }
+
+    @Test
+    void computesTheSizeOfAnyDatabaseByNameOrOid() {
+        String emptyName = "empty_" + databaseName;
+        cluster.createDatabase(emptyName);
+        assertThat(remote.queryValue("SELECT pg_database_size('%s')".formatted(emptyName)))
+                .isEqualTo("0");
+        assertThat(remote.queryValue(
+                        "SELECT pg_database_size(oid) FROM pg_database WHERE datname = current_database()"))
+                .isEqualTo(remote.queryValue("SELECT pg_table_size('accounts')"))
+                .isNotEqualTo("0");
+        remote.expectError("SELECT pg_database_size('missing')", "3D000");
+        local.execute("CREATE USER outsider");
+        local.execute("REVOKE ALL ON DATABASE " + emptyName + " FROM PUBLIC");
+        TestSession outsider = openSession(0, "outsider");
+        outsider.expectError("SELECT pg_database_size('%s')".formatted(emptyName), "42501");
+        assertThat(
+                        outsider.query(
+                                "SELECT datname, CASE WHEN has_database_privilege(datname, 'CONNECT') THEN pg_database_size(datname) > 0 END FROM pg_database"))
+                .contains(emptyName + "|null", databaseName + "|true");
     }
 
     @Test

@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -26,15 +25,17 @@ import java.util.stream.Collectors;
 final class TestSession implements SessionClient, AutoCloseable {
     record Result(String tag, List<String> rows) {}
 
-    private static final AtomicInteger NEXT_PROCESS_ID = new AtomicInteger();
+    static final int SECRET_KEY = 4711;
 
     final Map<String, String> reportedSettings = new HashMap<>();
     final List<String> notices = new ArrayList<>();
     final SqlSession session;
-    final int processId = NEXT_PROCESS_ID.incrementAndGet();
+    final int processId;
+    volatile boolean disconnected;
     private RowStream copyInput;
 
     TestSession(Engine engine, String userName, String databaseName, Map<String, String> settings) {
+        processId = engine.allocateProcessId();
         session = engine.openSession(userName, databaseName, processId, settings, this);
     }
 
@@ -133,7 +134,13 @@ final class TestSession implements SessionClient, AutoCloseable {
     public void deallocateStatement(String name) {}
 
     @Override
+    public boolean hasSecretKey(int key) {
+        return key == SECRET_KEY;
+    }
+
+    @Override
     public void closeConnection() {
+        disconnected = true;
         session.cancelStatement();
     }
 

@@ -42,10 +42,9 @@ final class ClientConnection implements SessionClient {
     void serveClient() {
         int processId = 0;
         try {
-            processId = registry.addConnection(this);
+            processId = registry.addConnection(this, service::allocateProcessId);
             switch (Startup.readRequest(transport, reader, writer)) {
-                case Startup.CancelRequest request ->
-                    registry.cancelStatement(request.processId(), request.secretKey());
+                case Startup.CancelRequest request -> service.cancelStatement(request.processId(), request.secretKey());
                 case Startup.Login login -> serveLogin(login, processId);
             }
         } catch (RuntimeException exception) {
@@ -55,11 +54,9 @@ final class ClientConnection implements SessionClient {
         }
     }
 
-    void cancelStatement(int clientSecretKey) {
-        QueryHandler currentHandler = handler;
-        if (currentHandler != null && clientSecretKey == secretKey) {
-            currentHandler.getSession().cancelStatement();
-        }
+    @Override
+    public boolean hasSecretKey(int key) {
+        return key == secretKey;
     }
 
     void closeIfExpired(long nowNanos) {
@@ -76,7 +73,10 @@ final class ClientConnection implements SessionClient {
     @Override
     public void closeConnection() {
         transport.closeSocket();
-        cancelStatement(secretKey);
+        QueryHandler currentHandler = handler;
+        if (currentHandler != null) {
+            currentHandler.getSession().cancelStatement();
+        }
     }
 
     @Override

@@ -6,14 +6,14 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 
 /** The open connections of a server, by process id, and the limits on their number. */
 final class ConnectionRegistry {
     private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
 
     private final Map<Integer, ClientConnection> connections = new ConcurrentHashMap<>();
-    private final AtomicInteger lastProcessId = new AtomicInteger();
+
     private final ProtocolOptions options;
     private final Semaphore sessionPermits;
 
@@ -23,13 +23,13 @@ final class ConnectionRegistry {
     }
 
     /** Returns the connection's process id. Throws 53300 if too many connections have not logged in yet. */
-    int addConnection(ClientConnection connection) {
+    int addConnection(ClientConnection connection, IntSupplier processIds) {
         if (connections.size() - getSessionCount() >= options.maxUnauthenticatedCount()) {
             throw createLimitError("unauthenticated connections", options.maxUnauthenticatedCount());
         }
         while (true) {
-            int processId = lastProcessId.incrementAndGet() & Integer.MAX_VALUE;
-            if (processId != 0 && connections.putIfAbsent(processId, connection) == null) {
+            int processId = processIds.getAsInt();
+            if (connections.putIfAbsent(processId, connection) == null) {
                 return processId;
             }
         }
@@ -52,13 +52,6 @@ final class ConnectionRegistry {
 
     int getSessionCount() {
         return options.maxConnectionCount() - sessionPermits.availablePermits();
-    }
-
-    void cancelStatement(int processId, int secretKey) {
-        ClientConnection connection = connections.get(processId);
-        if (connection != null) {
-            connection.cancelStatement(secretKey);
-        }
     }
 
     void closeExpiredConnections() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 
@@ -39,6 +40,20 @@ final class ScriptedService implements SqlService {
 
     final AtomicInteger openStreamCount = new AtomicInteger();
     final AtomicInteger retainedCount = new AtomicInteger();
+    private final AtomicInteger lastProcessId = new AtomicInteger();
+    private final Map<Integer, SessionClient> clients = new ConcurrentHashMap<>();
+
+    @Override
+    public int allocateProcessId() {
+        return lastProcessId.incrementAndGet();
+    }
+
+    @Override
+    public void cancelStatement(int processId, int secretKey) {
+        if (clients.get(processId).hasSecretKey(secretKey)) {
+            events.add("cancel");
+        }
+    }
 
     @Override
     public Optional<ScramVerifier> findVerifier(String userName) {
@@ -49,6 +64,7 @@ final class ScriptedService implements SqlService {
     public SqlSession openSession(
             String userName, String databaseName, int processId, Map<String, String> settings, SessionClient client) {
         settings.forEach(client::reportSetting);
+        clients.put(processId, client);
         return new ScriptedSession(client);
     }
 

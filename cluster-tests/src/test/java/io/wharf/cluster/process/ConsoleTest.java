@@ -87,6 +87,29 @@ class ConsoleTest {
     }
 
     @Test
+    void showsOtherGroupsAndStorageOnlyWithPermission() throws Exception {
+        assertThat(readPage(adminLogin)).contains("group-ingest", "group-etl", "storage-0");
+        assertThat(readPage(ANALYST_LOGIN))
+                .contains("group-ingest")
+                .doesNotContain("group-etl", "storage-0", "S3 bucket");
+    }
+
+    @Test
+    void cancelsAStatementThroughAnotherNode() throws Exception {
+        try (Connection connection = cluster.openConnection("etl-0");
+                Statement statement = connection.createStatement();
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            long processId = TestCluster.queryLong(connection, "SELECT pg_backend_pid()");
+            Future<Boolean> query = threads.submit(() -> statement.execute("SELECT pg_sleep(99)"));
+            await().atMost(TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(readPage(adminLogin)).contains(">" + processId + "<", "pg_sleep(99)"));
+            cluster.executeSql("ingest-0", "SELECT pg_cancel_backend(%d)".formatted(processId));
+            assertThatThrownBy(query::get).cause().hasFieldOrPropertyWithValue("SQLState", "57014");
+        }
+    }
+
+    @Test
     void showsLatencyAndRefusalsOfTheGroupThatHadThem() throws Exception {
         List<Connection> connections = new ArrayList<>();
         assertThatThrownBy(() -> {

@@ -19,7 +19,9 @@ public enum PeerMethod {
     /** Asks a node to take the leases of the node whose id is the payload. */
     ADOPT_LEASES(22),
     /** Asks a node for its recent statement latency and its running statements. */
-    REPORT_ACTIVITY(30);
+    REPORT_ACTIVITY(30),
+    /** Asks a node to cancel the statement of one of its sessions, or to end the session. */
+    CANCEL_SESSION(31);
 
     private final int id;
 

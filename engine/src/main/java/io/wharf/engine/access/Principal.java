@@ -92,6 +92,14 @@ public final class Principal {
         return false;
     }
 
+    /** Returns whether {@code privilege} was granted to this role or one of its roles, and not only to PUBLIC. */
+    boolean hasExplicitGrant(Securable object, Privilege privilege) {
+        AccessList accessList = object.getAccessList(policy);
+        return granteeIds.stream()
+                .anyMatch(granteeId -> !granteeId.equals(AccessList.PUBLIC)
+                        && accessList.getPrivileges(granteeId).contains(privilege));
+    }
+
     /** Returns whether this role owns {@code table}, or has a grant of SELECT that covers the column. */
     boolean canReadColumn(Securable table, int columnId) {
         AccessList accessList = table.getAccessList(policy);

@@ -23,6 +23,9 @@ public interface SessionClient {
     /** Forgets the named prepared statement, or all of them if {@code name} is null. */
     void deallocateStatement(@Nullable String name);
 
+    /** Returns whether a cancel request with {@code key} is authentic. Any thread may call this. */
+    boolean hasSecretKey(int key);
+
     /** Disconnects the client and cancels its statement. Any thread may call this. */
     void closeConnection();
 }

@@ -27,6 +27,7 @@ public record NodeServices(
         PolicyCache policies,
         TemporarySchemas temporarySchemas,
         SessionRegistry sessions,
+        SessionCanceller canceller,
         StatementHistory history,
         Map<String, Supplier<List<Map<String, Object>>>> suppliedTables,
         ScheduledExecutorService timer) {}

@@ -3,8 +3,11 @@ package io.wharf.engine.session;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
+import io.wharf.data.Privilege;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.Principal;
+import io.wharf.engine.access.Securable;
+import io.wharf.engine.access.Visibility;
 import io.wharf.engine.settings.Settings;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
@@ -26,9 +29,11 @@ final class OperationalViews {
     static List<Map<String, Object>> listRows(String tableName, SessionState session, DatabaseSnapshot snapshot) {
         Topology topology = session.services.commitService().getTopology();
         Principal viewer = new Principal(session.services.policies().getPolicy(), session.userName);
+        Visibility visibility = new Visibility(viewer, session.services.groupName());
         return switch (tableName) {
             case "pg_stat_activity" ->
                 session.services.sessions().getSessions().stream()
+                        .filter(other -> visibility.showsDatabase(other.access.getDatabase()))
                         .map(other -> describeSession(other, viewer))
                         .toList();
             case "wharf_statement_history" -> session.services.history().listRows(viewer);
@@ -44,23 +49,40 @@ final class OperationalViews {
             }
             case "wharf_nodes" ->
                 topology.nodes().values().stream()
+                        .filter(node -> visibility.showsNodes(node.getGroupName()))
                         .map(OperationalViews::describeNode)
                         .toList();
             case "wharf_databases" ->
                 topology.getLiveDatabases().stream()
+                        .filter(visibility::showsDatabase)
                         .map(OperationalViews::describeDatabase)
                         .toList();
             case "wharf_table_storage" ->
                 snapshot.getCatalog().getRelations().stream()
                         .filter(TableDefinition.class::isInstance)
+                        .filter(table -> {
+                            Securable object = session.access.getDatabase().getRelation(snapshot.getCatalog(), table);
+                            return viewer.hasPrivilege(object, Privilege.SELECT)
+                                    || session.access.ownsObject(object, table.schemaName());
+                        })
                         .map(table -> describeStorage(snapshot.getTable(table.id())))
                         .toList();
-            default ->
-                session.services
-                        .suppliedTables()
-                        .getOrDefault(tableName, List::of)
-                        .get();
+            case "wharf_node_usage" ->
+                listSuppliedRows(tableName, session).stream()
+                        .filter(row -> {
+                            NodeRecord node = topology.nodes().get((String) row.get("node_id"));
+                            return node != null && visibility.showsUsage(node.getGroupName());
+                        })
+                        .toList();
+            default -> listSuppliedRows(tableName, session);
         };
+    }
+
+    private static List<Map<String, Object>> listSuppliedRows(String tableName, SessionState session) {
+        return session.services
+                .suppliedTables()
+                .getOrDefault(tableName, List::of)
+                .get();
     }
 
     private static Map<String, Object> describeSession(SessionState session, Principal viewer) {

@@ -54,7 +54,17 @@ final class PrivilegeViews {
         return new Ownership(ownerName, aclItems);
     }
 
-    /** Returns the rows of {@code wharf_privileges}: those of all databases and groups, and of this database's objects. */
+    /** Returns the grants that apply to the user, and those on the objects that the user owns. */
+    List<Map<String, Object>> listVisiblePrivileges(SchemaCatalog catalog) {
+        Principal user = session.access.getPrincipal();
+        return listPrivileges(catalog).stream()
+                .filter(row -> "PUBLIC".equals(row.get("grantee"))
+                        || user.actsAs((String) row.get("grantee"))
+                        || user.actsAs((String) row.get("owner_name")))
+                .toList();
+    }
+
+    /** Returns the rows of {@code wharf_all_privileges}: those of all databases and groups, and of this database's objects. */
     List<Map<String, Object>> listPrivileges(SchemaCatalog catalog) {
         List<Map<String, Object>> rows = new ArrayList<>();
         Topology topology = session.services.commitService().getTopology();

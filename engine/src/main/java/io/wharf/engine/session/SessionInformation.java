@@ -50,7 +50,8 @@ final class SessionInformation implements ClusterInformation {
             case "pg_auth_members" -> privileges.listMemberships(Role::parentRoles);
             case "wharf_effective_roles" -> privileges.listMemberships(role -> policy.getEffectiveRoles(role.name()));
             case "wharf_unowned_objects" -> privileges.listUnownedObjects(snapshot.getCatalog());
-            case "wharf_privileges" -> privileges.listPrivileges(snapshot.getCatalog());
+            case "wharf_all_privileges" -> privileges.listPrivileges(snapshot.getCatalog());
+            case "wharf_privileges" -> privileges.listVisiblePrivileges(snapshot.getCatalog());
             default -> OperationalViews.listRows(tableName, session, snapshot);
         };
     }
@@ -106,7 +107,11 @@ final class SessionInformation implements ClusterInformation {
 
     @Override
     public long getTableSizeBytes(TableDefinition table) {
-        return snapshot.getTable(table.id()).getSegments().stream()
+        return computeSizeBytes(snapshot, table.id());
+    }
+
+    static long computeSizeBytes(DatabaseSnapshot snapshot, long tableId) {
+        return snapshot.getTable(tableId).getSegments().stream()
                 .mapToLong(segment -> switch (segment.data()) {
                     case DataFile file -> file.getSizeBytes();
                     case MemoryRows rows -> rows.getSizeBytes();

@@ -1,8 +1,8 @@
 package io.wharf.engine.session;
 
+import io.wharf.catalog.NodeRecord;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.engine.access.Principal;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.engine.transaction.TransactionManager;
 import java.util.ArrayList;
@@ -10,10 +10,41 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
-/** The open sessions of a node, by process id. Thread-safe. */
+/** The open sessions of a node, by process id. The high bits of a process id are the node's number. Thread-safe. */
 public final class SessionRegistry {
+    private static final int SEQUENCE_BIT_COUNT = Integer.SIZE - 1 - NodeRecord.NUMBER_BIT_COUNT;
+    private static final int SEQUENCE_COUNT = 1 << SEQUENCE_BIT_COUNT;
+
     private final Map<Integer, SessionState> sessionsByProcessId = new ConcurrentHashMap<>();
+
+    /** It starts at random, so that a restarted node is unlikely to repeat the ids of its previous process. */
+    private final AtomicInteger sequence =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+    static int getNodeNumber(int processId) {
+        return processId >> SEQUENCE_BIT_COUNT;
+    }
+
+    /** Returns a process id that no open session has, or throws 53300. */
+    public int allocateProcessId(int nodeNumber) {
+        for (int attemptCount = 0; attemptCount < SEQUENCE_COUNT; attemptCount++) {
+            int processId = nodeNumber * SEQUENCE_COUNT + Math.floorMod(sequence.incrementAndGet(), SEQUENCE_COUNT);
+            if (!sessionsByProcessId.containsKey(processId)) {
+                return processId;
+            }
+        }
+        throw new WharfException(
+                SqlState.TOO_MANY_CONNECTIONS, "all " + SEQUENCE_COUNT + " process ids of this node are in use");
+    }
+
+    @Nullable
+    SessionState findSession(int processId) {
+        return sessionsByProcessId.get(processId);
+    }
 
     void addSession(SessionState session) {
         sessionsByProcessId.put(session.processId, session);
@@ -43,24 +74,5 @@ public final class SessionRegistry {
             }
         }
         return statements;
-    }
-
-    /** Cancels the statement of a session, or ends the session, as {@code user}. Returns false if there is none. */
-    boolean cancelStatement(int processId, boolean disconnect, Principal user) {
-        SessionState session = sessionsByProcessId.get(processId);
-        if (session == null) {
-            return false;
-        }
-        if (!user.actsAs(session.userName)) {
-            throw new WharfException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "permission denied to " + (disconnect ? "terminate process" : "cancel query"));
-        }
-        if (disconnect) {
-            session.client.closeConnection();
-        } else {
-            session.activeStatement.cancelRun();
-        }
-        return true;
     }
 }

@@ -1,11 +1,17 @@
 package io.wharf.engine.session;
 
 import com.google.common.base.Suppliers;
+import io.wharf.commit.Database;
 import io.wharf.commit.TransactionOutcome;
 import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.Privilege;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SessionContext;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.engine.access.Securable;
 import io.wharf.engine.settings.SettingValues;
 import io.wharf.engine.settings.Settings;
 import io.wharf.engine.transaction.TransactionManager;
@@ -108,8 +114,25 @@ final class StatementContext implements SessionContext {
     }
 
     @Override
+    public synchronized long computeDatabaseSizeBytes(String databaseName) {
+        Database database = session.services.commitService().openDatabase(databaseName);
+        if (!session.access
+                .getPrincipal()
+                .hasPrivilege(Securable.createForDatabase(database.getId(), databaseName), Privilege.CONNECT)) {
+            throw new WharfException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for database " + databaseName);
+        }
+        try (var pinned = database.acquireSnapshot(0, true)) {
+            var snapshot = pinned.getState();
+            return snapshot.getCatalog().getRelations().stream()
+                    .filter(TableDefinition.class::isInstance)
+                    .mapToLong(table -> SessionInformation.computeSizeBytes(snapshot, table.id()))
+                    .sum();
+        }
+    }
+
+    @Override
     public synchronized boolean cancelBackend(int processId, boolean disconnect) {
-        return session.services.sessions().cancelStatement(processId, disconnect, session.access.getPrincipal());
+        return session.services.canceller().cancelAsUser(processId, disconnect, session.access.getPrincipal());
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.engine.Engine;
 import io.wharf.engine.access.Principal;
+import io.wharf.engine.access.Visibility;
 import io.wharf.server.node.MonitoringServer;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -71,7 +72,8 @@ public final class ConsoleHandler implements HttpHandler {
             return;
         }
         viewer.get().requireGroupUsage(groupName);
-        String html = ConsolePage.createPage(sampler.getSample(), viewer.get()).renderHtml();
+        String html = ConsolePage.createPage(sampler.getSample(), new Visibility(viewer.get(), groupName))
+                .renderHtml();
         MonitoringServer.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/html", html);
     }
 

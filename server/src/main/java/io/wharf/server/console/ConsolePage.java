@@ -6,6 +6,7 @@ import com.samskivert.mustache.Template;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.engine.access.Principal;
+import io.wharf.engine.access.Visibility;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.server.node.NodeState;
 import io.wharf.store.StorageNodeStatus;
@@ -29,6 +30,7 @@ record ConsolePage(
         List<String> problems,
         List<GroupPanel> groups,
         List<DatabaseRow> databases,
+        boolean showsStorage,
         List<StorageRow> storageNodes,
         List<StatementRow> statements) {
     private static final Template TEMPLATE = compileTemplate();
@@ -39,13 +41,15 @@ record ConsolePage(
 
     record StatementRow(String nodeId, RunningStatement statement, String elapsedTime) {}
 
-    /** The page has only the statements that {@code viewer} may also see in {@code pg_stat_activity}. */
-    static ConsolePage createPage(ClusterSample sample, Principal viewer) {
+    /** The page has only what the viewer may also see in the system views. */
+    static ConsolePage createPage(ClusterSample sample, Visibility visibility) {
+        Principal viewer = visibility.viewer();
         int windowCount = sample.reports().values().stream()
                 .mapToInt(report -> report.windows().size())
                 .reduce(1, Math::max);
         int minuteCount = Math.ceilDiv(windowCount, GroupPanel.WINDOWS_PER_MINUTE);
         Map<String, List<String>> nodeIdsByGroup = sample.topology().nodes().values().stream()
+                .filter(node -> visibility.showsUsage(node.getGroupName()))
                 .sorted(Comparator.comparing(NodeRecord::getNodeId))
                 .collect(Collectors.groupingBy(
                         NodeRecord::getGroupName,
@@ -66,10 +70,12 @@ record ConsolePage(
                                 group.getKey(), group.getValue(), sample, minuteCount * GroupPanel.WINDOWS_PER_MINUTE))
                         .toList(),
                 sample.topology().getLiveDatabases().stream()
+                        .filter(visibility::showsDatabase)
                         .sorted(Comparator.comparing(DatabaseRecord::name))
                         .map(database -> new DatabaseRow(
                                 database, sample.getNodeState(database.lease().nodeId())))
                         .toList(),
+                viewer.isSuperuser(),
                 storageNodes,
                 listStatements(sample, viewer));
     }

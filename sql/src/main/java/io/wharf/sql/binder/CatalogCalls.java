@@ -66,6 +66,9 @@ final class CatalogCalls {
 
     /** Returns the text form of {@code value} if it is an {@code int2vector} or {@code oidvector}, otherwise {@code value}. */
     Expression formatVector(Expression value) {
+        if (!CatalogVectors.isVector(value.type())) {
+            TextForms.checkLowerBound(value.type());
+        }
         return CatalogVectors.isVector(value.type())
                 ? new CallBinder(binder)
                         .createFunctionCall(

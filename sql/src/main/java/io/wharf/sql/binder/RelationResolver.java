@@ -75,7 +75,8 @@ final class RelationResolver {
     }
 
     Optional<RelationDefinition> findRelation(QualifiedName name) {
-        return findRelation(environment.catalog(), name);
+        return findRelation(environment.catalog(), name)
+                .filter(relation -> context.isInStoredText() || !SystemCatalog.isInternal(relation));
     }
 
     Optional<RelationDefinition> findRelation(SchemaCatalog catalog, QualifiedName name) {

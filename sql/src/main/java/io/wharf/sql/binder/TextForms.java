@@ -4,6 +4,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.system.CatalogVectors;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -16,6 +17,20 @@ final class TextForms {
     private static final SqlType UNBOUNDED_CHAR = SqlType.of(TypeKind.CHAR);
     private static final Set<String> FORMATTING_FUNCTIONS =
             Set.of("format", "concat", "concat_ws", "octet_length", "array_to_string");
+
+    /** In PostgreSQL, their result has or shows the lower bound of an array argument. */
+    private static final Set<String> BOUND_PRESERVING_FUNCTIONS = Set.of(
+            "||",
+            "array_append",
+            "array_prepend",
+            "array_cat",
+            "array_remove",
+            "array_replace",
+            "array_reverse",
+            "array_sort",
+            "format",
+            "concat",
+            "concat_ws");
 
     private boolean hasLostPadding;
 
@@ -39,6 +54,9 @@ final class TextForms {
 
     /** Throws 0A000 if the function or operator {@code name} reads an inexact text form of an argument. */
     void checkArguments(String name, List<SqlType> argumentTypes) {
+        if (BOUND_PRESERVING_FUNCTIONS.contains(name)) {
+            argumentTypes.forEach(TextForms::checkLowerBound);
+        }
         if (FORMATTING_FUNCTIONS.contains(name) || name.contains("json") || name.contains("~")) {
             argumentTypes.forEach(this::checkType);
         }
@@ -62,6 +80,14 @@ final class TextForms {
                     .withHint("Cast the expression to text or to char(n).");
         }
         checkAliasType(type);
+    }
+
+    /** Throws 0A000 if {@code type} is an array whose first subscript is 0. */
+    static void checkLowerBound(SqlType type) {
+        if (CatalogVectors.isZeroBased(type)) {
+            throw WharfException.createUnsupported("this use of an array that starts at subscript 0")
+                    .withHint("Take the slice (value)[:], which starts at 1.");
+        }
     }
 
     /** Throws 0A000 if {@code type} is an OID alias type or an array of one. */

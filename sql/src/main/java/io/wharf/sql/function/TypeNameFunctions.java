@@ -28,6 +28,9 @@ final class TypeNameFunctions {
         registry.define("pg_input_is_valid(text, text) -> bool")
                 .withSession()
                 .withJava(TypeNameFunctions::isValidInput);
+        registry.define("wharf_compute_database_size(text) -> int8")
+                .withVolatility(Volatility.VOLATILE)
+                .withJava(call -> call.getSession().computeDatabaseSizeBytes(call.getText(0)));
         registry.define("wharf_normalize_name(text) -> text").withJava(call -> normalizeName(call.getText(0)));
         registry.define("wharf_reject_name(text, text) -> oid")
                 .withVolatility(Volatility.VOLATILE)

@@ -41,6 +41,10 @@ public final class SystemCatalog {
     /** A function that stands for {@code body}, a query with one output, in which {@code $1} is the first argument. */
     public record Macro(List<SqlType> parameterTypes, QuerySyntax body) {}
 
+    /** These hold the grants of all roles, for functions such as {@code has_table_privilege}. */
+    private static final Set<String> INTERNAL_RELATION_NAMES =
+            Set.of("wharf_all_privileges", "wharf_effective_privileges");
+
     private static final Set<String> VECTOR_COLUMNS = Set.of("indkey", "indcollation", "indclass", "indoption");
     private static final Map<String, RelationDefinition> RELATIONS = new LinkedHashMap<>();
     private static final Map<String, Macro> MACROS = new HashMap<>();
@@ -119,7 +123,14 @@ public final class SystemCatalog {
 
     /** Returns the system relations. A view lists no columns; they are those of its query. */
     static Collection<RelationDefinition> getRelations() {
-        return RELATIONS.values();
+        return RELATIONS.values().stream()
+                .filter(relation -> !isInternal(relation))
+                .toList();
+    }
+
+    /** Returns whether only the definitions of system views and functions can name {@code relation}. */
+    public static boolean isInternal(RelationDefinition relation) {
+        return relation.schemaName().equals(CATALOG_SCHEMA) && INTERNAL_RELATION_NAMES.contains(relation.name());
     }
 
     /** Returns the system table that an input relation named {@code schema.table} stands for. */

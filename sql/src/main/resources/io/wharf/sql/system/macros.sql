@@ -26,9 +26,8 @@ PREPARE obj_description (oid, name) AS SELECT CASE WHEN $2 = 'pg_class' THEN col
 PREPARE pg_table_size (oid) AS SELECT size_bytes FROM wharf_objects WHERE oid = $1;
 PREPARE pg_relation_size (oid) AS SELECT pg_table_size($1);
 PREPARE pg_total_relation_size (oid) AS SELECT pg_table_size($1);
--- NULL for another database, whose tables this session cannot see.
 PREPARE pg_database_size (text) AS
-SELECT CASE WHEN $1 = current_database() THEN (SELECT sum(size_bytes)::bigint FROM wharf_objects) END;
+SELECT wharf_compute_database_size(coalesce((SELECT datname::text FROM pg_database WHERE oid::text = $1), $1));
 
 -- Privileges. A role, schema or database is given by its name or its oid, and privileges as a list with commas.
 PREPARE wharf_get_role (text) AS

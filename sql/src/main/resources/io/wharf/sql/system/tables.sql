@@ -66,6 +66,9 @@ CREATE TABLE wharf_unowned_objects (object_type text, object_oid oid, has_privil
 CREATE TABLE wharf_privileges (
     object_type text, object_oid oid, schema_name name, object_name name, owner_name name, grantee name,
     privilege_type text);
+CREATE TABLE wharf_all_privileges (
+    object_type text, object_oid oid, schema_name name, object_name name, owner_name name, grantee name,
+    privilege_type text);
 CREATE TABLE pg_stat_activity (
     datname name, pid int, usename name, application_name text, backend_start timestamptz, xact_start timestamptz,
     query_start timestamptz, state text, query text, backend_type text DEFAULT 'client backend', changed_rows bigint);

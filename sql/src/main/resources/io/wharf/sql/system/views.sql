@@ -40,9 +40,9 @@ FROM wharf_node_usage JOIN wharf_nodes USING (node_id) GROUP BY group_name;
 -- A superuser has the privileges of every owner. Every role may read the system relations.
 CREATE VIEW wharf_effective_privileges AS
 SELECT member AS role_oid, object_type, object_oid, privilege_type
-FROM wharf_privileges JOIN pg_roles r ON rolname = grantee JOIN wharf_effective_roles ON roleid = r.oid
+FROM wharf_all_privileges JOIN pg_roles r ON rolname = grantee JOIN wharf_effective_roles ON roleid = r.oid
 UNION ALL
-SELECT oid, object_type, object_oid, privilege_type FROM wharf_privileges, pg_roles WHERE rolsuper OR grantee = 'PUBLIC'
+SELECT oid, object_type, object_oid, privilege_type FROM wharf_all_privileges, pg_roles WHERE rolsuper OR grantee = 'PUBLIC'
 UNION ALL
 SELECT r.oid, 'schema', n.oid, 'USAGE' FROM pg_roles r, pg_namespace n WHERE nspname IN ('pg_catalog', 'information_schema')
 UNION ALL
@@ -54,7 +54,7 @@ SELECT owner_name AS grantor, grantee, current_database() AS table_catalog, sche
        object_name AS table_name, privilege_type::varchar,
        (CASE WHEN grantee = owner_name THEN 'YES' ELSE 'NO' END)::varchar AS is_grantable,
        (CASE privilege_type WHEN 'SELECT' THEN 'YES' ELSE 'NO' END)::varchar AS with_hierarchy
-FROM wharf_privileges
+FROM wharf_all_privileges
 WHERE object_type = 'table'
   AND (grantee = 'PUBLIC'
        OR grantee IN (SELECT rolname FROM pg_roles WHERE pg_has_role(rolname, 'USAGE'))
