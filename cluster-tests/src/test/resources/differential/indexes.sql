@@ -11,6 +11,9 @@ SELECT k, n FROM main_index, unnest(indkey) WITH ORDINALITY u (k, n);
 COPY (SELECT indkey, indoption FROM pg_index WHERE indrelid = 't'::regclass ORDER BY indnatts) TO STDOUT;
 CREATE TABLE saved AS SELECT indkey FROM main_index; -- refused
 SELECT indkey::int2[] FROM main_index; -- refused
+SELECT (CASE WHEN true THEN indkey::int2[] ELSE '{1}'::int2[] END)[1] FROM main_index; -- refused
+SELECT (CASE WHEN true THEN indkey END)[1], (coalesce(indkey, indoption))[0] FROM main_index;
+SELECT indkey[1] FROM (SELECT indkey FROM main_index UNION ALL SELECT indoption FROM main_index) u;
 SELECT indkey::int2[]::text FROM main_index; -- refused
 SELECT (indkey::int2[] || 7::int2)[1] FROM main_index; -- refused
 SELECT (indkey::int2[])[:], (indkey::int2[])[:] || 7::int2 FROM main_index;

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.system.CatalogVectors;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.wharf.common.SqlState;
@@ -164,7 +165,9 @@ final class Coercions {
                 .map(Expression::type)
                 .distinct()
                 .toList();
-        SqlType commonType = TypeResolution.findCommonType(types).orElseThrow(() -> {
+        if (types.size() == 1 && CatalogVectors.isZeroBased(types.getFirst())) { return types.getFirst(); }
+types.forEach(TextForms::checkLowerBound);
+SqlType commonType = TypeResolution.findCommonType(types).orElseThrow(() -> {
             List<SqlType> known = types.stream()
                     .filter(type -> type.kind() != TypeKind.UNKNOWN)
                     .map(Coercions::removeModifiers)

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.plan.Plans;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -188,7 +189,12 @@ final class InsertBinder {
         Scope scope = outer.createChild(target.nameRow(oldRow).concatenate(target.nameRow("excluded", proposedRow)));
         List<Expression> updatedRow = target.bindUpdatedRow(
                 onConflict.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
-        Expression condition =
+        boolean keepsKey = KeyRestriction.keepsKey(table, updatedRow, oldRow, restriction.keys());
+// PostgreSQL would insert a proposed row whose key an earlier row has vacated, whereas WHERE would skip it here.
+if (!keepsKey && onConflict.where() != null && !Plans.hasAtMostOneRow(source)) {
+throw WharfException.createUnsupported("ON CONFLICT DO UPDATE of several rows that has WHERE and changes the primary key");
+}
+Expression condition =
                 new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(onConflict.where(), "WHERE");
         List<Expression> newRow = IntStream.range(0, oldRow.size())
                 .mapToObj(index ->
@@ -215,6 +221,6 @@ final class InsertBinder {
                 Write.Kind.INSERT,
                 Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION,
                 target.projectChange(change, returning, outer, namespace -> namespace, null),
-                KeyRestriction.keepsKey(table, updatedRow, oldRow, restriction.keys()) ? restriction : null);
+                keepsKey ? restriction : null);
     }
 }
