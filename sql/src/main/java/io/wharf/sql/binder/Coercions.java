@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.system.CatalogVectors;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.wharf.common.SqlState;
@@ -14,6 +13,7 @@ import io.wharf.data.format.TextFormat;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.function.TypeResolution;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.system.CatalogVectors;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -165,9 +165,11 @@ final class Coercions {
                 .map(Expression::type)
                 .distinct()
                 .toList();
-        if (types.size() == 1 && CatalogVectors.isZeroBased(types.getFirst())) { return types.getFirst(); }
-types.forEach(TextForms::checkLowerBound);
-SqlType commonType = TypeResolution.findCommonType(types).orElseThrow(() -> {
+        if (types.size() == 1 && CatalogVectors.isZeroBased(types.getFirst())) {
+            return types.getFirst();
+        }
+        types.forEach(TextForms::checkLowerBound);
+        SqlType commonType = TypeResolution.findCommonType(types).orElseThrow(() -> {
             List<SqlType> known = types.stream()
                     .filter(type -> type.kind() != TypeKind.UNKNOWN)
                     .map(Coercions::removeModifiers)

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.Plans;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -19,6 +18,7 @@ import io.wharf.sql.plan.ConstantRows;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -190,11 +190,13 @@ final class InsertBinder {
         List<Expression> updatedRow = target.bindUpdatedRow(
                 onConflict.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
         boolean keepsKey = KeyRestriction.keepsKey(table, updatedRow, oldRow, restriction.keys());
-// PostgreSQL would insert a proposed row whose key an earlier row has vacated, whereas WHERE would skip it here.
-if (!keepsKey && onConflict.where() != null && !Plans.hasAtMostOneRow(source)) {
-throw WharfException.createUnsupported("ON CONFLICT DO UPDATE of several rows that has WHERE and changes the primary key");
-}
-Expression condition =
+        // PostgreSQL would insert a proposed row whose key an earlier row has vacated, whereas WHERE would skip it
+        // here.
+        if (!keepsKey && onConflict.where() != null && !Plans.hasAtMostOneRow(source)) {
+            throw WharfException.createUnsupported(
+                    "ON CONFLICT DO UPDATE of several rows that has WHERE and changes the primary key");
+        }
+        Expression condition =
                 new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(onConflict.where(), "WHERE");
         List<Expression> newRow = IntStream.range(0, oldRow.size())
                 .mapToObj(index ->

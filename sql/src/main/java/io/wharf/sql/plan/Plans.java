@@ -182,7 +182,7 @@ public final class Plans {
     public static boolean hasAtMostOneRow(Plan query) {
         return switch (query) {
             case Plan.Project project -> hasAtMostOneRow(project.input());
-case Plan.Values values -> values.rows().size() <= 1;
+            case Plan.Values values -> values.rows().size() <= 1;
             case Plan.Aggregate aggregate ->
                 aggregate.keys().isEmpty() && aggregate.groupingSets().size() <= 1;
             case Plan.Limit limit -> limit.count() instanceof Expression.Constant(var _, Long count) && count <= 1;
