@@ -20,6 +20,7 @@ public final class WharfException extends RuntimeException {
     private @Nullable String detail;
     private @Nullable String hint;
     private @Nullable String context;
+    private @Nullable String routine;
     private int position;
     private Duration retryAfter = Duration.ZERO;
 
@@ -69,6 +70,16 @@ public final class WharfException extends RuntimeException {
     public WharfException withPosition(int position) {
         this.position = position;
         return this;
+    }
+
+    /** Sets the name of the PostgreSQL function by which drivers recognize this error. */
+    public WharfException withRoutine(String routine) {
+        this.routine = routine;
+        return this;
+    }
+
+    public @Nullable String getRoutine() {
+        return routine;
     }
 
     public WharfException withSubject(Subject subject) {

@@ -136,6 +136,7 @@ final class MessageWriter {
         writeField('H', error.getHint());
         writeField('P', error.getPosition() == 0 ? null : Integer.toString(error.getPosition()));
         writeField('W', error.getContext());
+        writeField('R', error.getRoutine());
         WharfException.Subject subject = error.getSubject();
         if (subject != null) {
             writeField('s', subject.schemaName());

@@ -72,6 +72,22 @@ class ClientProtocolTest {
     }
 
     @Test
+    void driverPreparesAgainAfterAColumnIsAdded() throws SQLException {
+        TestCluster.executeSql(connection, "CREATE TABLE widened AS SELECT 1 AS a");
+        try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM widened")) {
+            for (int run = 0; run < 10; run++) {
+                statement.executeQuery().close();
+            }
+            cluster.executeSql(NODE, "ALTER TABLE widened ADD b int DEFAULT 2");
+
+            try (ResultSet rows = statement.executeQuery()) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getInt("b")).isEqualTo(2);
+            }
+        }
+    }
+
+    @Test
     void refusesWrongCredentialsAndUnknownDatabase() {
         assertSqlState("28P01", () -> openWithProperty("password", "wrong"));
         assertSqlState("28P01", () -> openWithProperty("user", "nobody"));

@@ -79,7 +79,8 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     /** Throws 0A000 unless {@code actualColumns} are what the client was told. */
     public void requireResultColumns(@Nullable List<ResultColumn> actualColumns) {
         if (!Objects.equals(actualColumns, resultColumns)) {
-            throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+                    .withRoutine("RevalidateCachedQuery");
         }
     }
 }
