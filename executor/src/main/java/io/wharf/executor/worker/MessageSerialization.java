@@ -1,12 +1,17 @@
 package io.wharf.executor.worker;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
+import com.google.common.graph.Traverser;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.printer.JavaCall;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.table.encoding.RowBatchEncoding;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,6 +67,13 @@ final class MessageSerialization {
         }
     }
 
+    /** Writes operands before their calls, which then refer back to them, so that a deep expression needs no deep stack. */
+    private record JavaCallForm(List<Object> nodesThenCall) implements Serializable {
+        private Object readResolve() {
+            return nodesThenCall.getLast();
+        }
+    }
+
     private static final class VectorForm implements Serializable {
         private static final long serialVersionUID = 1;
 
@@ -104,6 +116,12 @@ final class MessageSerialization {
                 case WharfException error -> error;
                 case Throwable cause -> copyCause(cause);
                 case Serializable _ -> value;
+                case JavaCall call ->
+                    new JavaCallForm(ImmutableList.builder()
+                            .addAll(Traverser.<Expression>forTree(Expressions::getOperands)
+                                    .depthFirstPostOrder(call.body()))
+                            .add(createRecordForm(call))
+                            .build());
                 case Record record -> createRecordForm(record);
                 case List<?> view -> new ArrayList<>(view);
                 default -> value;

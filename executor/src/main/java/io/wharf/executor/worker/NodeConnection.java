@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The worker's end of a connection. One thread receives messages, and so notices a cancellation; another runs queries. */
 final class NodeConnection {
-    /** DuckDB's planner and the deserialization of expressions recurse. */
+    /** DuckDB's parser and planner recurse, and assume the stack of a native thread. */
     private static final ThreadFactory THREADS = Thread.ofPlatform()
             .daemon()
             .stackSize(8L << 20)

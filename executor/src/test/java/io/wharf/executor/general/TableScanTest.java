@@ -7,6 +7,7 @@ import io.wharf.data.SqlType;
 import io.wharf.table.DatabaseState;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +75,14 @@ class TableScanTest {
             database.addColumn("t", "added", SqlType.INTEGER, missingValue);
             assertThat(database.runQuery("SELECT DISTINCT added FROM t")).isEqualTo(missingValue);
         }
+    }
+
+    @Test
+    void sendsDeepestJavaExpressionFromVirtualThread() {
+        String sql = "SELECT (id::numeric" + " / 1.0".repeat(480) + ")::int FROM t WHERE id = 7";
+        assertThat(CompletableFuture.supplyAsync(() -> database.runQuery(sql), Thread::startVirtualThread)
+                        .join())
+                .isEqualTo("7");
     }
 
     @Test
