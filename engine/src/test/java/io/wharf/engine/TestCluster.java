@@ -28,6 +28,7 @@ import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.Changes;
+import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableStorage;
 import java.io.IOException;
@@ -110,7 +111,7 @@ final class TestCluster implements AutoCloseable {
         long version = database.commitMaintenance(Changes.createSealTail(tableId));
         try (PinnedSnapshot pin = database.acquireSnapshot(version, true)) {
             for (List<Segment> segments : pin.getState().getTable(tableId).getSegments().stream()
-                    .collect(Collectors.groupingBy(Changes::isBulkSegment))
+                    .collect(Collectors.groupingBy(RowIdSpace::findSpace))
                     .values()) {
                 database.commitMaintenance(Changes.rewriteSegments(pin.getState(), tableId, segments));
             }

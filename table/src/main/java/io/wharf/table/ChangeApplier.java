@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.RowBatchEncoding;
@@ -13,6 +14,7 @@ import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Applies a valid commit to a state. The result depends on nothing else, so all nodes assign the same row ids. */
 final class ChangeApplier {
@@ -29,7 +31,7 @@ final class ChangeApplier {
         }
         for (long tableId : changes.getSealedTableIdsList()) {
             TableState table = state.findTableState(tableId);
-            state = table == null ? state : state.withTable(table.sealChunk(RowIdSpace.INLINE));
+            state = table == null ? state : state.withTable(table.sealChunks());
         }
         return state;
     }
@@ -64,10 +66,22 @@ final class ChangeApplier {
         for (SegmentRecord file : write.getFilesList()) {
             table = table.appendFile(RowIdSpace.BULK, storage, file.getFile(), TableSegment.decodeMask(file));
         }
-        return write.getInlineRows().isEmpty()
-                ? table
-                : table.appendRows(
-                        RowIdSpace.INLINE, RowBatchEncoding.decodeRows(write.getInlineRows(), table.getColumnTypes()));
+        return write.getInlineRows().isEmpty() ? table : appendInlineRows(table, write);
+    }
+
+    private static TableState appendInlineRows(TableState table, TableWrite write) {
+        RowBatch rows = RowBatchEncoding.decodeRows(write.getInlineRows(), table.getColumnTypes());
+        int newRowCount = rows.rowCount() - write.getUpdatedRowCount();
+
+        return table.appendRows(RowIdSpace.INLINE, selectRows(rows, 0, newRowCount))
+                .appendRows(RowIdSpace.UPDATED, selectRows(rows, newRowCount, rows.rowCount()));
+    }
+
+    private static RowBatch selectRows(RowBatch rows, int startIndex, int endIndex) {
+        int count = endIndex - startIndex;
+        return count == rows.rowCount()
+                ? rows
+                : rows.gather(IntStream.range(startIndex, endIndex).toArray(), count);
     }
 
     /** Replaces the inputs with the outputs, in which the rows that were deleted during the rewrite are masked. */

@@ -118,13 +118,12 @@ final class ChangeValidator {
     private static boolean mayFilesOverlapNewRows(TableState table, TableWrite write, RowIdCounters validated) {
         for (SegmentRecord file : write.getFilesList()) {
             KeyRange range = StoredFile.getKeyRange(file.getFile(), table.getKeyColumns());
-            if (!table.getTree()
-                            .listSegments(validated.nextInlineId(), RowIdSpace.INLINE.endId, range)
-                            .isEmpty()
-                    || !table.getTree()
-                            .listSegments(validated.nextBulkId(), RowIdSpace.BULK.endId, range)
-                            .isEmpty()) {
-                return true;
+            for (RowIdSpace space : RowIdSpace.COMMITTED) {
+                if (!table.getTree()
+                        .listSegments(validated.getNextId(space), space.endId, range)
+                        .isEmpty()) {
+                    return true;
+                }
             }
         }
         return false;

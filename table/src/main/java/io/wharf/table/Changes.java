@@ -11,13 +11,15 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Creates the commits of maintenance, and inspects any commit. */
 public final class Changes {
     private Changes() {}
 
-    /** Returns the commit that seals the table's open tail chunk, if it has one. It never conflicts. */
+    /** Returns the commit that seals the table's open tail chunks. It never conflicts. */
     public static TransactionChanges createSealTail(long tableId) {
         return createBuilder().addSealedTableIds(tableId).build();
     }
@@ -26,21 +28,19 @@ public final class Changes {
      * Writes the live rows of {@code segments} to new files, and returns the commit that replaces them. It conflicts only
      * if the table is altered, truncated or dropped, or another rewrite takes one of the segments.
      *
-     * @param segments consecutive segments of the table in {@code state}, with the same {@link #isBulkSegment} result;
+     * @param segments segments of the table in {@code state}, consecutive within each {@link RowIdSpace};
      *     those in memory must be sealed
      */
     public static TransactionChanges rewriteSegments(DatabaseState state, long tableId, List<Segment> segments) {
-        TransactionChanges.Builder changes =
-                createBuilder().addRewrites(SegmentRewriter.rewriteSegments(state, tableId, segments));
+        TransactionChanges.Builder changes = createBuilder();
+        segments.stream()
+                .collect(Collectors.groupingBy(RowIdSpace::findSpace, TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(inputs -> changes.addRewrites(SegmentRewriter.rewriteSegments(state, tableId, inputs)));
         changes.addPreconditionsBuilder()
                 .setRelationId(tableId)
                 .setDefinitionVersion(state.getPersistentCatalog().getDefinitionVersion(tableId));
         return changes.build();
-    }
-
-    /** Returns whether the segment's rows were committed in files rather than inline. */
-    public static boolean isBulkSegment(Segment segment) {
-        return RowIdSpace.findSpace(segment.data().getFirstRowId()) == RowIdSpace.BULK;
     }
 
     /** Returns the objects that {@code changes} refer to. No state refers to a delete file: only replay needs it. */

@@ -1,26 +1,28 @@
 package io.wharf.table;
 
 /** The next row id of each {@link RowIdSpace} of one table. */
-record RowIdCounters(long nextInlineId, long nextBulkId, long nextStagedId) {
-    static final RowIdCounters INITIAL = new RowIdCounters(RowIdSpace.INLINE.firstId, RowIdSpace.BULK.firstId);
-
-    RowIdCounters(long nextInlineId, long nextBulkId) {
-        this(nextInlineId, nextBulkId, RowIdSpace.STAGED.firstId);
-    }
+record RowIdCounters(long nextInlineId, long nextUpdatedId, long nextBulkId, long nextStagedId) {
+    static final RowIdCounters INITIAL = new RowIdCounters(
+            RowIdSpace.INLINE.firstId, RowIdSpace.UPDATED.firstId, RowIdSpace.BULK.firstId, RowIdSpace.STAGED.firstId);
 
     long getNextId(RowIdSpace space) {
         return switch (space) {
             case INLINE -> nextInlineId;
+            case UPDATED -> nextUpdatedId;
             case BULK -> nextBulkId;
             case STAGED -> nextStagedId;
         };
     }
 
+    RowIdCounters withNextId(RowIdSpace space, long nextId) {
+        return new RowIdCounters(
+                space == RowIdSpace.INLINE ? nextId : nextInlineId,
+                space == RowIdSpace.UPDATED ? nextId : nextUpdatedId,
+                space == RowIdSpace.BULK ? nextId : nextBulkId,
+                space == RowIdSpace.STAGED ? nextId : nextStagedId);
+    }
+
     RowIdCounters advanceCounter(RowIdSpace space, int rowCount) {
-        return switch (space) {
-            case INLINE -> new RowIdCounters(nextInlineId + rowCount, nextBulkId, nextStagedId);
-            case BULK -> new RowIdCounters(nextInlineId, nextBulkId + rowCount, nextStagedId);
-            case STAGED -> new RowIdCounters(nextInlineId, nextBulkId, nextStagedId + rowCount);
-        };
+        return withNextId(space, getNextId(space) + rowCount);
     }
 }

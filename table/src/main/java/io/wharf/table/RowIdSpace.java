@@ -1,13 +1,22 @@
 package io.wharf.table;
 
-/** The three disjoint ranges from which a table's row ids come. Each has its own counter. */
-enum RowIdSpace {
+import com.google.common.collect.ImmutableList;
+
+/** The disjoint ranges from which a table's row ids come. Each has its own counter. */
+public enum RowIdSpace {
     /** Rows that were committed inline, and the files that they were flushed to. */
-    INLINE(0, 1L << 62),
+    INLINE(0, 1L << 61),
+    /**
+     * Inline rows that replace older ones. They keep old keys and timestamps, which would widen the bounds of every new
+     * segment. See journal/updated-rows.md.
+     */
+    UPDATED(1L << 61, 1L << 62),
     /** Rows that were committed in files. */
     BULK(1L << 62, 3L << 61),
     /** A transaction's uncommitted rows. */
     STAGED(3L << 61, Long.MAX_VALUE);
+
+    static final ImmutableList<RowIdSpace> COMMITTED = ImmutableList.of(INLINE, UPDATED, BULK);
 
     final long firstId;
     final long endId;
@@ -17,9 +26,13 @@ enum RowIdSpace {
         this.endId = endId;
     }
 
+    public static RowIdSpace findSpace(Segment segment) {
+        return findSpace(segment.data().getFirstRowId());
+    }
+
     static RowIdSpace findSpace(long rowId) {
         if (rowId < BULK.firstId) {
-            return INLINE;
+            return rowId < UPDATED.firstId ? INLINE : UPDATED;
         }
         return rowId < STAGED.firstId ? BULK : STAGED;
     }

@@ -66,13 +66,12 @@ final class SegmentTree {
         return count;
     }
 
-    /** Returns the first row id that is in memory, or {@link Long#MAX_VALUE}. */
-    long findFirstMemoryRowId() {
-        Node node = root;
-        while (node != null && (getMemoryBytes(node.left) > 0 || !(node.segment.getRows() instanceof MemoryChunk))) {
-            node = getMemoryBytes(node.left) > 0 ? node.left : node.right;
-        }
-        return node == null ? Long.MAX_VALUE : node.firstRowId;
+    /** Returns, in order, the segments below {@code endRowId} that are in memory. */
+    List<TableSegment> listMemorySegments(long endRowId) {
+        List<TableSegment> segments = new ArrayList<>();
+        collectSegments(root, 0, endRowId, node -> node.memoryBytes > 0, segments);
+        segments.removeIf(segment -> !(segment.getRows() instanceof MemoryChunk));
+        return segments;
     }
 
     /** Returns the last segment whose first row id is at most {@code rowId}. */

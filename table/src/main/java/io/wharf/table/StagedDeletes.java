@@ -47,6 +47,10 @@ record StagedDeletes(
                 mergeInlineSets().subtract(ids));
     }
 
+    int countInlineIds() {
+        return inlineSets.stream().mapToInt(RowIdSet::size).sum();
+    }
+
     boolean isEmpty() {
         return files.isEmpty() && inlineSlotCount == 0;
     }

@@ -1,8 +1,10 @@
 package io.wharf.table;
 
+import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +53,11 @@ record StagedTable(StagedDeletes deletes, boolean replacesRows, Map<String, Long
                         .setDeletedPositions(segment.getMask().toPositions().encodeSet());
                 Optional.ofNullable(sourceVersions.get(file.getObjectKey())).ifPresent(stored::setSourceVersion);
             } else {
-                write.setInlineRows(RowBatchEncoding.encodeRows(
-                        segment.loadLiveRows(view.getDefinition().columns(), 0)));
+                encodeInlineRows(
+                        committed,
+                        view,
+                        segment.loadLiveRows(view.getDefinition().columns(), 0),
+                        write);
             }
         }
         boolean hasEffect = write.getAddsConstraints()
@@ -60,5 +65,27 @@ record StagedTable(StagedDeletes deletes, boolean replacesRows, Map<String, Long
                 || write.getFilesCount() > 0
                 || !write.getInlineRows().isEmpty();
         return hasEffect ? Optional.of(write.build()) : Optional.empty();
+    }
+
+    /** Puts last the rows for {@link RowIdSpace#UPDATED}. The choice affects only speed, and a single segment needs none. */
+    private void encodeInlineRows(
+            @Nullable TableState committed, TableState view, RowBatch rows, TableWrite.Builder write) {
+        RowBatch orderedRows = rows;
+        if (committed != null && committed.getTree().size() > 1 && !deletes.isEmpty()) {
+            if (!deletes.files().isEmpty() || deletes.countInlineIds() >= rows.rowCount()) {
+                write.setUpdatedRowCount(rows.rowCount());
+            } else if (view.hasPrimaryKey() && view.getKeyColumns().equals(committed.getKeyColumns())) {
+                long[] addresses = committed.findKeys(view.encodeKeys(rows));
+                IntArrayList newIndexes = new IntArrayList(addresses.length);
+                IntArrayList updatedIndexes = new IntArrayList();
+                for (int index = 0; index < addresses.length; index++) {
+                    (addresses[index] == TableSnapshot.ABSENT ? newIndexes : updatedIndexes).add(index);
+                }
+                write.setUpdatedRowCount(updatedIndexes.size());
+                newIndexes.addAll(updatedIndexes);
+                orderedRows = rows.gather(newIndexes.elements(), addresses.length);
+            }
+        }
+        write.setInlineRows(RowBatchEncoding.encodeRows(orderedRows));
     }
 }

@@ -59,13 +59,12 @@ final class TableRebase {
             tree = tree.putSegment(
                     new TableSegment(rows, own == null ? committed.getMask() : mergeMasks(own, committed)));
         }
-        RowIdCounters counters = newer.getCounters();
+
         TableState merged = view.withTree(tree)
                 .withCounters(
-                        new RowIdCounters(
-                                counters.nextInlineId(),
-                                counters.nextBulkId(),
-                                view.getCounters().nextStagedId()),
+                        newer.getCounters()
+                                .withNextId(
+                                        RowIdSpace.STAGED, view.getCounters().nextStagedId()),
                         view.getChangeCount());
         return merged.deleteIds(movedDeletes.build())
                 .orElseThrow(() -> TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE));

@@ -47,13 +47,18 @@ final class TableState implements TableSnapshot {
     }
 
     static RowIdCounters decodeCounters(TableCounters stored) {
-        return new RowIdCounters(stored.getNextInlineRowId(), stored.getNextBulkRowId());
+        return new RowIdCounters(
+                stored.getNextInlineRowId(),
+                RowIdSpace.UPDATED.firstId + stored.getUpdatedRowCount(),
+                stored.getNextBulkRowId(),
+                RowIdSpace.STAGED.firstId);
     }
 
     TableCounters encodeCounters() {
         return TableCounters.newBuilder()
                 .setChangeCount(changeCount)
                 .setNextInlineRowId(counters.nextInlineId())
+                .setUpdatedRowCount(counters.nextUpdatedId() - RowIdSpace.UPDATED.firstId)
                 .setNextBulkRowId(counters.nextBulkId())
                 .build();
     }
@@ -95,7 +100,7 @@ final class TableState implements TableSnapshot {
 
     @Override
     public List<Segment> getTail() {
-        return segments.listSegments(segments.findFirstMemoryRowId(), RowIdSpace.INLINE.endId).stream()
+        return segments.listMemorySegments(RowIdSpace.BULK.firstId).stream()
                 .map(TableSegment::asSegment)
                 .toList();
     }
@@ -125,6 +130,8 @@ final class TableState implements TableSnapshot {
         if (counters.nextStagedId() != RowIdSpace.STAGED.firstId) {
             segments.findKeys(lookup, RowIdSpace.STAGED.firstId, RowIdSpace.STAGED.endId);
         }
+        segments.findKeys(lookup, RowIdSpace.UPDATED.firstId, RowIdSpace.UPDATED.endId);
+        lookup.removeFoundKeys();
         segments.findKeys(lookup, RowIdSpace.INLINE.firstId, RowIdSpace.INLINE.endId);
         lookup.removeFoundKeys();
         segments.findKeys(lookup, RowIdSpace.BULK.firstId, RowIdSpace.BULK.endId);
@@ -180,8 +187,10 @@ final class TableState implements TableSnapshot {
 
     /** Returns the segments with committed rows whose ids had not been assigned at {@code earlier}. */
     List<TableSegment> listSegmentsAddedSince(RowIdCounters earlier) {
-        List<TableSegment> added = segments.listSegments(earlier.nextInlineId(), RowIdSpace.INLINE.endId);
-        added.addAll(segments.listSegments(earlier.nextBulkId(), RowIdSpace.BULK.endId));
+        List<TableSegment> added = new ArrayList<>();
+        for (RowIdSpace space : RowIdSpace.COMMITTED) {
+            added.addAll(segments.listSegments(earlier.getNextId(space), space.endId));
+        }
         return added;
     }
 
@@ -276,8 +285,12 @@ final class TableState implements TableSnapshot {
         return found;
     }
 
-    /** Seals the open chunk of {@code space}, if there is one. */
-    TableState sealChunk(RowIdSpace space) {
+    /** Seals the open chunk of each space. */
+    TableState sealChunks() {
+        return sealChunk(RowIdSpace.INLINE).sealChunk(RowIdSpace.UPDATED).sealChunk(RowIdSpace.STAGED);
+    }
+
+    private TableState sealChunk(RowIdSpace space) {
         TableSegment last = findLastChunk(space);
         return last != null && last.getRows() instanceof MemoryChunk chunk && !chunk.isSealed()
                 ? withTree(segments.putSegment(last.withRows(chunk.sealChunk())))
@@ -290,7 +303,7 @@ final class TableState implements TableSnapshot {
             checkTypesWiden(definition);
         }
         Schema altered = new Schema(definition);
-        SegmentTree tree = sealChunk(RowIdSpace.INLINE).sealChunk(RowIdSpace.STAGED).segments;
+        SegmentTree tree = sealChunks().segments;
         if (!ColumnLists.haveSameKeyEncoding(altered.keyColumns, schema.keyColumns)) {
             List<TableSegment> reindexed = tree.listSegments();
             reindexed.replaceAll(segment -> segment.withRows(segment.getRows().withKeyColumns(altered.keyColumns)));

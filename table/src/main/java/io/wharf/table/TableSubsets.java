@@ -80,7 +80,10 @@ public final class TableSubsets {
         TableSegment last = tree.findFloor(Long.MAX_VALUE);
         long nextStagedId = Math.max(RowIdSpace.STAGED.firstId, last == null ? 0 : last.getEndRowId());
         return table.withTree(tree)
-                .withCounters(new RowIdCounters(RowIdSpace.INLINE.endId, RowIdSpace.BULK.endId, nextStagedId), 0);
+                .withCounters(
+                        new RowIdCounters(
+                                RowIdSpace.INLINE.endId, RowIdSpace.UPDATED.endId, RowIdSpace.BULK.endId, nextStagedId),
+                        0);
     }
 
     private static TableSegment unwrapSegment(Segment segment) {

@@ -226,9 +226,9 @@ final class ModelSimulation {
     }
 
     private void prepareRewrite() {
-        boolean bulk = random.nextBoolean();
+        RowIdSpace space = RowIdSpace.COMMITTED.get(random.nextInt(RowIdSpace.COMMITTED.size()));
         List<Segment> segments = follower.getTable(TABLE_ID).getSegments().stream()
-                .filter(segment -> Changes.isBulkSegment(segment) == bulk)
+                .filter(segment -> RowIdSpace.findSpace(segment) == space)
                 .filter(segment -> !(segment.data() instanceof MemoryRows rows) || rows.isSealed())
                 .toList();
         if (!segments.isEmpty()) {

@@ -44,6 +44,31 @@ class TableWriterTest {
     }
 
     @Test
+    void updatedRowsStayApartFromNewRows() {
+        database.commitRows(LongStream.range(0, 100));
+        database.commitRows(LongStream.of(100));
+        Workspace concurrent = TestDatabase.deleteKeys(database.beginTransaction(), LongStream.of(5));
+        database.commitWorkspace(insertRows(
+                TestDatabase.deleteKeys(database.beginTransaction(), LongStream.of(5, 7)),
+                createRows(LongStream.of(5, 101, 7, 102))));
+        database.head = Checkpoint.readState(
+                database.storage,
+                TestDatabase.PREFIX,
+                Checkpoint.write(database.head, null).getRoot());
+        database.commitWorkspace(insertRows(
+                TestDatabase.deleteKeys(database.beginTransaction(), LongStream.of(9)), createRows(LongStream.of(9))));
+        database.commitChanges(database.prepareFlush());
+
+        long updatedId = RowIdSpace.UPDATED.firstId;
+        assertThat(database.head
+                        .getTable(TABLE_ID)
+                        .findKeys(createRows(LongStream.of(100, 101, 102, 5, 7, 9))
+                                .selectColumns(List.of(0))))
+                .containsExactly(0, 1, 2, updatedId, updatedId + 1, updatedId + 2);
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> database.commitWorkspace(concurrent));
+    }
+
+    @Test
     void nullKeyHasPostgresMessage() {
         RowBatch rows = RowBatch.of(TABLE.getColumnTypes(), List.of(Arrays.asList(1L, null), Arrays.asList(null, 5L)));
         WharfException error =

@@ -140,7 +140,7 @@ final class TestDatabase implements AutoCloseable {
                 head,
                 TABLE_ID,
                 head.getTable(TABLE_ID).getSegments().stream()
-                        .filter(segment -> !Changes.isBulkSegment(segment))
+                        .filter(segment -> RowIdSpace.findSpace(segment) != RowIdSpace.BULK)
                         .toList());
     }
 

@@ -13,6 +13,7 @@ import io.wharf.table.Changes;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.MemoryRows;
+import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
@@ -135,7 +136,7 @@ public final class CounterTable {
     /** Returns the sealed segments whose rows were committed in files if {@code bulk}, and otherwise inline. */
     public static List<Segment> listSealedSegments(PinnedSnapshot snapshot, boolean bulk) {
         return snapshot.getState().getTable(TABLE_ID).getSegments().stream()
-                .filter(segment -> Changes.isBulkSegment(segment) == bulk
+                .filter(segment -> (RowIdSpace.findSpace(segment) == RowIdSpace.BULK) == bulk
                         && !(segment.data() instanceof MemoryRows rows && !rows.isSealed()))
                 .toList();
     }

@@ -25,6 +25,11 @@ final class CheckpointScheduler {
     /** Commits are refused once the log since the last checkpoint is this many times as long as it should get. */
     private static final int OVERDUE_FACTOR = 20;
 
+    // A checkpoint that is due waits, within these bounds, until the tail that it rewrites is a small share of the log.
+    private static final int LOG_BYTES_PER_TAIL_BYTE = 2;
+    private static final int MAX_DEFERRAL_FACTOR = 8;
+    private static final int MAX_DEFERRED_ENTRIES = 2 * MAX_REPLAY_ENTRIES;
+
     /** A checkpoint writes the tail again. It is worth that early if it saves one log read for each this many bytes. */
     private static final long TAIL_BYTES_PER_ENTRY = 8 << 10;
 
@@ -78,9 +83,11 @@ final class CheckpointScheduler {
         boolean worthWritingEarly = entries >= MIN_REPLAY_ENTRIES
                 && tailBytes <= entries * TAIL_BYTES_PER_ENTRY
                 && elapsedNanos >= Math.max(MIN_EARLY_INTERVAL.toNanos(), EARLY_COOLDOWN_FACTOR * writeDurationNanos);
+        boolean isAmortized =
+                byteCount.get() >= Math.min(LOG_BYTES_PER_TAIL_BYTE * tailBytes, MAX_DEFERRAL_FACTOR * MAX_REPLAY_BYTES)
+                        || entries >= MAX_DEFERRED_ENTRIES;
         return worthWritingEarly
-                || entries >= MAX_REPLAY_ENTRIES
-                || byteCount.get() >= MAX_REPLAY_BYTES
+                || ((entries >= MAX_REPLAY_ENTRIES || byteCount.get() >= MAX_REPLAY_BYTES) && isAmortized)
                 || (entries > 0
                         && elapsedNanos
                                 >= environment.options().checkpointInterval().toNanos());

@@ -14,6 +14,7 @@ import io.wharf.table.Changes;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
+import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
 import io.wharf.table.TableWriter;
 import io.wharf.table.Workspace;
@@ -130,7 +131,7 @@ public final class MutatingDatabase implements AutoCloseable {
                 state,
                 FACTS.id(),
                 state.getTable(FACTS.id()).getSegments().stream()
-                        .filter(segment -> !Changes.isBulkSegment(segment))
+                        .filter(segment -> RowIdSpace.findSpace(segment) != RowIdSpace.BULK)
                         .toList()));
     }
 

@@ -1,8 +1,8 @@
 package io.wharf.maintenance.compaction;
 
-import io.wharf.table.Changes;
 import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
+import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import java.util.ArrayList;
@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the segments that the next flush or compaction of a table rewrites. See journal/compaction.md. */
@@ -31,6 +30,9 @@ final class CompactionPolicy {
 
     private static final double MAX_DELETED_FRACTION = 0.3;
 
+    /** A file of this share of the target stays too large to be merged until enough rows are deleted for a purge. */
+    private static final double FINAL_FLUSH_FRACTION = 0.5 / (1 - MAX_DELETED_FRACTION);
+
     private final int targetRowCount;
 
     /** @param targetRowCount the row count at which a rewrite starts another output file */
@@ -38,23 +40,30 @@ final class CompactionPolicy {
         this.targetRowCount = targetRowCount;
     }
 
-    /** Returns the oldest consecutive sealed chunks of the tail. Taking all lets the rate of flushing grow with the backlog. */
-    List<Segment> chooseFlush(List<Segment> segments) {
-        List<Segment> chunks = new ArrayList<>();
-        for (Segment segment : segments) {
-            if (segment.data() instanceof MemoryRows rows && rows.isSealed()) {
-                chunks.add(segment);
-            } else if (!chunks.isEmpty()) {
-                break;
+    /** Divides the sealed ones of {@code chunks} into runs of consecutive row ids, each of which one flush can take. */
+    static List<List<Segment>> listSealedRuns(List<Segment> chunks) {
+        List<List<Segment>> runs = new ArrayList<>();
+        long endRowId = -1;
+        for (Segment chunk : chunks) {
+            if (chunk.data() instanceof MemoryRows rows && rows.isSealed()) {
+                if (rows.getFirstRowId() != endRowId) {
+                    runs.add(new ArrayList<>());
+                }
+                runs.getLast().add(chunk);
+                endRowId = rows.getFirstRowId() + rows.getRowCount();
             }
         }
-        return chunks;
+        return runs;
     }
 
-    /** Returns whether {@code chunks} make a file that one merge brings to about the target size. */
-    boolean isLargeFlush(List<Segment> chunks) {
-        return chunks.stream().mapToLong(chunk -> chunk.data().getRowCount()).sum()
-                >= targetRowCount / MIN_MERGE_FILE_COUNT;
+    /** Returns whether {@code chunks} make a file that needs no merge, or hold many deleted rows that readers must skip. */
+    boolean isWorthFlushing(List<Segment> chunks) {
+        long rowCount =
+                chunks.stream().mapToLong(chunk -> chunk.data().getRowCount()).sum();
+        long deletedCount = chunks.stream()
+                .mapToLong(chunk -> chunk.deletions().getDeletedCount())
+                .sum();
+        return rowCount >= targetRowCount * FINAL_FLUSH_FRACTION || deletedCount > rowCount / 2;
     }
 
     /**
@@ -69,11 +78,15 @@ final class CompactionPolicy {
         List<FileSize> sizes = segments.stream()
                 .map(segment -> measureSegment(segment, fullObjectKeys))
                 .toList();
-        int bulkStart = (int) segments.stream()
-                .takeWhile(segment -> !Changes.isBulkSegment(segment))
-                .count();
-        return Stream.of(findMerge(sizes, 0, bulkStart), findMerge(sizes, bulkStart, sizes.size()))
-                .flatMap(Optional::stream)
+        List<Range> merges = new ArrayList<>();
+        for (int start = 0, end = 1; end <= segments.size(); end++) {
+            if (end == segments.size()
+                    || RowIdSpace.findSpace(segments.get(end)) != RowIdSpace.findSpace(segments.get(start))) {
+                findMerge(sizes, start, end).ifPresent(merges::add);
+                start = end;
+            }
+        }
+        return merges.stream()
                 .min(Comparator.comparingLong(Range::liveRowCount))
                 .or(() -> findPurge(sizes))
                 .map(range -> segments.subList(range.start(), range.end()))

@@ -24,12 +24,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Flushes and compacts one database. A table has at most one flush and one compaction at a time; their inputs are
+ * Flushes and compacts one database. A table has any number of flushes and at most one compaction at a time; their inputs are
  * disjoint, so they do not conflict. One thread calls {@link #scheduleWork}.
  */
 final class DatabaseCompactor {
@@ -39,6 +40,11 @@ final class DatabaseCompactor {
         COMPACT
     }
 
+    /** What a running task excludes others from: one chunk for a flush, and otherwise the table. */
+    private record TaskKey(TaskKind kind, long firstRowId) {}
+
+    private static final TaskKey SEAL_KEY = new TaskKey(TaskKind.SEAL, 0);
+    private static final TaskKey COMPACT_KEY = new TaskKey(TaskKind.COMPACT, 0);
     private static final Logger LOG = LoggerFactory.getLogger(DatabaseCompactor.class);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_FLUSH_DELAY = Duration.ofSeconds(4);
@@ -49,12 +55,11 @@ final class DatabaseCompactor {
     private static final double TAIL_PRESSURE_FRACTION = 0.25;
 
     private static final class TableProgress {
-        final Map<TaskKind, Long> blockedUntilNanos = new ConcurrentHashMap<>();
+        final Map<TaskKey, Long> blockedUntilNanos = new ConcurrentHashMap<>();
         final Set<String> fullObjectKeys = ConcurrentHashMap.newKeySet();
-        long tailEndRowId;
+        long openBytes;
         long tailChangeNanos;
-        long sealedFirstRowId = -1;
-        long sealedNanos;
+        final Map<Long, Long> sealedNanosByRowId = new HashMap<>();
         /** The last snapshot in which no compaction was due. */
         volatile @Nullable TableSnapshot settled;
     }
@@ -106,56 +111,83 @@ final class DatabaseCompactor {
     private void inspectTable(DatabaseState state, long tableId, TableProgress progress) {
         TableSnapshot table = state.getTable(tableId);
         List<Segment> tail = table.getTail();
-        for (Segment segment : tail) {
-            if (segment.data() instanceof MemoryRows chunk && !chunk.isSealed()) {
-                inspectOpenChunk(state, tableId, progress, chunk);
-            }
-        }
-        if (isFlushDue(state, progress, policy.chooseFlush(tail))) {
-            startTask(
-                    TaskKind.FLUSH,
-                    progress,
-                    () -> rewriteSegments(tableId, progress, current -> policy.chooseFlush(current.getTail())));
-        }
+        inspectOpenChunks(state, tableId, progress, tail);
+        flushSealedChunks(state, tableId, progress, tail);
         Function<TableSnapshot, List<Segment>> chooseCompaction =
                 current -> policy.chooseCompaction(current, progress.settled, progress.fullObjectKeys);
-        if (!isBlocked(TaskKind.COMPACT, progress)
-                && chooseCompaction.apply(table).isEmpty()) {
+        if (!isBlocked(COMPACT_KEY, progress) && chooseCompaction.apply(table).isEmpty()) {
             progress.settled = table;
         } else {
-            startTask(TaskKind.COMPACT, progress, () -> rewriteSegments(tableId, progress, chooseCompaction));
+            startTask(List.of(COMPACT_KEY), progress, () -> rewriteSegments(tableId, progress, chooseCompaction));
         }
     }
 
     /** Waits briefly for more chunks, since each level of small files costs every reading node another decoding of the rows. */
-    private boolean isFlushDue(DatabaseState state, TableProgress progress, List<Segment> chunks) {
-        if (chunks.isEmpty()) {
-            return false;
+    private void flushSealedChunks(DatabaseState state, long tableId, TableProgress progress, List<Segment> tail) {
+        Set<Long> tailIds = collectFirstRowIds(tail);
+        progress.sealedNanosByRowId.keySet().retainAll(tailIds);
+        progress.blockedUntilNanos
+                .keySet()
+                .removeIf(key -> key.kind() == TaskKind.FLUSH && !tailIds.contains(key.firstRowId()));
+        List<Segment> freeChunks = tail.stream()
+                .filter(chunk -> !isBlocked(createFlushKey(chunk), progress))
+                .toList();
+        workPending |= freeChunks.size() < tail.size();
+        for (List<Segment> run : CompactionPolicy.listSealedRuns(freeChunks)) {
+            workPending = true;
+            long sealedNanos = progress.sealedNanosByRowId.computeIfAbsent(
+                    run.getFirst().data().getFirstRowId(), _ -> ticker.read());
+            if (policy.isWorthFlushing(run)
+                    || ticker.read() - sealedNanos > MAX_FLUSH_DELAY.toNanos()
+                    || isUnderPressure(
+                            state,
+                            run.stream()
+                                    .mapToLong(chunk -> ((MemoryRows) chunk.data()).getSizeBytes())
+                                    .sum())) {
+                Set<Long> runIds = collectFirstRowIds(run);
+                startTask(
+                        run.stream().map(DatabaseCompactor::createFlushKey).toList(),
+                        progress,
+                        () -> rewriteSegments(
+                                tableId,
+                                progress,
+                                current -> current.getTail().stream()
+                                        .filter(chunk ->
+                                                runIds.contains(chunk.data().getFirstRowId()))
+                                        .toList()));
+            }
         }
-        workPending = true;
-        long firstRowId = chunks.getFirst().data().getFirstRowId();
-        if (firstRowId != progress.sealedFirstRowId) {
-            progress.sealedFirstRowId = firstRowId;
-            progress.sealedNanos = ticker.read();
-        }
-        return policy.isLargeFlush(chunks)
-                || ticker.read() - progress.sealedNanos > MAX_FLUSH_DELAY.toNanos()
-                || state.getTailBytes() > maxTailBytes * TAIL_PRESSURE_FRACTION;
     }
 
-    private void inspectOpenChunk(DatabaseState state, long tableId, TableProgress progress, MemoryRows chunk) {
-        long endRowId = chunk.getFirstRowId() + chunk.getRowCount();
-        if (endRowId != progress.tailEndRowId) {
-            progress.tailEndRowId = endRowId;
+    private static TaskKey createFlushKey(Segment chunk) {
+        return new TaskKey(TaskKind.FLUSH, chunk.data().getFirstRowId());
+    }
+
+    private static Set<Long> collectFirstRowIds(List<Segment> chunks) {
+        return chunks.stream().map(chunk -> chunk.data().getFirstRowId()).collect(Collectors.toSet());
+    }
+
+    /** Returns whether the database's tails are large, and {@code sizeBytes} of them is at least one table's share. */
+    private boolean isUnderPressure(DatabaseState state, long sizeBytes) {
+        long pressureBytes = (long) (maxTailBytes * TAIL_PRESSURE_FRACTION);
+        return state.getTailBytes() > pressureBytes && sizeBytes >= pressureBytes / tables.size();
+    }
+
+    private void inspectOpenChunks(DatabaseState state, long tableId, TableProgress progress, List<Segment> tail) {
+        long openBytes = tail.stream()
+                .map(chunk -> (MemoryRows) chunk.data())
+                .filter(rows -> !rows.isSealed())
+                .mapToLong(MemoryRows::getSizeBytes)
+                .sum();
+        if (openBytes != progress.openBytes) {
+            progress.openBytes = openBytes;
             progress.tailChangeNanos = ticker.read();
         }
-        boolean large = chunk.getSizeBytes() >= MIN_SEALED_BYTES;
+        boolean large = openBytes >= MIN_SEALED_BYTES;
         boolean idle = ticker.read() - progress.tailChangeNanos > IDLE_TAIL_TIMEOUT.toNanos();
-        long pressureBytes = (long) (maxTailBytes * TAIL_PRESSURE_FRACTION);
         workPending |= large;
-        if ((large && idle)
-                || (state.getTailBytes() > pressureBytes && chunk.getSizeBytes() >= pressureBytes / tables.size())) {
-            startTask(TaskKind.SEAL, progress, () -> {
+        if ((large && idle) || (openBytes > 0 && isUnderPressure(state, openBytes))) {
+            startTask(List.of(SEAL_KEY), progress, () -> {
                 commitChanges(Changes.createSealTail(tableId));
                 return false;
             });
@@ -163,12 +195,13 @@ final class DatabaseCompactor {
     }
 
     /** @param task returns whether the next task of its kind should wait for as long as this one took */
-    private void startTask(TaskKind kind, TableProgress progress, BooleanSupplier task) {
+    private void startTask(List<TaskKey> keys, TableProgress progress, BooleanSupplier task) {
+        TaskKind kind = keys.getFirst().kind();
         workPending = true;
-        if (isBlocked(kind, progress)) {
+        if (isBlocked(keys.getFirst(), progress)) {
             return;
         }
-        progress.blockedUntilNanos.put(kind, Long.MAX_VALUE);
+        keys.forEach(key -> progress.blockedUntilNanos.put(key, Long.MAX_VALUE));
         (kind == TaskKind.COMPACT ? compactionExecutor : flushExecutor).execute(() -> {
             long startNanos = ticker.read();
             long delayNanos = RETRY_DELAY.toNanos();
@@ -181,13 +214,14 @@ final class DatabaseCompactor {
                         database.getName(),
                         exception.toString());
             } finally {
-                progress.blockedUntilNanos.put(kind, ticker.read() + delayNanos);
+                long untilNanos = ticker.read() + delayNanos;
+                keys.forEach(key -> progress.blockedUntilNanos.put(key, untilNanos));
             }
         });
     }
 
-    private boolean isBlocked(TaskKind kind, TableProgress progress) {
-        return ticker.read() < progress.blockedUntilNanos.getOrDefault(kind, Long.MIN_VALUE);
+    private boolean isBlocked(TaskKey key, TableProgress progress) {
+        return ticker.read() < progress.blockedUntilNanos.getOrDefault(key, Long.MIN_VALUE);
     }
 
     /** Rewrites what {@code chooseInputs} selects in the newest state. Returns whether that was a purge of one file. */
