@@ -73,6 +73,21 @@ public final class Client implements AutoCloseable {
         return statement;
     }
 
+    /** Runs {@code body} in a transaction block, and commits it. After a failure, it rolls the block back. */
+    public static <T> T runTransaction(Connection connection, Attempt<T> body) throws SQLException {
+        connection.setAutoCommit(false);
+        try {
+            T result = body.run(connection);
+            connection.commit();
+            return result;
+        } finally {
+            if (!connection.isClosed()) {
+                connection.rollback();
+                connection.setAutoCommit(true);
+            }
+        }
+    }
+
     /** Runs {@code attempt} until it neither conflicts nor is refused, or until the retry timeout. */
     public <T> T sendRequest(Attempt<T> attempt) throws SQLException {
         long deadline = Long.MAX_VALUE;

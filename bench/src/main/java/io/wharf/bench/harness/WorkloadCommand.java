@@ -68,6 +68,11 @@ public abstract class WorkloadCommand implements Callable<Integer> {
     /** Checks the options with {@link #requireOption}, before anything starts. */
     protected abstract void validateOptions();
 
+    /** Returns the settings that tune PostgreSQL for this workload in particular. */
+    protected Map<String, String> getPostgresSettings() {
+        return Map.of();
+    }
+
     protected final void requireOption(boolean condition, String message) {
         if (!condition) {
             throw new ParameterException(getSpec().commandLine(), message);
@@ -80,6 +85,7 @@ public abstract class WorkloadCommand implements Callable<Integer> {
         try {
             if (targetOptions.postgresBin != null) {
                 Map<String, String> settings = PostgresServer.createTunedSettings();
+                settings.putAll(getPostgresSettings());
                 settings.putAll(Objects.requireNonNullElse(postgresSettings, Map.of()));
                 try (PostgresServer server = PostgresServer.start(targetOptions.postgresBin, settings, postgresCpus)) {
                     return runOnTarget(Target.of(server));

@@ -17,6 +17,7 @@ import io.wharf.bench.model.Shape;
 import io.wharf.bench.model.TableModel;
 import io.wharf.bench.model.Verdict;
 import io.wharf.bench.shipments.Hashing;
+import io.wharf.bench.shipments.WallClock;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +30,9 @@ import org.HdrHistogram.Histogram;
 /** The dashboard connections, and the checks of their answers. */
 public final class DashboardLoad {
     private record Staleness(double p50Millis, double p99Millis, double maxMillis) {}
+
+    /** How far the server's clock may differ from the client's. */
+    private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
 
     private final Run run;
     private final DashboardQueries queries;
@@ -114,11 +118,13 @@ public final class DashboardLoad {
             throws SQLException {
         Shape shape = template.shape();
         DashboardQueries.Query query = template.createQuery().apply(random);
+        long sendMicros = WallClock.getCurrentMicros();
         long sendTime = Clock.getNanos();
         Answer answer = client.sendRequest(connection -> Answer.runQuery(connection, shape.sql(), query.parameters()));
         Observation observation = Observation.finishQuery(sendTime, Observation.PROMISED_STALENESS);
+        long responseMicros = WallClock.getCurrentMicros();
         return () -> {
-            Verdict verdict = checker.checkAnswer(shape, query.selection(), answer, observation);
+            Verdict verdict = checkAnswer(shape, query, answer, observation, sendMicros, responseMicros);
             if (query.scanCount() != null && verdict.problem() == null) {
                 verdict = verdict.combineWith(query.scanCount()
                         .checkValue(answer.rows().getFirst()[shape.keys().size()], observation));
@@ -131,5 +137,25 @@ public final class DashboardLoad {
                                     ? null
                                     : verdict.problem() + "; parameters " + query.parameters() + "; " + answer);
         };
+    }
+
+    /** An empty answer has no {@code now()}. It is checked with the latest possible value, whose window is the smallest. */
+    private Verdict checkAnswer(
+            Shape shape,
+            DashboardQueries.Query query,
+            Answer answer,
+            Observation observation,
+            long sendMicros,
+            long responseMicros) {
+        long maxNow = responseMicros + MAX_CLOCK_SKEW_MICROS;
+        long now = maxNow;
+        if (query.returnsNow() && !answer.rows().isEmpty()) {
+            now = answer.rows().getFirst()[shape.keys().size() + shape.sums().size()];
+            if (now < sendMicros - MAX_CLOCK_SKEW_MICROS || now > maxNow) {
+                return Verdict.createWrong(
+                        "now() is " + (now - sendMicros) / 1000 + " ms after the client's send time");
+            }
+        }
+        return checker.checkAnswer(shape, query.selectRows().apply(now), answer, observation);
     }
 }

@@ -29,15 +29,26 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Draws the shapes and parameters of dashboard queries. Times are on the data's clock. Thread-safe. */
+/** Draws the shapes and parameters of dashboard queries. Times are positions on the baseline's data clock. Thread-safe. */
 final class DashboardQueries {
-    /** @param scanCount the model of the answer's last column, if that is a hot key's {@code scan_count} */
+    /**
+     * @param selectRows maps the value of {@code now()} in microseconds to the selected rows; it is called after the response
+     * @param returnsNow whether the answer's last column is {@code now()}
+     * @param scanCount the model of the answer's last column, if that is a hot key's {@code scan_count}
+     */
     record Query(
             List<Object> parameters,
-            Selection selection,
-            @Nullable Counter scanCount) {}
+            LongFunction<Selection> selectRows,
+            boolean returnsNow,
+            @Nullable Counter scanCount) {
+        Query(List<Object> parameters, Selection selection, @Nullable Counter scanCount) {
+            this(parameters, _ -> selection, false, scanCount);
+        }
+    }
 
     /** @param weight the percentage of the queries that have this shape */
     record Template(Shape shape, int weight, Function<SplittableRandom, Query> createQuery) {}
@@ -57,15 +68,28 @@ final class DashboardQueries {
         this.firstPosition = Math.max(0, model.getDataset().getHistoryEnd() - reachedRowCount);
         this.model = model;
         this.hotKeys = hotKeys;
-        this.templates = List.of(
-                new Template(SHIPMENT, 12, random -> lookUpRows(random.nextInt(firstPosition, getNow()))),
+        List<Template> lookups = List.of(
+                new Template(
+                        model.getDataset().isRealistic() ? DashboardShapes.SHIPMENT_DETAILS : SHIPMENT,
+                        12,
+                        random -> lookUpRows(random.nextInt(firstPosition, getNow()))),
                 new Template(TRACKED_SHIPMENT, 12, this::lookUpHotKey),
                 new Template(NEW_SHIPMENT_ROUTE, 8, random -> lookUpRows(getNow() - 1 - random.nextInt(5 * MINUTE))),
                 new Template(
                         WATCH_LIST,
                         4,
                         random -> lookUpRows(random.ints(WATCH_LIST_SIZE, firstPosition, getNow())
-                                .toArray())),
+                                .toArray())));
+        List<Template> windows =
+                model.getDataset().isRealistic() ? new WindowQueries(model).listTemplates() : listBaselineWindows();
+        this.templates = Stream.concat(lookups.stream(), windows.stream()).toList();
+        this.weightedTemplates = templates.stream()
+                .flatMap(template -> Collections.nCopies(template.weight(), template).stream())
+                .toList();
+    }
+
+    private List<Template> listBaselineWindows() {
+        return List.of(
                 new Template(CUSTOMER_TOTALS, 10, random -> selectCustomerWindow(random, getNow(), DAY)),
                 new Template(CUSTOMER_STATUSES, 8, this::selectCustomerPastDay),
                 new Template(CUSTOMER_HOURS, 6, random -> selectCustomerWindow(random, getNow(), DAY / 4)),
@@ -77,9 +101,6 @@ final class DashboardQueries {
                 new Template(RECENT_TOP_CUSTOMERS, 3, _ -> selectWindow(getNow(), MINUTE)),
                 new Template(RECENT_HEAVIEST, 3, _ -> selectWindow(getNow(), 5 * MINUTE)),
                 new Template(CARRIER_SERVICES, 4, this::selectCarrierWindow));
-        this.weightedTemplates = templates.stream()
-                .flatMap(template -> Collections.nCopies(template.weight(), template).stream())
-                .toList();
     }
 
     List<Template> getTemplates() {
@@ -90,20 +111,26 @@ final class DashboardQueries {
         return weightedTemplates.get(random.nextInt(weightedTemplates.size()));
     }
 
+    static int drawCustomer(SplittableRandom random) {
+        return 1 + Shipment.CUSTOMER_DISTRIBUTION.getRank(random.nextLong());
+    }
+
     private int getNow() {
         return model.getAcknowledgedEnd();
     }
 
     private Query lookUpRows(int... positions) {
-        List<Object> keys = Arrays.stream(positions)
-                .<Object>mapToObj(model.getDataset()::getShipmentId)
-                .toList();
+        List<Object> keys =
+                Arrays.stream(positions).mapToObj(model.getDataset()::getKey).toList();
         return new Query(keys, Selection.selectPositions(positions), null);
     }
 
     private Query lookUpHotKey(SplittableRandom random) {
         HotKeys.HotKey key = hotKeys.drawKey(random);
-        return new Query(List.of(key.shipmentId()), Selection.selectPositions(key.position()), key.scanCount());
+        return new Query(
+                List.of(model.getDataset().getKey(key.position())),
+                Selection.selectPositions(key.position()),
+                key.scanCount());
     }
 
     /** Selects a calendar day, so that busy customers repeat their parameters. */
@@ -114,7 +141,7 @@ final class DashboardQueries {
     }
 
     private Query selectCustomerWindow(SplittableRandom random, int end, int length) {
-        int customerId = 1 + Shipment.CUSTOMER_DISTRIBUTION.getRank(random.nextLong());
+        int customerId = drawCustomer(random);
         return new Query(
                 List.of(customerId, Dataset.getTime(end - length), Dataset.getTime(end)),
                 model.selectCustomerRows(customerId, end - length, end),

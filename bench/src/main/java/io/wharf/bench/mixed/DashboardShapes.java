@@ -13,9 +13,11 @@ import static io.wharf.bench.model.Column.STATUS;
 import static io.wharf.bench.model.Column.TRACKING_CODE;
 import static io.wharf.bench.model.Column.WEIGHT;
 
+import io.wharf.bench.model.Column;
 import io.wharf.bench.model.Shape;
 import io.wharf.bench.shipments.Dimensions;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The queries that dashboards send. */
 final class DashboardShapes {
@@ -32,6 +34,17 @@ final class DashboardShapes {
             WEIGHT,
             CHARGE,
             CREATED_AT);
+
+    /** The same lookup with the columns that only the realistic profile has. */
+    static final Shape SHIPMENT_DETAILS = Shape.createRows(
+            SHIPMENT.name(),
+            SHIPMENT.sql().replace("created_at", "created_at, declared_value, attributes"),
+            Stream.concat(
+                            SHIPMENT.keys().stream(),
+                            Stream.of(
+                                    Column.DECLARED_VALUE,
+                                    row -> row.getAttributes().hashCode()))
+                    .toArray(Column[]::new));
 
     /** The last column is checked against the key's {@link Counter}. */
     static final Shape TRACKED_SHIPMENT = Shape.createRows(

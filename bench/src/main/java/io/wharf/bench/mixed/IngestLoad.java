@@ -18,14 +18,16 @@ import io.wharf.bench.shipments.RowText;
 import io.wharf.bench.shipments.Shipment;
 import io.wharf.bench.shipments.ShipmentTables;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** Commits of 500 rows: 40% COPY, 40% INSERT with literals, and 20% upserts of hot keys with bound parameters. */
 public final class IngestLoad {
-    private static final int ROW_COUNT = TableModel.BATCH_ROW_COUNT;
+    private record UpsertStatement(UpsertForm form, String sql) {}
+
+    private static final int ROW_COUNT = Dataset.BATCH_ROW_COUNT;
     private static final double UPSERT_FRACTION = 0.2;
     /** A higher load gets more upsert connections, so that their number does not limit it. */
     private static final double LOAD_MULTIPLE_PER_POOL = 3;
@@ -35,13 +37,11 @@ public final class IngestLoad {
     /** Upserts have their own connections, so that inserts do not queue behind upserts that wait for row locks. */
     private static final int UPSERT_CONNECTION_COUNT = 10;
 
-    private static final String UPSERT = "INSERT INTO shipments VALUES "
-            + String.join(",", Collections.nCopies(ROW_COUNT, "(?,?,?,?,?,?,?,?,?,?,?,?)"))
-            + " ON CONFLICT (shipment_id) DO UPDATE SET scan_count = shipments.scan_count + excluded.scan_count";
-
     private final Run run;
     private final TableModel model;
     private final HotKeys hotKeys;
+    private final List<String> columnTypes;
+    private final List<UpsertStatement> upsertStatements;
     private final List<Client> insertClients;
     private final List<Client> upsertClients;
     private final LatencyRecorder recorder;
@@ -52,6 +52,12 @@ public final class IngestLoad {
         this.run = run;
         this.model = model;
         this.hotKeys = hotKeys;
+        this.columnTypes = ShipmentTables.listColumnTypes(model.getDataset());
+        this.upsertStatements = (model.getDataset().isRealistic()
+                        ? Stream.of(UpsertForm.values())
+                        : Stream.of(UpsertForm.VALUES))
+                .map(form -> new UpsertStatement(form, form.formatStatement(columnTypes)))
+                .toList();
         this.insertClients = Client.connectClients(run.target(), Group.INGEST, database, INSERT_CONNECTION_COUNT);
         this.upsertClients =
                 Client.connectClients(run.target(), Group.INGEST, database, poolCount * UPSERT_CONNECTION_COUNT);
@@ -100,28 +106,42 @@ public final class IngestLoad {
 
     private Request createBatchRequest(String shape, TableModel.Batch batch, Commit.Write<Long> write) {
         Request request = client -> {
-            long rowCount = batch.commit().trackWrite(client, write);
-            model.advanceClock(batch);
-            return () -> run.findings().checkCount("row count of " + shape, ROW_COUNT, rowCount);
+            try {
+                long rowCount = batch.commit().trackInsert(client, write);
+                return () -> run.findings().checkCount("row count of " + shape, ROW_COUNT, rowCount);
+            } finally {
+                model.finishBatch(batch);
+            }
         };
         return request.withShape(shape);
     }
 
     private Request createUpsert() {
-        List<HotKeys.HotKey> keys = hotKeys.drawKeys(
-                new SplittableRandom(Hashing.combineHash(-run.seed() - 2, upsertCount.getAndIncrement())), ROW_COUNT);
+        long upsertIndex = upsertCount.getAndIncrement();
+        UpsertStatement statement = upsertStatements.get((int) (upsertIndex % upsertStatements.size()));
+        UpsertForm form = statement.form();
+        List<HotKeys.HotKey> keys =
+                hotKeys.drawKeys(new SplittableRandom(Hashing.combineHash(-run.seed() - 2, upsertIndex)), ROW_COUNT);
         List<Counter> counters = keys.stream().map(HotKeys.HotKey::scanCount).toList();
-        List<Object> parameters = new ArrayList<>();
+        List<List<Object>> rows = new ArrayList<>();
         Shipment row = new Shipment(model.getDataset());
         for (HotKeys.HotKey key : keys) {
             row.moveToRow(key.position(), Dataset.Stage.LOADED);
-            parameters.addAll(row.getValues(1));
+            rows.add(row.getValues(1));
         }
         Request request = client -> {
-            long rowCount =
-                    Counter.trackIncrement(counters, client, writer -> writer.executeUpdate(UPSERT, parameters));
-            return () -> run.findings().checkCount("row count of upsert", ROW_COUNT, rowCount);
+            for (int start = 0; start < ROW_COUNT; start += form.getCommitRowCount()) {
+                int end = start + form.getCommitRowCount();
+                List<List<Object>> part = rows.subList(start, end);
+                long rowCount = Counter.trackIncrement(
+                        counters.subList(start, end),
+                        client,
+                        writer -> writer.sendRequest(
+                                connection -> form.sendRows(connection, statement.sql(), columnTypes, part)));
+                run.findings().checkCount("row count of " + form.getShapeName(), part.size(), rowCount);
+            }
+            return Request.Check.NONE;
         };
-        return request.withShape("upsert");
+        return request.withShape(form.getShapeName());
     }
 }

@@ -14,11 +14,13 @@ import io.wharf.bench.harness.WorkloadCommand;
 import io.wharf.bench.model.TableModel;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.DatasetOptions;
+import io.wharf.bench.shipments.Profile;
 import io.wharf.bench.shipments.SetupOptions;
 import io.wharf.bench.shipments.ShipmentTables;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -50,6 +52,12 @@ public final class MixedCommand extends WorkloadCommand {
 
     @Mixin
     private final ReferenceLoad.Options loadOptions = new ReferenceLoad.Options();
+
+    @Option(names = "--profile", description = "The form of the workload: realistic or baseline.")
+    private Profile profile = Profile.REALISTIC;
+
+    @Option(names = "--uuid-keys", description = "Use random uuid primary keys instead of integers.")
+    private boolean uuidKeys;
 
     @Option(names = "--merge-rows", description = "The number of source rows of the MERGE; at most half of --rows.")
     private int mergeRowCount = 500_000;
@@ -91,6 +99,8 @@ public final class MixedCommand extends WorkloadCommand {
     protected void validateOptions() {
         requireOption(datasetOptions.isValid(mergeRowCount) && mergeRowCount > 0, DatasetOptions.LIMITS);
         requireOption(loadOptions.isValid(), ReferenceLoad.Options.LIMITS);
+        requireOption(
+                !(uuidKeys && datasetOptions.hasRandomKeys()), "--uuid-keys and --random-keys exclude each other");
         requireOption(setupOptions.isValid(), SetupOptions.LIMITS);
         requireOption(
                 IntStream.of(
@@ -107,9 +117,16 @@ public final class MixedCommand extends WorkloadCommand {
                 "counts and durations must not be negative");
     }
 
+    /** Parallel workers would let the scans take cores from ingest and dashboards. */
+    @Override
+    protected Map<String, String> getPostgresSettings() {
+        return Map.of("max_parallel_workers_per_gather", "0");
+    }
+
     @Override
     protected void runWorkload(Run run) throws SQLException {
-        Dataset dataset = datasetOptions.createDataset(run, mergeRowCount, mergeAlone);
+        run.report().addValue("profile", profile.toString());
+        Dataset dataset = datasetOptions.createDataset(run, mergeRowCount, mergeAlone, profile, uuidKeys);
         ShipmentTables tables = new ShipmentTables(run, DATABASE, dataset);
         tables.setUpTables(setupOptions, ShipmentTables.DASHBOARD_INDEXES);
         OtherDatabasesLoad otherDatabases = new OtherDatabasesLoad(run, DATABASE, otherDatabaseCount, otherRowCount);

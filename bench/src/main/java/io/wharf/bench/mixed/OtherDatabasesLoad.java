@@ -13,6 +13,7 @@ import io.wharf.bench.model.Observation;
 import io.wharf.bench.model.Reconciliation;
 import io.wharf.bench.model.TableModel;
 import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.Profile;
 import io.wharf.bench.shipments.SetupOptions;
 import io.wharf.bench.shipments.ShipmentTables;
 import io.wharf.bench.shipments.TableLoader;
@@ -43,7 +44,7 @@ final class OtherDatabasesLoad {
         this.names = IntStream.rangeClosed(1, databaseCount)
                 .mapToObj(index -> namePrefix + "_" + index)
                 .toList();
-        this.dataset = new Dataset(run.seed(), shipmentCount, 0, false, false);
+        this.dataset = new Dataset(run.seed(), shipmentCount, 0, false, Dataset.Keys.INCREASING, Profile.BASELINE);
     }
 
     /** A share of the load is a subset of the databases. */

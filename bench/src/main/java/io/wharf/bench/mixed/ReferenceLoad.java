@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The shipments table with ingest and dashboards on it: the part of the reference load that several workloads share. */
@@ -53,6 +54,7 @@ public final class ReferenceLoad implements AutoCloseable {
     private final TableModel model;
     private final HotKeys hotKeys;
     private final IngestLoad ingest;
+    private final @Nullable DimensionLoad dimensions;
     private final DashboardLoad dashboards;
     private final List<Load> ingestLoads = new ArrayList<>();
     private final List<Load> dashboardLoads = new ArrayList<>();
@@ -68,6 +70,7 @@ public final class ReferenceLoad implements AutoCloseable {
         run.report().addValue("dashboard_connections", options.connectionCount);
         run.printProgress("Opening %,d dashboard connections".formatted(options.connectionCount));
         this.ingest = new IngestLoad(run, database, model, hotKeys, options.multiple);
+        this.dimensions = model.getDataset().isRealistic() ? new DimensionLoad(run, database) : null;
         this.dashboards =
                 new DashboardLoad(run, database, model, hotKeys, options.connectionCount, options.dashboardRowCount);
         dashboards.prepareStatements(Duration.ofSeconds(options.warmupSeconds));
@@ -86,6 +89,9 @@ public final class ReferenceLoad implements AutoCloseable {
         run.printProgress("Warming up at %,.0f rows/s and %,.0f queries/s"
                 .formatted(options.multiple * ROWS_PER_SECOND, options.multiple * QUERIES_PER_SECOND));
         ingestLoads.addAll(ingest.startLoads(options.multiple * ROWS_PER_SECOND));
+        if (dimensions != null) {
+            ingestLoads.add(dimensions.startLoad(ingest.getRecorder()));
+        }
         dashboardLoads.add(
                 dashboards.startLoad(Schedule.createPoisson(options.multiple * QUERIES_PER_SECOND, run.seed())));
         Clock.sleep(Duration.ofSeconds(options.warmupSeconds));
@@ -101,6 +107,9 @@ public final class ReferenceLoad implements AutoCloseable {
     public void reconcileTable() throws SQLException {
         close();
         Reconciliation.reportReconciliation(run, database, model, hotKeys);
+        if (dimensions != null) {
+            dimensions.reconcileTables();
+        }
     }
 
     @Override
@@ -108,6 +117,9 @@ public final class ReferenceLoad implements AutoCloseable {
         Load.stopLoads(
                 Stream.concat(ingestLoads.stream(), dashboardLoads.stream()).toList());
         ingest.closeClients();
+        if (dimensions != null) {
+            dimensions.closeClients();
+        }
         dashboards.closeClients();
     }
 }

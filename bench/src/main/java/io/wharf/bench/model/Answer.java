@@ -9,34 +9,42 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.time.LocalDateTime;
-import java.time.temporal.ChronoUnit;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.Oid;
+import org.postgresql.jdbc.PgResultSet;
 
 /**
- * The rows of a response, with each value coded as a long: text as its hash code, a timestamp as microseconds on the
- * data's clock, a number as its digits without the decimal point, and NULL as zero.
+ * The rows of a response, with each value coded as a long: text as its hash code, a timestamp as microseconds since
+ * {@link Dataset#TIME_ORIGIN}, a uuid as its low bits, a number as its digits without the decimal point, and NULL as zero.
  */
 public record Answer(List<long[]> rows) {
-    private static final LocalDateTime TIME_ORIGIN = Dataset.getTime(0);
-
     public static Answer runQuery(Connection connection, String sql, List<?> parameters) throws SQLException {
         try (PreparedStatement statement = Client.prepareStatement(connection, sql, parameters);
                 ResultSet resultSet = statement.executeQuery()) {
             int[] types = new int[resultSet.getMetaData().getColumnCount()];
             for (int index = 0; index < types.length; index++) {
-                types[index] = resultSet.getMetaData().getColumnType(index + 1);
+                // pgjdbc reports timestamptz as Types.TIMESTAMP, and getColumnTypeName queries the server's catalog.
+                types[index] = resultSet instanceof PgResultSet rows && rows.getColumnOID(index + 1) == Oid.TIMESTAMPTZ
+                        ? Types.TIMESTAMP_WITH_TIMEZONE
+                        : resultSet.getMetaData().getColumnType(index + 1);
             }
             List<long[]> rows = new ArrayList<>();
             while (resultSet.next()) {
                 long[] row = new long[types.length];
                 for (int index = 0; index < row.length; index++) {
                     row[index] = encodeValue(
-                            types[index] == Types.TIMESTAMP
-                                    ? resultSet.getObject(index + 1, LocalDateTime.class)
-                                    : resultSet.getObject(index + 1));
+                            switch (types[index]) {
+                                case Types.TIMESTAMP -> resultSet.getObject(index + 1, LocalDateTime.class);
+                                case Types.TIMESTAMP_WITH_TIMEZONE ->
+                                    resultSet.getObject(index + 1, OffsetDateTime.class);
+                                default -> resultSet.getObject(index + 1);
+                            });
                 }
                 rows.add(row);
             }
@@ -49,8 +57,11 @@ public record Answer(List<long[]> rows) {
             case null -> 0;
             case BigDecimal decimal -> decimal.unscaledValue().longValue();
             case Number number -> number.longValue();
-            case LocalDateTime time -> ChronoUnit.MICROS.between(TIME_ORIGIN, time);
-            default -> value.hashCode();
+            case LocalDateTime time -> Dataset.toMicros(time);
+            case OffsetDateTime time ->
+                Dataset.toMicros(time.withOffsetSameInstant(ZoneOffset.UTC).toLocalDateTime());
+            case UUID key -> Dataset.toShipmentId(key);
+            default -> value.toString().hashCode();
         };
     }
 

@@ -15,7 +15,8 @@ public interface Column {
     Column TRACKING_CODE = row -> row.getTrackingCode().hashCode();
     Column WEIGHT = Shipment::getWeightGrams;
     Column CHARGE = Shipment::getChargeCents;
-    Column CREATED_AT = row -> row.getPosition() * (1_000_000L / Dataset.ROWS_PER_SECOND);
+    Column CREATED_AT = Shipment::getCreatedMicros;
+    Column DECLARED_VALUE = Shipment::getDeclaredCents;
     Column CREATED_HOUR = row -> row.getPosition() / (3600 * Dataset.ROWS_PER_SECOND) * 3_600_000_000L;
     Column CUSTOMER_NAME =
             row -> Dimensions.getCustomerName(row.getCustomerId()).hashCode();

@@ -1,5 +1,6 @@
 package io.wharf.bench.model;
 
+import com.google.common.collect.Iterables;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Zipf;
 import java.util.ArrayList;
@@ -9,19 +10,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The recent shipments whose {@code scan_count} the upserts increment, with Zipf-distributed frequencies. Thread-safe. */
+/**
+ * The shipments whose {@code scan_count} the upserts increment: recent ones with Zipf-distributed frequencies and, in the
+ * realistic profile, cold ones from the whole history with equal frequencies. Thread-safe.
+ */
 public final class HotKeys {
     public record HotKey(int position, long shipmentId, Counter scanCount) {}
 
     private static final int MAX_KEY_COUNT = 100_000;
     private static final int ROWS_PER_KEY = 10;
+    private static final int MAX_COLD_KEY_COUNT = 1_000_000;
+    private static final int UPSERTED_ROWS_PER_COLD_KEY = 10;
 
     private final List<HotKey> keys;
+    private final List<HotKey> coldKeys;
     private final Zipf distribution;
 
     /** @param mergedKeyCount how many of the hottest keys the MERGE updates too; at most half of its rows */
@@ -41,6 +50,14 @@ public final class HotKeys {
                 .map(position -> new HotKey(position, dataset.getShipmentId(position), new Counter()))
                 .toList();
         this.distribution = new Zipf(keys.size());
+        Set<Integer> hotPositions = keys.stream().map(HotKey::position).collect(Collectors.toSet());
+        int coldKeyCount = dataset.isRealistic() ? Math.min(MAX_COLD_KEY_COUNT, dataset.getHistoryEnd()) : 0;
+        this.coldKeys = new SplittableRandom(dataset.getSeed())
+                .ints(coldKeyCount, 0, dataset.getHistoryEnd())
+                .distinct()
+                .filter(position -> !dataset.isLate(position) && !hotPositions.contains(position))
+                .mapToObj(position -> new HotKey(position, dataset.getShipmentId(position), new Counter()))
+                .toList();
     }
 
     public HotKey drawKey(SplittableRandom random) {
@@ -51,7 +68,9 @@ public final class HotKeys {
     public List<HotKey> drawKeys(SplittableRandom random, int count) {
         TreeMap<Long, HotKey> drawn = new TreeMap<>();
         while (drawn.size() < count) {
-            HotKey key = drawKey(random);
+            HotKey key = !coldKeys.isEmpty() && drawn.size() < count / UPSERTED_ROWS_PER_COLD_KEY
+                    ? coldKeys.get(random.nextInt(coldKeys.size()))
+                    : drawKey(random);
             drawn.put(key.shipmentId(), key);
         }
         return List.copyOf(drawn.values());
@@ -62,7 +81,7 @@ public final class HotKeys {
         Map<Long, Long> scanCounts = new HashMap<>();
         answer.rows().forEach(row -> scanCounts.put(row[0], row[1]));
         Verdict verdict = new Verdict(scanCounts.size() == answer.rows().size() ? null : "a key occurs twice", 0);
-        for (HotKey key : keys) {
+        for (HotKey key : Iterables.concat(keys, coldKeys)) {
             verdict = verdict.combineWith(key.scanCount()
                     .checkValue(Objects.requireNonNullElse(scanCounts.remove(key.shipmentId()), 0L), observation));
         }

@@ -6,7 +6,6 @@ import io.wharf.bench.harness.Request;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -18,7 +17,7 @@ public final class ScanChecker {
 
     private final TableModel model;
     private final Shape shape;
-    private final List<TableModel.Contribution> contributions = new ArrayList<>();
+    private final Contributions contributions;
     private final AtomicLong lastFactor = new AtomicLong(100_000);
     private int coveredEnd;
 
@@ -27,15 +26,13 @@ public final class ScanChecker {
         this.model = model;
         this.shape = shape;
         this.coveredEnd = model.getDataset().getHistoryEnd();
-        TableModel.Contribution loaded = new TableModel.Contribution(null);
-        TableModel.Contribution merged = new TableModel.Contribution(model.getMergeCommit());
+        this.contributions = computeRange(0, 0);
         IntStream.range(0, Math.ceilDiv(coveredEnd, PARALLEL_RANGE_ROWS))
                 .parallel()
                 .mapToObj(index -> computeRange(
                         index * PARALLEL_RANGE_ROWS, Math.min(coveredEnd, (index + 1) * PARALLEL_RANGE_ROWS)))
                 .toList()
-                .forEach(range -> range.forEach(part -> (part.commit == null ? loaded : merged).sum += part.sum));
-        contributions.addAll(List.of(loaded, merged));
+                .forEach(contributions::addContributions);
     }
 
     public Shape getShape() {
@@ -72,15 +69,14 @@ public final class ScanChecker {
             return Verdict.createWrong(problem);
         }
         int reservedEnd = model.getReservedEnd();
-        contributions.addAll(computeRange(coveredEnd, reservedEnd));
+        contributions.addContributions(computeRange(coveredEnd, reservedEnd));
         coveredEnd = reservedEnd;
-        SnapshotSearch search = new SnapshotSearch(observation);
-        contributions.forEach(contribution -> search.addContribution(contribution.commit, contribution.sum));
-        return search.findSnapshot(shape.computeFingerprint(answer)).verdict();
+        return contributions.findSnapshot(answer, observation).verdict();
     }
 
-    private List<TableModel.Contribution> computeRange(int start, int end) {
-        return model.computeContributions(
-                Selection.selectRange(start, end), row -> shape.hashKeys(row) * shape.weighSums(row));
+    private Contributions computeRange(int start, int end) {
+        Contributions range = new Contributions(model, shape, model.getDataset().getHistoryEnd());
+        Selection.selectRange(start, end).visitRows(range);
+        return range;
     }
 }

@@ -35,6 +35,14 @@ public record Shape(String name, String sql, List<Column> keys, List<Column> sum
         return new Shape(name, sql, keys, sums, sortColumn, limit);
     }
 
+    public Shape withSql(String sql) {
+        return new Shape(name, sql, keys, sums, sortColumn, limit);
+    }
+
+    long computeFingerprint(Shipment row) {
+        return hashKeys(row) * weighSums(row);
+    }
+
     long hashKeys(Shipment row) {
         long hash = 1;
         for (int index = 0; index < keys.size(); index++) {

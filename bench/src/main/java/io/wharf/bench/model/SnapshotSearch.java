@@ -2,9 +2,7 @@ package io.wharf.bench.model;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +38,22 @@ final class SnapshotSearch {
     }
 
     Result findSnapshot(long fingerprint) {
-        candidates.sort(Comparator.comparingLong(Candidate::sendTime));
         long excess = certainSum - fingerprint;
         for (Candidate candidate : candidates) {
             excess += candidate.contribution();
         }
+        // Commits are mostly acknowledged in their serial order, so a prefix of that order usually explains the answer.
+        candidates.sort(
+                Comparator.comparingLong(Candidate::acknowledgementTime).thenComparingLong(Candidate::sendTime));
+        int prefixEnd = candidates.size();
+        long prefixExcess = excess;
+        while (prefixExcess != 0 && prefixEnd > 0) {
+            prefixExcess -= candidates.get(--prefixEnd).contribution();
+        }
+        if (prefixExcess == 0) {
+            return createResult(candidates.subList(prefixEnd, candidates.size()));
+        }
+        candidates.sort(Comparator.comparingLong(Candidate::sendTime));
         // Each iteration assumes that the candidate before visibleEnd is the last-sent commit of the snapshot.
         for (int visibleEnd = candidates.size(); visibleEnd > 0; visibleEnd--) {
             List<Candidate> concurrent = listConcurrent(visibleEnd - 1);
@@ -61,9 +70,7 @@ final class SnapshotSearch {
             }
             excess -= candidates.get(visibleEnd - 1).contribution();
         }
-        return excess == 0
-                ? createResult(candidates)
-                : new Result(Verdict.createWrong("no snapshot that is recent enough has this answer"), _ -> false);
+        return new Result(Verdict.createWrong("no snapshot that is recent enough has this answer"), _ -> false);
     }
 
     private boolean isCertain(Commit commit) {
@@ -110,14 +117,22 @@ final class SnapshotSearch {
         int half = items.size() / 2;
         long[] lowSums = computeSubsetSums(items.subList(0, half));
         long[] highSums = computeSubsetSums(items.subList(half, items.size()));
-        Map<Long, Integer> lowMasks = HashMap.newHashMap(lowSums.length);
+        // A chained hash table of lowSums. Its entries are masks plus one, and zero ends a chain.
+        int[] buckets = new int[2 * lowSums.length];
+        int[] nextEntries = new int[lowSums.length];
         for (int mask = 0; mask < lowSums.length; mask++) {
-            lowMasks.put(lowSums[mask], mask);
+            int bucket = Long.hashCode(lowSums[mask]) & (buckets.length - 1);
+            nextEntries[mask] = buckets[bucket];
+            buckets[bucket] = mask + 1;
         }
         for (int highMask = 0; highMask < highSums.length; highMask++) {
-            Integer lowMask = lowMasks.get(sum - highSums[highMask]);
-            if (lowMask != null) {
-                for (int mask = highMask << half | lowMask; mask != 0; mask &= mask - 1) {
+            long lowSum = sum - highSums[highMask];
+            int entry = buckets[Long.hashCode(lowSum) & (buckets.length - 1)];
+            while (entry != 0 && lowSums[entry - 1] != lowSum) {
+                entry = nextEntries[entry - 1];
+            }
+            if (entry != 0) {
+                for (int mask = highMask << half | (entry - 1); mask != 0; mask &= mask - 1) {
                     subset.add(items.get(Integer.numberOfTrailingZeros(mask)));
                 }
                 return subset;

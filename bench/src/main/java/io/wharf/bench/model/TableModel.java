@@ -1,12 +1,17 @@
 package io.wharf.bench.model;
 
+import io.wharf.bench.harness.Clock;
 import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.Dimensions;
 import io.wharf.bench.shipments.Shipment;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Which rows of a {@link Dataset} the client has written to the shipments table, and when. Thread-safe. */
@@ -14,23 +19,28 @@ public final class TableModel {
     /** The rows of one ingest commit, from position {@code start}. */
     public record Batch(int start, Commit commit) {}
 
-    public static final int BATCH_ROW_COUNT = 500;
+    private static final int BATCH_ROW_COUNT = Dataset.BATCH_ROW_COUNT;
 
     /** Customer queries reach this far into the history, which bounds the client's memory. */
     private static final int MAX_INDEXED_HISTORY_ROWS = 20_000_000;
 
     private final Dataset dataset;
-    private final CustomerIndex customerIndex;
+    private final RowIndex customerIndex = new RowIndex(Shipment::getCustomerId, Dimensions.CUSTOMER_COUNT);
+    private final RowIndex carrierIndex = new RowIndex(Shipment::getCarrierId, Dimensions.CARRIER_COUNT);
     private final Commit mergeCommit = new Commit();
     private final AtomicInteger acknowledgedEnd;
+    private final NavigableSet<Integer> unfinishedStarts = new TreeSet<>();
+    private final NavigableSet<Integer> failedStarts = new ConcurrentSkipListSet<>();
+    /** Maps a time to the position before which every batch had been acknowledged or had failed by then. */
+    private final NavigableMap<Long, Integer> finishedEnds = new ConcurrentSkipListMap<>();
+
     private volatile Commit[] batchCommits = new Commit[1024];
     private volatile int batchCount;
 
     public TableModel(Dataset dataset) {
         this.dataset = dataset;
-        this.customerIndex = new CustomerIndex(dataset);
         this.acknowledgedEnd = new AtomicInteger(dataset.getHistoryEnd());
-        customerIndex.addRange(getIndexedStart(), dataset.getHistoryEnd());
+        indexRows(getIndexedStart(), dataset.getHistoryEnd());
     }
 
     public Dataset getDataset() {
@@ -44,19 +54,37 @@ public final class TableModel {
     /** Reserves the next positions for an ingest commit. */
     public synchronized Batch addBatch() {
         int count = batchCount;
-        Batch batch = new Batch(dataset.getHistoryEnd() + count * BATCH_ROW_COUNT, new Commit());
+        Batch batch = new Batch(getReservedEnd(), new Commit());
         if (count == batchCommits.length) {
             batchCommits = Arrays.copyOf(batchCommits, 2 * count);
         }
         batchCommits[count] = batch.commit();
-        customerIndex.addRange(batch.start(), batch.start() + BATCH_ROW_COUNT);
-        batchCount = count + 1;
+        dataset.getWallClock().addBatch();
+        indexRows(batch.start(), batch.start() + BATCH_ROW_COUNT);
+        synchronized (unfinishedStarts) {
+            unfinishedStarts.add(batch.start());
+            batchCount = count + 1;
+        }
         return batch;
     }
 
-    /** Advances the data's clock past an acknowledged batch. */
-    public void advanceClock(Batch batch) {
-        acknowledgedEnd.accumulateAndGet(batch.start() + BATCH_ROW_COUNT, Math::max);
+    /** Records that the commit of {@code batch} was acknowledged or has failed. */
+    public void finishBatch(Batch batch) {
+        finishBatch(batch, Clock.getNanos());
+    }
+
+    void finishBatch(Batch batch, long time) {
+        if (batch.commit().getAcknowledgementTime() == Clock.NEVER) {
+            failedStarts.add(batch.start());
+        } else {
+            acknowledgedEnd.accumulateAndGet(batch.start() + BATCH_ROW_COUNT, Math::max);
+        }
+        synchronized (unfinishedStarts) {
+            unfinishedStarts.remove(batch.start());
+            finishedEnds.put(
+                    finishedEnds.isEmpty() ? time : Math.max(time, finishedEnds.lastKey()),
+                    unfinishedStarts.isEmpty() ? getReservedEnd() : unfinishedStarts.first());
+        }
     }
 
     /** Returns the position after the newest acknowledged row: the present on the data's clock. */
@@ -69,12 +97,33 @@ public final class TableModel {
         return Math.max(0, dataset.getHistoryEnd() - MAX_INDEXED_HISTORY_ROWS);
     }
 
+    /** Selects a customer's rows without a delay at positions {@code start} to {@code end - 1}. */
     public Selection selectCustomerRows(int customerId, int start, int end) {
-        return customerIndex.selectRows(customerId, start, end);
+        return customerIndex.getPunctualRows(customerId).selectRows(start, end);
+    }
+
+    RowIndex getCustomerIndex() {
+        return customerIndex;
+    }
+
+    /** Returns an index that only the realistic profile fills. */
+    RowIndex getCarrierIndex() {
+        return carrierIndex;
     }
 
     int getReservedEnd() {
         return dataset.getHistoryEnd() + batchCount * BATCH_ROW_COUNT;
+    }
+
+    /** Returns a position before which every batch had been acknowledged or had failed before {@code time}. */
+    int findFinishedEnd(long time) {
+        Map.Entry<Long, Integer> entry = finishedEnds.lowerEntry(time);
+        return entry == null ? dataset.getHistoryEnd() : entry.getValue();
+    }
+
+    boolean hasFailedBatch(int firstPosition, int lastPosition) {
+        Integer start = failedStarts.isEmpty() ? null : failedStarts.floor(lastPosition);
+        return start != null && start + BATCH_ROW_COUNT > firstPosition;
     }
 
     /** Returns the ingest commit that inserts the row, or null for a row of the history. */
@@ -85,33 +134,14 @@ public final class TableModel {
                 : batchCommits[(position - dataset.getHistoryEnd()) / BATCH_ROW_COUNT];
     }
 
-    /** Returns what {@code rowFingerprint} adds up to over {@code selection}, commit by commit. */
-    List<Contribution> computeContributions(Selection selection, ToLongFunction<Shipment> rowFingerprint) {
+    private void indexRows(int start, int end) {
         Shipment row = new Shipment(dataset);
-        Contribution merge = new Contribution(mergeCommit);
-        List<Contribution> contributions = new ArrayList<>(List.of(merge));
-        selection.forEachPosition(position -> {
-            Commit commit = findBatchCommit(position);
-            if (contributions.getLast().commit != commit) {
-                contributions.add(new Contribution(commit));
+        for (int position = start; position < end; position++) {
+            row.moveToRow(position, Dataset.Stage.LOADED);
+            customerIndex.addRow(row);
+            if (dataset.isRealistic()) {
+                carrierIndex.addRow(row);
             }
-            long before = row.moveToRow(position, Dataset.Stage.BEFORE_MERGE) ? rowFingerprint.applyAsLong(row) : 0;
-            contributions.getLast().sum += before;
-            if (dataset.findMerge(position) == Dataset.Merge.MAIN) {
-                row.moveToRow(position, Dataset.Stage.AFTER_MERGE);
-                merge.sum += rowFingerprint.applyAsLong(row) - before;
-            }
-        });
-        return contributions;
-    }
-
-    /** What a commit, or the initial load if it is null, adds to a fingerprint. */
-    static final class Contribution {
-        final @Nullable Commit commit;
-        long sum;
-
-        Contribution(@Nullable Commit commit) {
-            this.commit = commit;
         }
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param stalenessNanos how long before the query the oldest write that the answer lacks was acknowledged
  */
 public record Verdict(@Nullable String problem, long stalenessNanos) {
-    static Verdict createWrong(String problem) {
+    public static Verdict createWrong(String problem) {
         return new Verdict(problem, 0);
     }
 

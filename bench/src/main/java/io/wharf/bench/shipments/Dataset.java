@@ -1,7 +1,11 @@
 package io.wharf.bench.shipments;
 
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +21,13 @@ public final class Dataset {
         LOADED,
         BEFORE_MERGE,
         AFTER_MERGE
+    }
+
+    /** The values of {@code shipment_id}. */
+    public enum Keys {
+        INCREASING,
+        RANDOM,
+        UUID
     }
 
     /** The two MERGE statements. A source row's distance from the end of the history is its ordinal modulo the stride. */
@@ -43,27 +54,50 @@ public final class Dataset {
         }
     }
 
-    /** The data's clock advances by one second for this many rows, whatever the ingest rate is. */
+    public static final LocalDateTime TIME_ORIGIN = LocalDateTime.of(2026, 1, 1, 0, 0);
+
+    /** The number of rows of an ingest commit. */
+    public static final int BATCH_ROW_COUNT = 500;
+
+    /** In the baseline profile, the data's clock advances by one second for this many rows, whatever the ingest rate is. */
     public static final int ROWS_PER_SECOND = 10;
 
     private static final int LATE_ROW_PERIOD = 5;
     private static final long KEY_MASK = (1L << 62) - 1;
 
     private final long seed;
-    private final boolean randomKeys;
+    private final Profile profile;
+    private final Keys keys;
+    private final WallClock wallClock;
     private final int mergeRowCount;
     private final boolean hasTrialMerge;
     private final int historyEnd;
     private final int stride;
 
     /** Requires that {@code mergeRowCount} is at most half of {@code loadedRowCount}. */
-    public Dataset(long seed, int loadedRowCount, int mergeRowCount, boolean hasTrialMerge, boolean randomKeys) {
+    public Dataset(
+            long seed, int loadedRowCount, int mergeRowCount, boolean hasTrialMerge, Keys keys, Profile profile) {
         this.seed = seed;
-        this.randomKeys = randomKeys;
+        this.profile = profile;
+        this.keys = keys;
         this.mergeRowCount = mergeRowCount;
         this.hasTrialMerge = hasTrialMerge;
         this.historyEnd = loadedRowCount + mergeRowCount / LATE_ROW_PERIOD * (hasTrialMerge ? 2 : 1);
         this.stride = historyEnd / Math.max(1, mergeRowCount);
+        this.wallClock = new WallClock(historyEnd);
+    }
+
+    public boolean isRealistic() {
+        return profile == Profile.REALISTIC;
+    }
+
+    public boolean hasUuidKeys() {
+        return keys == Keys.UUID;
+    }
+
+    /** Returns the clock that gives the rows their times in the realistic profile. */
+    public WallClock getWallClock() {
+        return wallClock;
     }
 
     public long getSeed() {
@@ -82,18 +116,38 @@ public final class Dataset {
         return mergeRowCount == 0 ? List.of() : hasTrialMerge ? List.of(Merge.TRIAL, Merge.MAIN) : List.of(Merge.MAIN);
     }
 
-    /** Returns the primary key. Random keys are a permutation of the 62-bit integers. */
+    /** Returns the primary key, or the low bits of a uuid key. Random keys are a permutation of the 62-bit integers. */
     public long getShipmentId(int position) {
-        if (!randomKeys) {
+        if (keys != Keys.RANDOM) {
             return position + 1L;
         }
         long key = ((position + seed) * 0x9E3779B97F4A7C15L) & KEY_MASK;
         return ((key ^ (key >>> 31)) * 0xD6E8FEB86659FD93L) & KEY_MASK;
     }
 
-    /** Returns the time of {@code position} as an SQL timestamp. */
+    /** Returns the primary key as a JDBC parameter. A uuid has version 4, and its high bits are random. */
+    public Object getKey(int position) {
+        long id = getShipmentId(position);
+        return hasUuidKeys() ? new UUID((Hashing.combineHash(seed, ~id) & ~0xF000L) | 0x4000, id | Long.MIN_VALUE) : id;
+    }
+
+    /** Returns the result of {@link #getShipmentId} for the row whose key is {@code key}. */
+    public static long toShipmentId(UUID key) {
+        return key.getLeastSignificantBits() ^ Long.MIN_VALUE;
+    }
+
+    /** Returns the microseconds from {@link #TIME_ORIGIN} to {@code time}. */
+    public static long toMicros(LocalDateTime time) {
+        return ChronoUnit.MICROS.between(TIME_ORIGIN, time);
+    }
+
+    public static OffsetDateTime toTime(long micros) {
+        return TIME_ORIGIN.plus(micros, ChronoUnit.MICROS).atOffset(ZoneOffset.UTC);
+    }
+
+    /** Returns the time of {@code position} in the baseline profile, as an SQL timestamp. */
     public static LocalDateTime getTime(long position) {
-        return LocalDateTime.of(2026, 1, 1, 0, 0).plusNanos(position * (1_000_000_000 / ROWS_PER_SECOND));
+        return TIME_ORIGIN.plusNanos(position * (1_000_000_000 / ROWS_PER_SECOND));
     }
 
     /** Returns the position of a MERGE's source row, in ascending order of {@code sourceIndex}. */

@@ -1,6 +1,7 @@
 package io.wharf.bench.shipments;
 
 import io.wharf.bench.harness.Run;
+import java.util.Locale;
 import picocli.CommandLine.Option;
 
 /** The options that size the shipments table. */
@@ -18,14 +19,20 @@ public final class DatasetOptions {
         return rowCount >= 10_000 && rowCount <= 1_500_000_000 && mergeRowCount <= rowCount / 2;
     }
 
-    /** Creates the dataset, and adds its parameters to the report. */
+    /** Creates a dataset of the baseline profile with integer keys. */
     public Dataset createDataset(Run run, int mergeRowCount, boolean hasTrialMerge) {
+        return createDataset(run, mergeRowCount, hasTrialMerge, Profile.BASELINE, false);
+    }
+
+    /** Creates the dataset, and adds its parameters to the report. */
+    public Dataset createDataset(Run run, int mergeRowCount, boolean hasTrialMerge, Profile profile, boolean uuidKeys) {
+        Dataset.Keys keys = uuidKeys ? Dataset.Keys.UUID : randomKeys ? Dataset.Keys.RANDOM : Dataset.Keys.INCREASING;
         run.report().addValue("table_rows", rowCount);
-        run.report().addValue("keys", randomKeys ? "random" : "increasing");
+        run.report().addValue("keys", keys.name().toLowerCase(Locale.ROOT));
         if (mergeRowCount > 0) {
             run.report().addValue("merge_rows", mergeRowCount);
         }
-        return new Dataset(run.seed(), rowCount, mergeRowCount, hasTrialMerge, randomKeys);
+        return new Dataset(run.seed(), rowCount, mergeRowCount, hasTrialMerge, keys, profile);
     }
 
     public boolean hasRandomKeys() {

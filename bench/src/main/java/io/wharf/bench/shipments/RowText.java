@@ -3,19 +3,20 @@ package io.wharf.bench.shipments;
 import java.nio.charset.StandardCharsets;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.UUID;
 
 /** Formats shipments as the text of COPY or as the rows of VALUES. */
 public final class RowText {
     private static final DateTimeFormatter MINUTE_FORMAT =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:", Locale.ROOT);
-    private static final int ROWS_PER_MINUTE = 60 * Dataset.ROWS_PER_SECOND;
+    private static final int MINUTE_MICROS = 60_000_000;
 
     private final StringBuilder text;
-    private int formattedMinute = -1;
+    private long formattedMinute = Long.MIN_VALUE;
     private String minuteText = "";
 
     public RowText(int expectedRowCount) {
-        text = new StringBuilder(expectedRowCount * 120);
+        text = new StringBuilder(expectedRowCount * 200);
     }
 
     public void appendCopyRow(Shipment row) {
@@ -39,10 +40,12 @@ public final class RowText {
     }
 
     private void appendFields(Shipment row, char separator, String quote) {
-        text.append(row.getShipmentId())
-                .append(separator)
-                .append(row.getCustomerId())
-                .append(separator);
+        if (row.getKey() instanceof UUID uuid) {
+            text.append(quote).append(uuid).append(quote);
+        } else {
+            text.append(row.getShipmentId());
+        }
+        text.append(separator).append(row.getCustomerId()).append(separator);
         text.append(row.getCarrierId())
                 .append(separator)
                 .append(row.getOriginId())
@@ -51,24 +54,41 @@ public final class RowText {
         text.append(quote).append(row.getStatus()).append(quote).append(separator);
         text.append(quote).append(row.getServiceLevel()).append(quote).append(separator);
         text.append(quote).append(row.getTrackingCode()).append(quote).append(separator);
-        text.append(row.getWeightGrams())
-                .append(separator)
-                .append(row.getChargeCents() / 100)
-                .append('.');
-        appendTwoDigits((int) (row.getChargeCents() % 100));
+        text.append(row.getWeightGrams()).append(separator);
+        appendCents(row.getChargeCents());
         text.append(separator).append('0').append(separator).append(quote);
-        appendTime(row.getPosition());
+        appendTime(row);
         text.append(quote);
+        if (row.isRealistic()) {
+            text.append(separator);
+            appendCents(row.getDeclaredCents());
+            text.append(separator).append(quote).append(row.getAttributes()).append(quote);
+        }
     }
 
-    private void appendTime(int position) {
-        if (position / ROWS_PER_MINUTE != formattedMinute) {
-            formattedMinute = position / ROWS_PER_MINUTE;
-            minuteText = MINUTE_FORMAT.format(Dataset.getTime(position));
+    private void appendCents(long cents) {
+        text.append(cents / 100).append('.');
+        appendTwoDigits((int) (cents % 100));
+    }
+
+    private void appendTime(Shipment row) {
+        long micros = row.getCreatedMicros();
+        if (Math.floorDiv(micros, MINUTE_MICROS) != formattedMinute) {
+            formattedMinute = Math.floorDiv(micros, MINUTE_MICROS);
+            minuteText = MINUTE_FORMAT.format(Dataset.toTime(micros));
         }
+        int microsOfMinute = Math.floorMod(micros, MINUTE_MICROS);
         text.append(minuteText);
-        appendTwoDigits(position % ROWS_PER_MINUTE / Dataset.ROWS_PER_SECOND);
-        text.append('.').append(position % Dataset.ROWS_PER_SECOND);
+        appendTwoDigits(microsOfMinute / 1_000_000);
+        text.append('.');
+        if (row.isRealistic()) {
+            appendTwoDigits(microsOfMinute / 10_000 % 100);
+            appendTwoDigits(microsOfMinute / 100 % 100);
+            appendTwoDigits(microsOfMinute % 100);
+            text.append("+00");
+        } else {
+            text.append(microsOfMinute / 100_000 % 10);
+        }
     }
 
     private void appendTwoDigits(int value) {

@@ -1,7 +1,10 @@
 package io.wharf.bench.shipments;
 
+import com.google.common.collect.Lists;
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A cursor on one row of a {@link Dataset}. One thread uses it. */
 public final class Shipment {
@@ -14,6 +17,14 @@ public final class Shipment {
         "booked", "picked_up", "in_transit", "in_transit", "customs", "delivered", "delivered", "exception"
     };
     private static final String[] SERVICE_LEVELS = {"economy", "standard", "standard", "express"};
+    private static final String[] CHANNELS = {"api", "api", "edi", "portal"};
+    private static final int DOCK_COUNT = 256;
+    /** The values of {@code attributes} by dock and channel, as PostgreSQL prints them. */
+    private static final List<String> ATTRIBUTES = IntStream.range(0, DOCK_COUNT * CHANNELS.length)
+            .mapToObj(index -> "{\"dock\": " + index / CHANNELS.length + ", \"channel\": \""
+                    + CHANNELS[index % CHANNELS.length] + "\"}")
+            .toList();
+
     private static final String MERGED_STATUS = "invoiced";
 
     private final Dataset dataset;
@@ -58,6 +69,14 @@ public final class Shipment {
         return dataset.getShipmentId(position);
     }
 
+    public Object getKey() {
+        return dataset.getKey(position);
+    }
+
+    boolean isRealistic() {
+        return dataset.isRealistic();
+    }
+
     public int getCustomerId() {
         return 1 + CUSTOMER_DISTRIBUTION.getRank(firstBits);
     }
@@ -83,11 +102,46 @@ public final class Shipment {
     }
 
     public String getTrackingCode() {
-        return "VF" + getShipmentId() % 1_000_000_007 * 982_451_653 % 999_999_999_989L;
+        return "VF" + getTrackingNumber();
     }
 
+    public long getTrackingNumber() {
+        return getShipmentId() % 1_000_000_007 * 982_451_653 % 999_999_999_989L;
+    }
+
+    /** Weights are uniform in the baseline profile, and follow a Pareto distribution in the realistic one. */
     public int getWeightGrams() {
-        return 100 + selectValue(firstBits >>> 5, 500_000);
+        return dataset.isRealistic()
+                ? (int) (500 / Math.sqrt((((firstBits >>> 5) & 0xFFFFFFFFFL) + 1) * 0x1p-36))
+                : 100 + selectValue(firstBits >>> 5, 500_000);
+    }
+
+    /** Returns {@code created_at} in microseconds since {@link Dataset#TIME_ORIGIN}. */
+    public long getCreatedMicros() {
+        return dataset.isRealistic()
+                ? dataset.getWallClock().getCreatedMicros(position)
+                : position * (1_000_000L / Dataset.ROWS_PER_SECOND);
+    }
+
+    /** Returns whether the row arrives after rows with a later {@code created_at}. */
+    public boolean isDelayed() {
+        return dataset.isRealistic() && WallClock.isDelayed(position);
+    }
+
+    public long getDeclaredCents() {
+        return 1000 + (Hashing.combineHash(secondBits, position) >>> 40);
+    }
+
+    public String getAttributes() {
+        return ATTRIBUTES.get(getAttributesIndex());
+    }
+
+    public String getChannel() {
+        return CHANNELS[getAttributesIndex() % CHANNELS.length];
+    }
+
+    public int getDock() {
+        return getAttributesIndex() / CHANNELS.length;
     }
 
     public long getChargeCents() {
@@ -96,8 +150,8 @@ public final class Shipment {
 
     /** Returns the values of the columns, as JDBC parameters. */
     public List<Object> getValues(int scanCount) {
-        return List.of(
-                getShipmentId(),
+        List<Object> values = Lists.newArrayList(
+                getKey(),
                 getCustomerId(),
                 getCarrierId(),
                 getOriginId(),
@@ -107,8 +161,21 @@ public final class Shipment {
                 getTrackingCode(),
                 getWeightGrams(),
                 BigDecimal.valueOf(chargeCents, 2),
-                scanCount,
-                Dataset.getTime(position));
+                scanCount);
+        if (dataset.isRealistic()) {
+            Collections.addAll(
+                    values,
+                    Dataset.toTime(getCreatedMicros()),
+                    BigDecimal.valueOf(getDeclaredCents(), 2),
+                    getAttributes());
+        } else {
+            values.add(Dataset.getTime(position));
+        }
+        return values;
+    }
+
+    private int getAttributesIndex() {
+        return selectValue(Hashing.combineHash(secondBits, position), ATTRIBUTES.size());
     }
 
     private long getSurchargeCents() {

@@ -9,27 +9,31 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Creates and loads the tables of a {@link Dataset}. */
 public final class ShipmentTables {
-    /** The column definitions of the shipments table and of the MERGE sources, without the key. */
+    /** The column definitions of the shipments table and of the MERGE sources in the baseline profile, without the key. */
     public static final String COLUMNS = """
             shipment_id bigint NOT NULL, customer_id integer NOT NULL, carrier_id integer NOT NULL,
             origin_id integer NOT NULL, destination_id integer NOT NULL, status text NOT NULL,
             service_level text NOT NULL, tracking_code text NOT NULL, weight_grams integer NOT NULL,
             charge numeric(12,2) NOT NULL, scan_count integer NOT NULL, created_at timestamp NOT NULL""";
 
-    public static final String CREATE_SHIPMENTS = formatCreation(PrimaryKey.BIGINT);
+    public static final String CREATE_SHIPMENTS = formatCreation(COLUMNS, PrimaryKey.BIGINT);
 
     /** The indexes that PostgreSQL needs to serve the dashboards. Wharf has no secondary indexes. */
     public static final List<String> DASHBOARD_INDEXES =
             List.of("CREATE INDEX ON shipments (customer_id, created_at)", "CREATE INDEX ON shipments (created_at)");
 
     public static final int BLOCK_ROW_COUNT = 2000;
+
+    private static final Pattern COLUMN_TYPE = Pattern.compile(" ([a-z]+)\\S* NOT NULL");
 
     private final Run run;
     private final String database;
@@ -47,12 +51,30 @@ public final class ShipmentTables {
         this.dataset = dataset;
     }
 
+    /** Returns the names of the columns' types, without modifiers. */
+    public static List<String> listColumnTypes(Dataset dataset) {
+        return COLUMN_TYPE
+                .matcher(formatColumns(dataset))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    private static String formatColumns(Dataset dataset) {
+        String columns = dataset.hasUuidKeys() ? COLUMNS.replace("shipment_id bigint", "shipment_id uuid") : COLUMNS;
+        return dataset.isRealistic()
+                ? columns.replace("timestamp", "timestamptz")
+                        + ", declared_value numeric NOT NULL, attributes jsonb NOT NULL"
+                : columns;
+    }
+
     public String formatMerge(Dataset.Merge merge) {
         return "MERGE INTO shipments t USING " + merge.getSourceTable() + " s ON " + primaryKey.formatEquality() + "\n"
                 + """
                 WHEN MATCHED THEN UPDATE SET status = s.status, charge = t.charge + s.charge
                 WHEN NOT MATCHED THEN INSERT VALUES (s.shipment_id, s.customer_id, s.carrier_id, s.origin_id, s.destination_id,
-                  s.status, s.service_level, s.tracking_code, s.weight_grams, s.charge, s.scan_count, s.created_at)""";
+                  s.status, s.service_level, s.tracking_code, s.weight_grams, s.charge, s.scan_count, s.created_at"""
+                + (dataset.isRealistic() ? ", s.declared_value, s.attributes)" : ")");
     }
 
     /** Returns in COPY format the rows at positions {@code start} to {@code end - 1}, without the late ones. */
@@ -91,8 +113,11 @@ public final class ShipmentTables {
         switch (setup.getStep()) {
             case ALL -> createTables(postgresIndexes);
             case CREATE -> createEmptyTables();
-            case LOAD -> loadTables(setup.getShareIndex(), setup.getShareCount());
-            case RUN -> {}
+            case LOAD -> {
+                readHistoryEnd();
+                loadTables(setup.getShareIndex(), setup.getShareCount());
+            }
+            case RUN -> readHistoryEnd();
         }
     }
 
@@ -115,9 +140,12 @@ public final class ShipmentTables {
     /** Runs {@code merge} in the ETL group, checks its row count, and returns its seconds, retries and commit included. */
     public double runMerge(Client client, Dataset.Merge merge) throws SQLException {
         long startTime = Clock.getNanos();
-        long rowCount = run.target().isPostgres()
-                ? client.sendRequest(connection -> mergeOnPostgres(connection, formatMerge(merge)))
-                : client.executeUpdate(formatMerge(merge), List.of());
+        AtomicInteger attemptCount = new AtomicInteger();
+        long rowCount =
+                client.sendRequest(connection -> attemptMerge(connection, merge, attemptCount.incrementAndGet()));
+        if (merge == Dataset.Merge.MAIN) {
+            run.report().addValue("merge_attempts", attemptCount.get());
+        }
         run.findings().checkCount("row count of MERGE", dataset.getMergeRowCount(), rowCount);
         return Clock.getSecondsSince(startTime);
     }
@@ -130,24 +158,28 @@ public final class ShipmentTables {
         }
     }
 
-    private static String formatCreation(PrimaryKey primaryKey) {
-        return "CREATE TABLE shipments (" + COLUMNS + ", " + primaryKey.formatConstraint() + ")";
+    private static String formatCreation(String columns, PrimaryKey primaryKey) {
+        return "CREATE TABLE shipments (" + columns + ", " + primaryKey.formatConstraint() + ")";
     }
 
-    /** A MERGE that deadlocks with upserts does so on every plain retry, so the retry first locks out the other writers. */
-    private static long mergeOnPostgres(Connection connection, String sql) throws SQLException {
+    /** On PostgreSQL, a MERGE that deadlocks with upserts does so on every plain retry, so a retry locks out the other writers. */
+    private long attemptMerge(Connection connection, Dataset.Merge merge, int attemptNumber) throws SQLException {
+        boolean locksTable = run.target().isPostgres() && attemptNumber > 1;
         try (Statement statement = connection.createStatement()) {
-            try {
-                return statement.executeLargeUpdate(sql);
-            } catch (SQLException exception) {
-                if (!"40P01".equals(exception.getSQLState())) {
-                    throw exception;
-                }
+            if (!locksTable && !dataset.isRealistic()) {
+                return statement.executeLargeUpdate(formatMerge(merge));
             }
-            statement.execute("BEGIN; LOCK TABLE shipments IN SHARE ROW EXCLUSIVE MODE");
-            long rowCount = statement.executeLargeUpdate(sql);
-            statement.execute("COMMIT");
-            return rowCount;
+            return Client.runTransaction(connection, _ -> {
+                if (locksTable) {
+                    statement.execute("LOCK TABLE shipments IN SHARE ROW EXCLUSIVE MODE");
+                }
+                long rowCount = statement.executeLargeUpdate(formatMerge(merge));
+                if (dataset.isRealistic()) {
+                    statement.execute(
+                            "INSERT INTO etl_runs VALUES ('" + merge.getSourceTable() + "', " + rowCount + ", now())");
+                }
+                return rowCount;
+            });
         }
     }
 
@@ -155,25 +187,29 @@ public final class ShipmentTables {
         return formatRange.apply(start + block * BLOCK_ROW_COUNT, Math.min(end, start + (block + 1) * BLOCK_ROW_COUNT));
     }
 
-    private static void createDimensions(Client client) throws SQLException {
+    private void createDimensions(Client client) throws SQLException {
+        String end = dataset.isRealistic() ? ", revision integer NOT NULL)" : ")";
         client.executeStatements(
-                "CREATE TABLE customers (customer_id integer PRIMARY KEY, name text NOT NULL, segment text NOT NULL)",
-                "CREATE TABLE carriers (carrier_id integer PRIMARY KEY, name text NOT NULL, mode text NOT NULL)",
-                "CREATE TABLE locations (location_id integer PRIMARY KEY, city text NOT NULL, region text NOT NULL)");
+                "CREATE TABLE customers (customer_id integer PRIMARY KEY, name text NOT NULL, segment text NOT NULL"
+                        + end,
+                "CREATE TABLE carriers (carrier_id integer PRIMARY KEY, name text NOT NULL, mode text NOT NULL" + end,
+                "CREATE TABLE locations (location_id integer PRIMARY KEY, city text NOT NULL, region text NOT NULL"
+                        + end);
         loadDimension(
                 client, "customers", Dimensions.CUSTOMER_COUNT, Dimensions::getCustomerName, Dimensions::getSegment);
         loadDimension(client, "carriers", Dimensions.CARRIER_COUNT, Dimensions::getCarrierName, Dimensions::getMode);
         loadDimension(client, "locations", Dimensions.LOCATION_COUNT, Dimensions::getCity, Dimensions::getRegion);
     }
 
-    private static void loadDimension(
+    private void loadDimension(
             Client client, String table, int rowCount, IntFunction<String> getName, IntFunction<String> getCategory)
             throws SQLException {
         client.copyRows(
                 table,
                 1,
                 _ -> IntStream.rangeClosed(1, rowCount)
-                        .mapToObj(id -> id + "\t" + getName.apply(id) + "\t" + getCategory.apply(id) + "\n")
+                        .mapToObj(id -> id + "\t" + getName.apply(id) + "\t" + getCategory.apply(id)
+                                + (dataset.isRealistic() ? "\t0\n" : "\n"))
                         .collect(Collectors.joining())
                         .getBytes(StandardCharsets.UTF_8));
     }
@@ -182,12 +218,28 @@ public final class ShipmentTables {
         run.target().recreateDatabase(database);
         try (Client client = new Client(run.target(), Group.ETL, database)) {
             createDimensions(client);
+            String columns = formatColumns(dataset);
             client.executeStatements(
                     run.target().isPostgres()
-                            ? "CREATE TABLE shipments (" + COLUMNS + ")"
-                            : formatCreation(primaryKey));
+                            ? "CREATE TABLE shipments (" + columns + ") WITH (fillfactor = 70)"
+                            : formatCreation(columns, primaryKey));
+            if (dataset.isRealistic()) {
+                client.executeStatements(
+                        "CREATE TABLE etl_runs (source text NOT NULL, row_count bigint NOT NULL, started_at timestamptz NOT NULL)",
+                        "CREATE TABLE history_end (micros bigint NOT NULL)",
+                        "INSERT INTO history_end VALUES ("
+                                + dataset.getWallClock().getHistoryEndMicros() + ")");
+            }
             for (Dataset.Merge merge : dataset.listMerges()) {
-                client.executeStatements("CREATE TABLE " + merge.getSourceTable() + " (" + COLUMNS + ")");
+                client.executeStatements("CREATE TABLE " + merge.getSourceTable() + " (" + columns + ")");
+            }
+        }
+    }
+
+    private void readHistoryEnd() throws SQLException {
+        if (dataset.isRealistic()) {
+            try (Client client = new Client(run.target(), Group.ETL, database)) {
+                dataset.getWallClock().setHistoryEndMicros(client.queryLong("SELECT micros FROM history_end"));
             }
         }
     }

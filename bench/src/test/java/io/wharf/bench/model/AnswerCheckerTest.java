@@ -1,12 +1,23 @@
 package io.wharf.bench.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.bench.harness.Client;
+import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Group;
+import io.wharf.bench.harness.Target;
 import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.Profile;
 import io.wharf.bench.shipments.Shipment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,16 +26,17 @@ import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class AnswerCheckerTest {
     private static final long SECOND = 1_000_000_000;
-    private static final int BATCH = TableModel.BATCH_ROW_COUNT;
+    private static final int BATCH = Dataset.BATCH_ROW_COUNT;
     private static final Shape TOTALS =
             Shape.createAggregate("totals", "", List.of(Column.STATUS), Column.COUNT, Column.CHARGE);
     private static final Shape HEAVIEST =
             Shape.createRows("heaviest", "", Column.SHIPMENT_ID, Column.WEIGHT).withTopRows(1, 5);
 
-    private final Dataset dataset = new Dataset(1, 10_000, 1000, false, true);
+    private final Dataset dataset = new Dataset(1, 200_000, 1000, false, Dataset.Keys.RANDOM, Profile.REALISTIC);
     private final TableModel model = new TableModel(dataset);
     private final int historyEnd = dataset.getHistoryEnd();
 
@@ -117,20 +129,84 @@ class AnswerCheckerTest {
 
     @Test
     void requiresEveryAcknowledgedWriteInTheReconciliation() {
-        ScanChecker checker = new ScanChecker(model, Reconciliation.SHAPE);
+        ScanChecker checker = new ScanChecker(model, Reconciliation.createShape(dataset));
         Observation observation = new Observation(16 * SECOND, 17 * SECOND, 0);
-        Answer complete = new Answer(
-                computeRows(Reconciliation.SHAPE, Dataset.Stage.AFTER_MERGE, includeBatches(Set.of(0, 1, 2))));
-        Answer incomplete =
-                new Answer(computeRows(Reconciliation.SHAPE, Dataset.Stage.AFTER_MERGE, includeBatches(Set.of(0, 1))));
+        Answer complete = new Answer(computeRows(
+                Reconciliation.createShape(dataset), Dataset.Stage.AFTER_MERGE, includeBatches(Set.of(0, 1, 2))));
+        Answer incomplete = new Answer(computeRows(
+                Reconciliation.createShape(dataset), Dataset.Stage.AFTER_MERGE, includeBatches(Set.of(0, 1))));
         assertThat(checker.checkAnswer(complete, observation).problem()).isNull();
         assertThat(checker.checkAnswer(incomplete, observation).problem()).isNotNull();
     }
 
+    @Test
+    void checksWindowsWithDelayedRowsByBlocks() {
+        Windows windows = new Windows(model);
+        Shape revenues = Shape.createAggregate("revenues", "", List.of(Column.CUSTOMER_ID), Column.CHARGE)
+                .withTopRows(1, 5);
+        Shipment row = new Shipment(dataset);
+        IntPredicate ofFirstCustomer =
+                position -> row.moveToRow(position, Dataset.Stage.AFTER_MERGE) && row.getCustomerId() == 1;
+        for (int firstPosition : List.of(1, 30_017, 170_001)) {
+            long start = dataset.getWallClock().getCreatedMicros(firstPosition);
+            IntPredicate visible = includeBatches(Set.of(1))
+                    .and(position -> dataset.getWallClock().getCreatedMicros(position) >= start);
+            for (Dataset.Stage stage : List.of(Dataset.Stage.BEFORE_MERGE, Dataset.Stage.AFTER_MERGE)) {
+                Selection all = windows.selectAllRows(TOTALS, start);
+                assertThat(checkRows(TOTALS, all, computeRows(TOTALS, stage, visible), 13)
+                                .problem())
+                        .isNull();
+                IntPredicate byArrival = includeBatches(Set.of(1)).and(position -> position >= firstPosition);
+                assertThat(checkRows(TOTALS, all, computeRows(TOTALS, stage, byArrival), 13)
+                                .problem())
+                        .isNotNull();
+                Selection customer = windows.selectCustomerRows(TOTALS, 1, start, Windows.NO_END);
+                assertThat(checkRows(TOTALS, customer, computeRows(TOTALS, stage, visible.and(ofFirstCustomer)), 13)
+                                .problem())
+                        .isNull();
+                Map.of(
+                                HEAVIEST,
+                                windows.selectAllRows(HEAVIEST, start),
+                                revenues,
+                                windows.selectRevenues(revenues, start))
+                        .forEach((shape, selection) -> {
+                            List<long[]> rows = computeRows(shape, stage, visible);
+                            rows.sort(Comparator.comparingLong(values -> -values[1]));
+                            assertThat(checkRows(shape, selection, rows.subList(0, 5), 13)
+                                            .problem())
+                                    .isNull();
+                            rows.remove(2);
+                            assertThat(checkRows(shape, selection, rows.subList(0, 5), 13)
+                                            .problem())
+                                    .isNotNull();
+                        });
+            }
+        }
+    }
+
+    @Test
+    void resolvesAnUnknownOutcomeByRepeatingTheInsert(@TempDir Path directory) throws IOException {
+        Client client = new Client(
+                Target.readClusterFile(Files.writeString(directory.resolve("cluster.json"), "{}")),
+                Group.INGEST,
+                "unused");
+        Iterator<String> states = List.of("40003", "08001", "23505").iterator();
+        Commit commit = new Commit();
+        assertThatThrownBy(() -> commit.trackInsert(client, _ -> {
+                    String state = states.next();
+                    throw new SQLException(state, state);
+                }))
+                .hasMessage("40003");
+        assertThat(states).isExhausted();
+        assertThat(commit.getAcknowledgementTime()).isBetween(commit.getSendTime(), Clock.getNanos());
+    }
+
     private void addBatch(int sendSecond, int acknowledgementSecond) {
-        Commit commit = model.addBatch().commit();
+        TableModel.Batch batch = model.addBatch();
+        Commit commit = batch.commit();
         commit.markSent(sendSecond * SECOND);
         commit.markAcknowledged(acknowledgementSecond * SECOND);
+        model.finishBatch(batch, acknowledgementSecond * SECOND);
     }
 
     private IntPredicate includeBatches(Set<Integer> batches) {
@@ -138,9 +214,12 @@ class AnswerCheckerTest {
     }
 
     private Verdict checkRows(Shape shape, List<long[]> rows, int sendSecond) {
+        return checkRows(shape, Selection.selectRange(0, historyEnd + 4 * BATCH), rows, sendSecond);
+    }
+
+    private Verdict checkRows(Shape shape, Selection selection, List<long[]> rows, int sendSecond) {
         Observation observation = new Observation(sendSecond * SECOND, sendSecond * SECOND + 1, 5 * SECOND);
-        return new AnswerChecker(model)
-                .checkAnswer(shape, Selection.selectRange(0, historyEnd + 4 * BATCH), new Answer(rows), observation);
+        return new AnswerChecker(model).checkAnswer(shape, selection, new Answer(rows), observation);
     }
 
     /** Evaluates the query directly, without fingerprints. */

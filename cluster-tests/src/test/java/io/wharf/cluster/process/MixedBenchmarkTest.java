@@ -22,6 +22,7 @@ class MixedBenchmarkTest {
             cluster.runWharf(
                     "bench",
                     "mixed",
+                    "--profile=baseline",
                     "--seed=1",
                     "--json=" + reportFile,
                     "--rows=100000",

@@ -59,6 +59,7 @@ final class DemoCommand implements Callable<Integer> {
         int exitCode = new CommandLine(new BenchCommand())
                 .execute(
                         "mixed",
+                        "--profile=baseline",
                         "--dir=" + directory.path(),
                         "--multiple=" + fraction,
                         "--rows=" + (int) (FULL_ROW_COUNT * fraction),

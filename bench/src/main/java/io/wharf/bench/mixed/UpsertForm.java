@@ -1,0 +1,96 @@
+package io.wharf.bench.mixed;
+
+import io.wharf.bench.harness.Client;
+import io.wharf.bench.shipments.Dataset;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The ways in which a client sends an upsert of many rows. */
+enum UpsertForm {
+    /** One statement with a parameter for each value. */
+    VALUES("upsert"),
+    /** One statement with an array parameter for each column. */
+    UNNEST("upsert_unnest"),
+    /** A JDBC batch of single-row statements, with autocommit. */
+    BATCH("upsert_batch"),
+    /** The same batch in a transaction. */
+    TRANSACTION("upsert_transaction");
+
+    /** pgjdbc divides a batch of 256 statements or more into several implicit transactions, which a retry would repeat. */
+    private static final int MAX_ATOMIC_BATCH_SIZE = 250;
+
+    private final String shapeName;
+
+    UpsertForm(String shapeName) {
+        this.shapeName = shapeName;
+    }
+
+    String getShapeName() {
+        return shapeName;
+    }
+
+    /** Returns how many rows one call of {@link #sendRows} commits atomically. */
+    int getCommitRowCount() {
+        return this == BATCH ? MAX_ATOMIC_BATCH_SIZE : Dataset.BATCH_ROW_COUNT;
+    }
+
+    String formatStatement(List<String> columnTypes) {
+        String row = columnTypes.stream()
+                .map(type -> type.equals("jsonb") && this != UNNEST ? "?::jsonb" : "?")
+                .collect(Collectors.joining(",", "(", ")"));
+        String source = switch (this) {
+            case VALUES -> "VALUES " + String.join(",", Collections.nCopies(getCommitRowCount(), row));
+            case UNNEST -> "SELECT * FROM unnest" + row;
+            case BATCH, TRANSACTION -> "VALUES " + row;
+        };
+        return "INSERT INTO shipments " + source
+                + " ON CONFLICT (shipment_id) DO UPDATE SET scan_count = shipments.scan_count + excluded.scan_count";
+    }
+
+    /** Makes one attempt with {@code sql} from {@link #formatStatement}, and returns the row count. */
+    long sendRows(Connection connection, String sql, List<String> columnTypes, List<List<Object>> rows)
+            throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            return switch (this) {
+                case VALUES -> {
+                    for (int index = 0; index < rows.size(); index++) {
+                        bindRow(statement, index * columnTypes.size(), rows.get(index));
+                    }
+                    yield statement.executeLargeUpdate();
+                }
+                case UNNEST -> {
+                    for (int column = 0; column < columnTypes.size(); column++) {
+                        Object[] values = new Object[rows.size()];
+                        for (int index = 0; index < values.length; index++) {
+                            values[index] = rows.get(index).get(column);
+                        }
+                        statement.setArray(column + 1, connection.createArrayOf(columnTypes.get(column), values));
+                    }
+                    yield statement.executeLargeUpdate();
+                }
+                case BATCH -> executeBatch(statement, rows);
+                case TRANSACTION -> Client.runTransaction(connection, _ -> executeBatch(statement, rows));
+            };
+        }
+    }
+
+    private static long executeBatch(PreparedStatement statement, List<List<Object>> rows) throws SQLException {
+        for (List<Object> row : rows) {
+            bindRow(statement, 0, row);
+            statement.addBatch();
+        }
+        return Arrays.stream(statement.executeBatch()).sum();
+    }
+
+    private static void bindRow(PreparedStatement statement, int parameterOffset, List<Object> row)
+            throws SQLException {
+        for (int column = 0; column < row.size(); column++) {
+            statement.setObject(parameterOffset + column + 1, row.get(column));
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.wharf.bench.shipments;
+
+import java.util.Locale;
+
+/** The two forms of the main job. */
+public enum Profile {
+    /** Wall-clock times, delayed rows, updates of old rows and dimensions, more types, and several forms of each write. */
+    REALISTIC,
+    /** A slow data clock, updates of recent rows only, and one form of each write. */
+    BASELINE;
+
+    /** Returns the value of {@code --profile}. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

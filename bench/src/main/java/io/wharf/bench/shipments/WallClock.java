@@ -1,0 +1,99 @@
+package io.wharf.bench.shipments;
+
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * The times of the rows of {@link Profile#REALISTIC}, in microseconds since {@link Dataset#TIME_ORIGIN}. Arrival times
+ * ascend with the position. A row's {@code created_at} is its arrival time, less a delay for one row in 1,000. Thread-safe.
+ */
+public final class WallClock {
+    /** A row is delayed if its position is a multiple of this. Such rows take the delays in turn. */
+    public static final int DELAYED_ROW_PERIOD = 1000;
+
+    private static final long[] DELAY_MICROS = Stream.of("PT3S", "PT40S", "PT4M", "PT13M", "PT2H", "PT23H")
+            .map(Duration::parse)
+            .mapToLong(TimeUnit.MICROSECONDS::convert)
+            .toArray();
+
+    public static final int DELAY_COUNT = DELAY_MICROS.length;
+
+    /** The history arrived at the insert rate of the reference load, 40,000 rows/s. */
+    private static final long HISTORY_MICROS_PER_ROW = 25;
+
+    private final int historyEnd;
+    /** The arrival time of each batch's first row. The rows of a batch arrive evenly until the next one starts. */
+    private volatile long[] batchStartMicros = {getCurrentMicros()};
+
+    private volatile int batchCount;
+
+    WallClock(int historyEnd) {
+        this.historyEnd = historyEnd;
+    }
+
+    public static long getCurrentMicros() {
+        return Dataset.toMicros(LocalDateTime.now(ZoneOffset.UTC));
+    }
+
+    public static boolean isDelayed(int position) {
+        return position % DELAYED_ROW_PERIOD == 0;
+    }
+
+    public static long getDelayMicros(int delayIndex) {
+        return DELAY_MICROS[delayIndex];
+    }
+
+    /** Records that the last row of the next ingest batch arrives now. */
+    public synchronized void addBatch() {
+        int count = batchCount;
+        if (count + 1 == batchStartMicros.length) {
+            batchStartMicros = Arrays.copyOf(batchStartMicros, 2 * count + 2);
+        }
+        batchStartMicros[count + 1] = Math.max(batchStartMicros[count], getCurrentMicros());
+        batchCount = count + 1;
+    }
+
+    public long getCreatedMicros(int position) {
+        return getArrivalMicros(position)
+                - (isDelayed(position) ? DELAY_MICROS[position / DELAYED_ROW_PERIOD % DELAY_COUNT] : 0);
+    }
+
+    /** Returns the first position that arrived at or after {@code micros}, or else the end of the last batch. */
+    public int findPosition(long micros) {
+        int low = 0;
+        int high = historyEnd + batchCount * Dataset.BATCH_ROW_COUNT;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getArrivalMicros(middle) < micros) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    long getHistoryEndMicros() {
+        return batchStartMicros[0];
+    }
+
+    /** Adopts the time at which another process created the tables. Requires that no batch was added. */
+    void setHistoryEndMicros(long micros) {
+        batchStartMicros = new long[] {micros};
+    }
+
+    private long getArrivalMicros(int position) {
+        long[] starts = batchStartMicros;
+        int offset = position - historyEnd;
+        if (offset < 0) {
+            return starts[0] + offset * HISTORY_MICROS_PER_ROW;
+        }
+        int batch = offset / Dataset.BATCH_ROW_COUNT;
+        return starts[batch]
+                + (starts[batch + 1] - starts[batch]) * (offset % Dataset.BATCH_ROW_COUNT) / Dataset.BATCH_ROW_COUNT;
+    }
+}
