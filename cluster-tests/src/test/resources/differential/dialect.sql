@@ -115,3 +115,4 @@ SELECT flag::name, flag::text, '[5, 6]'::jsonb #> '{+1}', '[5, 6]'::jsonb #- '{"
 SELECT count(*) FROM (SELECT n, row_number() OVER (ORDER BY id) AS position FROM (SELECT n, uuidv7() AS id FROM generate_series(1, 500) n) s) r WHERE n <> position;
 SELECT ARRAY['k'] COLLATE "C", 'k' COLLATE "C";
 SELECT 1 COLLATE "C";
+SELECT has_table_privilege(1::oid, 'select'), has_table_privilege('pg_class'::regclass, 'select');

@@ -48,7 +48,8 @@ SELECT EXISTS (
     WHERE oid = wharf_get_role($1)
       AND (rolsuper OR upper($3) IN ('MEMBER', 'USAGE') AND roleid = CASE WHEN $2 !~ '^pg_' THEN wharf_get_role($2) END));
 PREPARE pg_has_role (text, text) AS SELECT pg_has_role(current_user, $1, $2);
-PREPARE has_table_privilege (text, oid, text) AS SELECT wharf_has_privilege(wharf_get_role($1), 'table', $2, $3);
+PREPARE has_table_privilege (text, oid, text) AS
+SELECT CASE WHEN $2 IN (SELECT oid FROM wharf_objects) THEN wharf_has_privilege(wharf_get_role($1), 'table', $2, $3) END;
 PREPARE has_table_privilege (oid, text) AS SELECT has_table_privilege(current_user, $1, $2);
 PREPARE has_schema_privilege (text, text, text) AS
 SELECT wharf_has_privilege(wharf_get_role($1), 'schema', wharf_get_schema($2), $3);
