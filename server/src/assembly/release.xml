@@ -10,6 +10,7 @@
       <includes>
         <include>bin/wharf</include>
         <include>bin/find-java.sh</include>
+        <include>bin/jvm.options</include>
         <include>README.md</include>
         <include>docs/**</include>
       </includes>

@@ -62,12 +62,12 @@ public final class TestCluster implements AutoCloseable {
         return startWithLauncher(directory, configurationFile, Programs::runWharf);
     }
 
-    /** Starts the default groups from the release archive, which is unpacked into {@code directory} and runs all commands. */
+    /** Starts the default groups, with the default JVM options, from the release archive, unpacked into {@code directory}. */
     public static TestCluster startFromRelease(Path directory) throws IOException {
         String launcher = Programs.unpackRelease(directory).toString();
         return startWithLauncher(
                 directory,
-                writeConfiguration(directory, ""),
+                Files.writeString(directory.resolve("test.toml"), "local.group_defaults.heap_mb = 1536"),
                 arguments -> Programs.runProgram(
                         Stream.concat(Stream.of(launcher), arguments.stream()).toList(),
                         Map.of("JAVA_HOME", System.getProperty("java.home"), "WHARF_CLASSPATH", ""),

@@ -1,6 +1,7 @@
 package io.wharf.server.local;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.io.Resources;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.node.Directories;
@@ -29,9 +30,6 @@ final class NodeLauncher {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final int QUOTED_LOG_LINE_COUNT = 15;
     private static final long INITIAL_HEAP_MB = 256;
-    /** Without the trap limits, the first MERGE or flush deoptimizes the hot paths. See journal/heap-growth.md. */
-    private static final List<String> LOW_PAUSE_OPTIONS =
-            List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
 
     /** A refinement thread spins on the heap lock, and so starves a holder of idle priority. See journal/isolation.md. */
     private static final List<String> THROUGHPUT_OPTIONS = List.of("-XX:+UseG1GC", "-XX:G1ConcRefinementThreads=0");
@@ -115,7 +113,7 @@ final class NodeLauncher {
         return builder.start();
     }
 
-    private List<String> listJavaArguments(LocalNode node, Path temporaryDirectory) {
+    private List<String> listJavaArguments(LocalNode node, Path temporaryDirectory) throws IOException {
         Configuration.Group group = configuration.local().getGroup(node.group());
         long heapMb = resources.computeHeapMb(node.group());
         List<String> arguments = new ArrayList<>(List.of(
@@ -134,10 +132,17 @@ final class NodeLauncher {
                 "-XX:+PerfDisableSharedMem",
                 "-XX:ErrorFile=" + directory.getLogFile(node) + ".crash",
                 "-Djava.io.tmpdir=" + temporaryDirectory));
-        arguments.addAll(group.lowPause() ? LOW_PAUSE_OPTIONS : THROUGHPUT_OPTIONS);
+        arguments.addAll(group.lowPause() ? readNodeOptions() : THROUGHPUT_OPTIONS);
         arguments.addAll(group.javaOptions());
         arguments.add(MAIN_CLASS);
         return arguments;
+    }
+
+    private static List<String> readNodeOptions() throws IOException {
+        return Resources.readLines(Resources.getResource(NodeLauncher.class, "jvm.options"), StandardCharsets.UTF_8)
+                .stream()
+                .filter(line -> line.startsWith("-"))
+                .toList();
     }
 
     private List<String> listNodeArguments(LocalNode node) {
