@@ -19,8 +19,7 @@ Both executors moved conditions toward the scans without asking whether they can
 
 It applies to every view and subquery, whoever reads it, so sessions still share plans. `Fallibility` lists the functions that cannot
 fail; a new function is fallible until it is listed. The local executor needs no extra column. It keeps a fallible condition above a
-projection, unless the input is one filtered table, whose conditions already run in order. It pushes down an infallible weaker
-form, so that `LIKE $1` and `OR` can still reach an index.
+projection, unless the input is one filtered table, whose conditions already run in order. 
 
 A wrong guess was that DuckDB takes Java callbacks for infallible. Without the barriers, only 1 of the 12 views in
 `SecurityBarrierTest` fails.
@@ -30,9 +29,20 @@ A wrong guess was that DuckDB takes Java callbacks for infallible. Without the b
 No plan of the 22 TPC-H queries gets a barrier (scale factor 0.5, compared before and after the rewrite). The analysis took a median
 of 0.25 ms for each query on its first run.
 
+## Errors that read no hidden value
+
+Whether `secret = 'x' AND id <> 1 / $1` failed revealed that a hidden row matched the first conjunct. `SecurityBarrierTest` compares
+the outcomes of 48 such statements with and without the hidden row. On the local executor, views with a join leaked through
+constants, uncorrelated subqueries, outer references, invalid units and time zones, and conversions at the ends of the timestamp
+range. DuckDB leaked through none, since it knows that these can throw.
+
+| Option for the local executor | Result |
+|---|---|
+| Raise the error of every constant at the start, as PostgreSQL does | Not built. It needs PostgreSQL's rules for `$1 <> 0 AND ...`, and misses subqueries and dates |
+| Push down an infallible weaker form | The first design. Each kind of condition needs its own form, and a time bucket has none |
+| Evaluate the constants of pushed conditions at the start, and pass the query to DuckDB if one fails | Chosen for conditions that are otherwise total, so `created > now() - interval '1 day'` stays an exact range |
+| Keep the condition above the view, and push down a copy that is TRUE where it fails | Chosen for all others. The copy still reaches ranges and indexes; the condition is evaluated twice |
+
 ## What remains
 
-- A failing expression that reads no column, as in `secret = 'x' AND id > 1 / $1`, is pushed down. Whether it fails can reveal that a
-  hidden row matches the other conjunct. Keeping it above the view would cost `created > now() - interval '1 day'` its index.
-- Conversions between dates and timestamps count as infallible, so that time buckets keep their ranges. They fail at the ends of the timestamp range.
-- Row counts in `EXPLAIN`, and response times, depend on hidden rows.
+Row counts in `EXPLAIN`, and response times, depend on hidden rows.

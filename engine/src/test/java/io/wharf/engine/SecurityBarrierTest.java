@@ -3,6 +3,8 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.wharf.common.WharfException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +35,30 @@ class SecurityBarrierTest extends EngineTestBase {
             "WITH w AS (SELECT * FROM v) SELECT id FROM w v WHERE %1$s UNION SELECT id FROM w v WHERE %1$s",
             "UPDATE probes SET note = 'x' FROM v WHERE v.id = probes.id AND (%s) RETURNING probes.id",
             "MERGE INTO probes USING v ON v.id = probes.id AND (%s) WHEN MATCHED THEN UPDATE SET note = 'y' RETURNING probes.id");
+
+    /** These fail for any row, or for the dates of the hidden row, which are at the ends of their ranges. */
+    private static final List<String> FAILING_PREDICATES = List.of(
+            "id > 1 / $1",
+            "id <> 1 / $1",
+            "1 / $1 > 0",
+            "id IN (7, 1 / $1) OR id < 2",
+            "id <> 1 / (SELECT $1)",
+            "id <> (SELECT id FROM probes)",
+            "id NOT IN (SELECT id / $1 FROM probes)",
+            "id <> 1 / (random() * $1)::int",
+            "date_trunc('fortnight', created) IS NULL",
+            "extract(hour FROM due) = 1",
+            "created AT TIME ZONE 'Nowhere' IS NULL",
+            "due::timestamp <> '2020-01-01 12:00'",
+            "due > timestamp '2020-01-01 12:00'",
+            "due <> created",
+            "created < now()",
+            "date_trunc('year', created) < '2020-01-01'");
+
+    private static final List<String> HIDDEN_ROW_STATEMENTS = List.of(
+            "SELECT id FROM v WHERE contract = 'secret' AND (%s)",
+            "SELECT id FROM (SELECT *, %s AS flag FROM v) v WHERE contract = 'secret' AND flag",
+            "SELECT (SELECT max(id) FROM v WHERE contract = 'secret' AND id <> 1 / (n - 1) AND (%s)) FROM probes p(n)");
 
     @BeforeEach
     void createTables() {
@@ -76,6 +102,49 @@ class SecurityBarrierTest extends EngineTestBase {
                     reader, "SELECT v.id FROM v JOIN probes p ON p.id = v.contract::int / 10 WHERE p.id = 2", setting);
             assertReturnsRowTwo(reader, "SELECT id FROM v WHERE contract = '20'", setting);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM contracts WHERE initcap(team) = 'Open'",
+                "SELECT * FROM contracts JOIN teams ON name = team AND (is_public OR id < 0)",
+                "SELECT * FROM contracts WHERE NOT EXISTS (SELECT FROM teams WHERE name = team AND NOT is_public)",
+                "SELECT id, contract, due, created FROM contracts GROUP BY 1, 2, 3, 4 HAVING max(team) = 'open'"
+            })
+    void raisesErrorsIndependentlyOfHiddenRows(String definition) {
+        local.execute("""
+                ALTER TABLE contracts ADD due date DEFAULT '2020-01-01', ADD created timestamp DEFAULT '2020-01-01';
+                UPDATE contracts SET due = '300000-01-01', created = '4714-11-24 BC' WHERE id = 1""");
+        local.execute("CREATE VIEW v AS " + definition);
+        List<String> withHiddenRow = listOutcomes();
+        local.execute("DELETE FROM contracts WHERE id = 1");
+        List<String> withoutHiddenRow = listOutcomes();
+        assertThat(withHiddenRow)
+                .filteredOn(outcome -> !withoutHiddenRow.contains(outcome))
+                .isEmpty();
+    }
+
+    /** Returns the rows or the error of each statement that selects only the hidden row and has a failing predicate. */
+    private List<String> listOutcomes() {
+        List<String> outcomes = new ArrayList<>();
+        for (String setting : List.of("on; SET TimeZone = 'Asia/Tokyo'", "off", "off; SET TimeZone = 'UTC'")) {
+            local.execute("SET enable_local_executor = " + setting);
+            for (String statement : HIDDEN_ROW_STATEMENTS) {
+                for (String predicate : FAILING_PREDICATES) {
+                    String sql = statement.formatted(predicate);
+                    local.execute("DEALLOCATE ALL; PREPARE probe(int) AS " + sql);
+                    String outcome;
+                    try {
+                        outcome = local.query("EXECUTE probe(0)").toString();
+                    } catch (WharfException error) {
+                        outcome = error.getSqlState().toString();
+                    }
+                    outcomes.add("%s with enable_local_executor = %s: %s".formatted(sql, setting, outcome));
+                }
+            }
+        }
+        return outcomes;
     }
 
     private static void assertReturnsRowTwo(TestSession reader, String sql, String setting) {

@@ -79,7 +79,7 @@ public final class LocalExecutor implements QueryExecutor, AutoCloseable {
             Planner planner = new Planner(plan, columns, summaries, general);
             return new LocalQuery(
                     plan.outputs(),
-                    planner.compilePlan(plan, List.of()),
+                    planner.compileRoot(),
                     planner.getSubqueries(),
                     columns,
                     Suppliers.memoize(() -> general.prepareQuery(plan)),

@@ -1,6 +1,7 @@
 package io.wharf.executor.local;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.QueryExecutor;
@@ -24,6 +25,7 @@ import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.executor.rewrite.Fallibility;
+import io.wharf.executor.rewrite.LenientConditions;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -35,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +63,9 @@ final class Planner {
     private final IdentityHashMap<Plan, Subquery> subqueries = new IdentityHashMap<>();
     private final Map<Integer, CommonTable> commonTables = new HashMap<>();
 
+    /** The parts of pushed conditions that read no column. If one fails, it must not matter which rows reach it. */
+    private final Set<Expression> pushedConstants = new LinkedHashSet<>();
+
     Planner(Plan root, ColumnCache columns, SummaryCache summaries, QueryExecutor general) {
         this.root = root;
         this.columns = columns;
@@ -71,6 +77,22 @@ final class Planner {
 
     IdentityHashMap<Plan, Subquery> getSubqueries() {
         return subqueries;
+    }
+
+    Operator compileRoot() {
+        Operator operator = compilePlan(root, List.of());
+        List<Expression> constants = List.copyOf(pushedConstants);
+        return constants.isEmpty()
+                ? operator
+                : execution -> {
+                    try {
+                        constants.forEach(constant -> Evaluator.evaluateScalar(constant, execution));
+                    } catch (WharfException failure) {
+                        throw new FallbackException(
+                                "a constant fails in a condition that was pushed into a view or subquery");
+                    }
+                    return operator.execute(execution);
+                };
     }
 
     /** Returns an operator for the rows of {@code plan} that satisfy all {@code conditions}, none of which is volatile. */
@@ -215,13 +237,19 @@ final class Planner {
         for (Expression condition : conditions) {
             if (hasVolatile || hasCorrelatedSubquery(condition)) {
                 retained.add(condition);
-            } else if (!evaluatesConditionsLast(project.input())
-                    && !Collections.disjoint(fallibility.findExposedSymbols(condition), project.outputs())) {
-                retained.add(condition);
-                pushed.addAll(Expressions.splitConjuncts(
-                        Expressions.replaceColumns(fallibility.relaxCondition(condition), definitions)));
+                continue;
+            }
+            Expression inlined = Expressions.replaceColumns(condition, definitions);
+            Set<Expression> constants = new LinkedHashSet<>();
+            if (evaluatesConditionsLast(project.input())
+                    || LenientConditions.isLenient(inlined)
+                    || (fallibility.findExposedSymbols(inlined).isEmpty()
+                            && Fallibility.isTotalGivenConstants(inlined, constants))) {
+                pushedConstants.addAll(constants);
+                pushed.add(inlined);
             } else {
-                pushed.add(Expressions.replaceColumns(condition, definitions));
+                retained.add(condition);
+                pushed.add(LenientConditions.wrapCondition(inlined));
             }
         }
         Operator input = compilePlan(project.input(), pushed);

@@ -3,6 +3,7 @@ package io.wharf.executor.pruning;
 import com.google.common.base.Predicates;
 import io.wharf.common.WharfException;
 import io.wharf.data.Values;
+import io.wharf.executor.rewrite.LenientConditions;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
@@ -82,6 +83,9 @@ public final class FilePruner {
             case Expression.Constant constant -> createConstantTemplate(Objects.equals(constant.value(), true));
             case Expression.And and -> combineTemplates(and.operands(), false);
             case Expression.Or or -> combineTemplates(or.operands(), true);
+            case Expression.Call call
+            when LenientConditions.isLenient(call) ->
+                createTemplate(call.arguments().getFirst());
             case Expression.InList in ->
                 createSetTemplate(
                         in.operand(),

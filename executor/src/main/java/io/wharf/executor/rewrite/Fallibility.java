@@ -4,7 +4,6 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.executor.local.runtime.LosslessCasts;
 import io.wharf.sql.function.CastFunctions;
-import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -70,6 +69,29 @@ public final class Fallibility {
         return Expressions.anyMatch(expression, Fallibility::isFallibleNode);
     }
 
+    /**
+     * Returns whether {@code expression} fails for no row, not even at the limits of a type, provided that the parts that
+     * this adds to {@code constants} do not fail. Those are repeatable and read no column.
+     */
+    public static boolean isTotalGivenConstants(Expression expression, Set<Expression> constants) {
+        List<Expression> operands = Expressions.getOperands(expression);
+        if (Expressions.isRepeatable(expression)
+                && Expressions.getReferencedSymbols(expression).isEmpty()) {
+            if (!operands.isEmpty()) {
+                constants.add(expression);
+            }
+            return true;
+        }
+        boolean canFail = switch (expression) {
+            case Expression.Call call
+            when TIME_FUNCTIONS.contains(call.function().name()) -> true;
+            case Expression.Cast cast
+            when TIMESTAMP_KINDS.contains(cast.type().kind()) -> !LosslessCasts.isLossless(cast);
+            default -> isFallibleNode(expression) || Expressions.getSubquery(expression) != null;
+        };
+        return !canFail && operands.stream().allMatch(operand -> isTotalGivenConstants(operand, constants));
+    }
+
     /** Returns a repeatable condition that exposes no symbol, and is TRUE wherever {@code condition} is. */
     public Expression relaxCondition(Expression condition) {
         if (Expressions.isRepeatable(condition) && findExposedSymbols(condition).isEmpty()) {
@@ -86,16 +108,6 @@ public final class Fallibility {
                         ? Expressions.TRUE
                         : new Expression.Or(relaxed);
             }
-            // With an appended %, the pattern has the same prefix and cannot end in the escape character.
-            case Expression.Call(var function, var arguments)
-            when function.name().equals("~~") && !isValidLikePattern(arguments.getLast()) ->
-                relaxCondition(new Expression.Call(
-                        function,
-                        List.of(
-                                arguments.getFirst(),
-                                new Expression.Call(
-                                        FunctionCatalog.resolveOperator("||", List.of(SqlType.TEXT, SqlType.TEXT)),
-                                        List.of(arguments.getLast(), new Expression.Constant(SqlType.TEXT, "%"))))));
             default -> Expressions.TRUE;
         };
     }

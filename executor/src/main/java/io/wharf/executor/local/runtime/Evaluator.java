@@ -1,10 +1,13 @@
 package io.wharf.executor.local.runtime;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.Casts;
+import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.vector.Vectors;
+import io.wharf.executor.rewrite.LenientConditions;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
@@ -93,7 +96,10 @@ public final class Evaluator {
                         evaluate(comparison.left(), rows, execution),
                         evaluate(comparison.right(), rows, execution));
             case Cast cast -> evaluateCast(cast, evaluate(cast.operand(), rows, execution), execution);
-            case Call call -> evaluateCall(call, rows, execution);
+            case Call call ->
+                LenientConditions.isLenient(call)
+                        ? evaluateLeniently(call.arguments().getFirst(), rows, execution)
+                        : evaluateCall(call, rows, execution);
             case Expression.And and -> Conditionals.evaluateConnective(and.operands(), false, rows, execution);
             case Expression.Or or -> Conditionals.evaluateConnective(or.operands(), true, rows, execution);
             case Expression.Not not -> Booleans.negateVector(evaluate(not.operand(), rows, execution));
@@ -121,6 +127,15 @@ public final class Evaluator {
     static ColumnVector getColumn(Symbol symbol, Rows rows, Execution execution) {
         ColumnVector column = rows.findColumn(symbol);
         return column == null ? execution.getOuterValue(symbol) : column;
+    }
+
+    private static ColumnVector evaluateLeniently(Expression condition, Rows rows, Execution execution) {
+        try {
+            return evaluate(condition, rows, execution);
+        } catch (WharfException failure) {
+            execution.getContext().cancellation().throwIfCancelled();
+            return Vectors.createSingleton(SqlType.BOOLEAN, true);
+        }
     }
 
     private static ColumnVector testNulls(ColumnVector operand) {

@@ -7,6 +7,7 @@ import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.executor.pruning.ColumnComparison;
+import io.wharf.executor.rewrite.LenientConditions;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
@@ -39,6 +40,8 @@ record ProbeFinder(Plan.TableScan scan) {
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null);
+            case Expression.Call call
+            when LenientConditions.isLenient(call) -> findUnionSource(new Expression.Or(call.arguments()));
             case Expression.Call call -> findPrefixSource(call);
             default -> null;
         };

@@ -6,6 +6,7 @@ import io.wharf.data.VectorKind;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.pruning.ColumnComparison;
+import io.wharf.executor.rewrite.LenientConditions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import java.util.ArrayList;
@@ -49,6 +50,8 @@ record RangeFinder(Plan.TableScan scan) {
                         .flatMap(operand -> listImpliedRanges(operand).stream())
                         .toList();
             case Expression.Or or -> listHulls(Disjunction.splitOperands(scan, or));
+            case Expression.Call call
+            when LenientConditions.isLenient(call) -> listImpliedRanges(new Expression.Or(call.arguments()));
             default -> {
                 Source exact = findExactRange(condition);
                 yield Stream.ofNullable(exact == null ? TimeBuckets.findImpliedRange(scan, condition) : exact)
