@@ -1,5 +1,13 @@
 package io.wharf.executor.printer;
 
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.data.CastContext;
+import io.wharf.data.SqlType;
+import java.math.BigDecimal;
+import java.util.function.BiConsumer;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.Expression;
@@ -20,27 +28,75 @@ final class WideAverages {
     /** Above the ids of the binder and below those of {@link SubqueryLowering}. */
     private static final int SYMBOL_BASE = 1 << 27;
 
-    private WideAverages() {}
+    private static final List<String> PART_NAMES = List.of("count", "sum");
+
+private WideAverages() {}
 
     static Plan rewritePlan(Plan plan) {
-        return Plans.containsNode(
-                        plan,
-                        node -> node instanceof Plan.Aggregate aggregate
-                                && aggregate.calls().stream().anyMatch(WideAverages::isWideAverage))
-                ? Plans.rewrite(new Plan.Project(plan, Plans.passSymbols(plan.outputs())), WideAverages::rewriteNode)
-                : plan;
-    }
+return Plans.containsNode(plan, WideAverages::hasWideAverage)
+? Plans.rewrite(new Plan.Project(plan, Plans.passSymbols(plan.outputs())), WideAverages::rewriteNode)
+: plan;
+}
 
-    private static boolean isWideAverage(Plan.AggregateCall call) {
-        return call.function().name().equals("avg")
-                && ComparisonPrinter.exceedsKeyRange(call.arguments().getFirst().type());
-    }
+private static boolean hasWideAverage(Plan node) {
+return switch (node) {
+case Plan.Aggregate aggregate -> aggregate.calls().stream().anyMatch(call -> isWideAverage(call.function()));
+case Plan.Window window -> window.calls().stream().anyMatch(call -> isWideAverage(call.function()));
+default -> false;
+};
+}
 
-    private static Plan rewriteNode(Plan node) {
-        return node instanceof Plan.Project ? inlineAverages(node, new HashMap<>()) : node;
-    }
+private static boolean isWideAverage(AggregateFunction function) {
+return function.name().equals("avg") && ComparisonPrinter.exceedsKeyRange(function.argumentTypes().getFirst());
+}
 
-    private static Plan inlineAverages(Plan node, Map<Symbol, Expression> averages) {
+private static Plan rewriteNode(Plan node) {
+return switch (node) {
+case Plan.Project _ -> inlineAverages(node, new HashMap<>());
+case Plan.Sort(Plan.Project project, var keys) -> splitSortKeys(project, keys);
+case Plan.Sort(Plan input, var keys) -> splitSortKeys((Plan.Project) rewriteNode(new Plan.Project(input, Plans.passSymbols(input.outputs()))), keys);
+default -> node;
+};
+}
+
+/** Sorts by the integer part and then the fraction of each key that computes an average, since DuckDB can hold both. */
+private static Plan splitSortKeys(Plan.Project project, List<SortKey> keys) {
+List<Plan.Assignment> assignments = new ArrayList<>(project.assignments());
+List<SortKey> splitKeys = new ArrayList<>();
+for (SortKey key : keys) {
+int index = project.outputs().indexOf(key.symbol());
+if (index < 0 || !isAverageValue(assignments.get(index).expression())) {
+splitKeys.add(key);
+continue;
+}
+Expression value = assignments.get(index).expression();
+Expression integer = new Expression.Call(FunctionCatalog.resolveScalar("trunc", List.of(value.type())), List.of(value));
+List<Expression> parts = List.of(
+new Expression.Cast(SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, 0), integer, CastContext.EXPLICIT),
+Lowering.applyOperator("%", value, new Expression.Constant(SqlType.NUMERIC, BigDecimal.ONE)));
+for (Expression part : parts) {
+Plan.Assignment assignment = new Plan.Assignment(createPartSymbol(key.symbol(), PART_NAMES.size() + parts.indexOf(part), part.type()), part);
+if (!assignments.contains(assignment)) {
+assignments.add(assignment);
+splitKeys.add(new SortKey(assignment.symbol(), key.descending(), key.nullsFirst()));
+}
+}
+}
+return Plans.selectOutputs(new Plan.Sort(new Plan.Project(project.input(), assignments), splitKeys), project.outputs());
+}
+
+private static boolean isAverageValue(Expression value) {
+return NumericTypes.isUnconstrained(value.type())
+&& Expressions.getVolatility(value) != Volatility.VOLATILE
+&& Expressions.getReferencedSymbols(value).stream().anyMatch(symbol -> symbol.id() >= SYMBOL_BASE);
+}
+
+/** {@code partIndex} selects the count, the sum, or one of the two sort keys of {@code symbol}. */
+private static Symbol createPartSymbol(Symbol symbol, int partIndex, SqlType type) {
+return new Symbol(SYMBOL_BASE + 4 * symbol.id() + partIndex, type);
+}
+
+private static Plan inlineAverages(Plan node, Map<Symbol, Expression> averages) {
         Plan extended = Plans.mapInputs(node, input -> addParts(input, averages));
         return averages.isEmpty()
                 ? node
@@ -52,30 +108,38 @@ final class WideAverages {
         if (plan instanceof Plan.With with) {
             return new Plan.With(with.tables(), addParts(with.input(), averages));
         }
-        if (!(plan instanceof Plan.Aggregate aggregate)) {
+        if (plan instanceof Plan.Window window) {
+List<WindowCall> calls = new ArrayList<>(window.calls());
+for (WindowCall call : window.calls()) {
+if (isWideAverage(call.function())) {
+averages.put(call.symbol(), createQuotient(call.symbol(), call.function(), (part, function) -> calls.add(
+new WindowCall(part, function, call.arguments(), call.filter(), call.partitionBy(), call.orderBy(), call.frame()))));
+}
+}
+return new Plan.Window(window.input(), calls);
+}
+if (!(plan instanceof Plan.Aggregate aggregate)) {
             return plan instanceof Plan.PassThrough ? inlineAverages(plan, averages) : plan;
         }
         List<Plan.AggregateCall> calls = new ArrayList<>(aggregate.calls());
         for (Plan.AggregateCall call : aggregate.calls()) {
-            if (isWideAverage(call)) {
-                List<Expression> parts = new ArrayList<>();
-                for (String name : List.of("count", "sum")) {
-                    AggregateFunction function = FunctionCatalog.resolveAggregate(
-                            name, call.function().argumentTypes());
-                    Symbol part =
-                            new Symbol(SYMBOL_BASE + 2 * call.symbol().id() + parts.size(), function.resultType());
-                    calls.add(new Plan.AggregateCall(
-                            part, function, call.arguments(), call.distinct(), call.filter(), List.of()));
-                    parts.add(new Expression.Column(part));
-                }
-                averages.put(
-                        call.symbol(),
-                        new Expression.Call(
-                                FunctionCatalog.getAggregateForm(call.function())
-                                        .finisher(),
-                                parts));
-            }
+            if (isWideAverage(call.function())) {
+averages.put(call.symbol(), createQuotient(call.symbol(), call.function(), (part, function) -> calls.add(
+new Plan.AggregateCall(part, function, call.arguments(), call.distinct(), call.filter(), List.of()))));
+}
         }
         return new Plan.Aggregate(aggregate.input(), aggregate.keys(), aggregate.groupingSets(), calls);
     }
+
+/** Passes the count and the sum of {@code average} to {@code addCall}, and returns their quotient. */
+private static Expression createQuotient(Symbol symbol, AggregateFunction average, BiConsumer<Symbol, AggregateFunction> addCall) {
+List<Expression> parts = new ArrayList<>();
+for (String name : PART_NAMES) {
+AggregateFunction function = FunctionCatalog.resolveAggregate(name, average.argumentTypes());
+Symbol part = createPartSymbol(symbol, parts.size(), function.resultType());
+addCall.accept(part, function);
+parts.add(new Expression.Column(part));
+}
+return new Expression.Call(FunctionCatalog.getAggregateForm(average).finisher(), parts);
+}
 }

@@ -42,11 +42,10 @@ record Overload(
     }
 
     Binding bindTypes(List<SqlType> types) {
-        if (hasUntypedArray(types)) {
-            throw new WharfException(
-                            SqlState.DATATYPE_MISMATCH, "could not determine the array type of the argument of " + name)
-                    .withHint("Cast the argument to an array type.");
-        }
+        if (hasUndeterminedType(types)) {
+throw new WharfException(SqlState.DATATYPE_MISMATCH, "could not determine the type of the argument of " + name)
+.withHint("Cast the argument to its type.");
+}
         SqlType elementType = findElementType(types).orElseThrow();
         List<SqlType> argumentTypes = new ArrayList<>(types.size());
         for (int index = 0; index < types.size(); index++) {
@@ -55,11 +54,11 @@ record Overload(
         return new Binding(this, List.copyOf(argumentTypes), bindType(result, SqlType.UNKNOWN, elementType));
     }
 
-    /** Returns whether the first argument is an array of unknown type, and no other argument determines that type. */
-    private boolean hasUntypedArray(List<SqlType> types) {
+    /** Returns whether the first argument is polymorphic and of unknown type, and no other argument determines that type. */
+private boolean hasUndeterminedType(List<SqlType> types) {
         return !types.isEmpty()
                 && types.getFirst().kind() == TypeKind.UNKNOWN
-                && getParameter(0).category() == ParameterType.Category.ANYARRAY
+                && (getParameter(0).category() == ParameterType.Category.ANYARRAY || (getParameter(0).category() == ParameterType.Category.ANYELEMENT && FunctionCatalog.isWindowFunction(name)))
                 && parameters.stream()
                         .skip(1)
                         .allMatch(parameter -> parameter.category() == ParameterType.Category.CONCRETE);
