@@ -34,6 +34,10 @@ final class DuckDbErrors {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "a separator or percentile that is not a non-NULL constant is not supported"),
             new Rule(
+                    "^INTERNAL Error: Failed to bind column reference",
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "this combination of correlated subqueries is not supported"),
+            new Rule(
                     "^Binder Error: PERCENTILE",
                     SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
                     "percentile value is not between 0 and 1"),

@@ -56,7 +56,7 @@ public record NumericFields(BigDecimal value, String excess, int scale) {
                 && (floor.signum() == 0 || floor.precision() - floor.scale() <= MAX_INTEGER_DIGITS);
     }
 
-    BigDecimal joinFields() {
+    public BigDecimal joinFields() {
         BigDecimal numeric = excess.isEmpty()
                 ? value
                 : value.add(new BigDecimal(new BigInteger(excess), VALUE_SCALE + excess.length()));

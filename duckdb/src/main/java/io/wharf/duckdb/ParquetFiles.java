@@ -13,10 +13,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes and reads Parquet files in an instance's allowed directories. Thread-safe. */
+/** Reads data files in an instance's allowed directories. Thread-safe. */
 public final class ParquetFiles {
-    /** The version of the column layout that {@link #writeFile} uses. In version 0, numerics lack the field {@code excess}. */
-    public static final int LAYOUT_VERSION = 1;
+    /** The version of the column layout of new files. Version 1 added the field {@code excess}, and 2 added short decimals. */
+    public static final int LAYOUT_VERSION = 2;
 
     /** Reads either layout, because a cast between structs matches fields by name and makes a missing one NULL. */
     private static final String UPGRADE_NUMERIC =
@@ -25,11 +25,6 @@ public final class ParquetFiles {
                     + "scale := CAST((%1$s)['scale'] AS SMALLINT)) END";
 
     /** Parquet's own interval type has neither microseconds nor signs, so intervals are stored as a struct. */
-    private static final String ENCODE_INTERVAL = "CASE WHEN %1$s IS NOT NULL THEN struct_pack("
-            + "months := CAST(datepart('year', %1$s) * 12 + datepart('month', %1$s) AS INTEGER), "
-            + "days := CAST(datepart('day', %1$s) AS INTEGER), "
-            + "microseconds := datepart('hour', %1$s) * 3600000000 + datepart('minute', %1$s) * 60000000 + datepart('microsecond', %1$s)) END";
-
     private static final String DECODE_INTERVAL =
             "(to_months((%1$s)['months']) + to_days((%1$s)['days']) + to_microseconds((%1$s)['microseconds']))";
 
@@ -41,12 +36,12 @@ public final class ParquetFiles {
 
     /** Returns SQL that converts {@code columnSql}, a column of {@code read_parquet}, to the DuckDB type of {@code type}. */
     public static String formatDecodedColumn(String columnSql, SqlType type, int layoutVersion) {
-        return layoutVersion < LAYOUT_VERSION && isOfType(type, SqlType.NUMERIC)
+        return layoutVersion == 0 && isOfType(type, SqlType.NUMERIC)
                 ? convertValues(columnSql, type, UPGRADE_NUMERIC)
-                : convertIntervals(columnSql, type, DECODE_INTERVAL);
+                : decodeIntervals(columnSql, type);
     }
 
-    /** Throws 22003 if {@link #writeFile} would, so that rows that are written later can be refused now. */
+    /** Throws 22003 if a data file cannot hold {@code rows}, so that rows that are written later can be refused now. */
     public static void checkWritable(RowBatch rows) {
         for (ColumnVector column : rows.columns()) {
             if (isOfType(column.getType(), SqlType.NUMERIC)) {
@@ -57,29 +52,14 @@ public final class ParquetFiles {
         }
     }
 
-    /** Writes {@code rows} in order, and closes the stream. An exception from the stream reaches the caller. */
-    public void writeFile(Path file, List<String> columnNames, List<SqlType> types, RowStream rows) {
-        try (rows;
-                DuckDbRelation relation =
-                        new DuckDbRelation(types, DuckDbRelation.UNKNOWN_ROW_COUNT, () -> new BatchSource(rows));
-                DuckDbConnection connection = instance.connect()) {
-            String columns = formatColumns(
-                    types.size(),
-                    index -> convertIntervals("r.c" + index, types.get(index), ENCODE_INTERVAL) + " AS "
-                            + DuckDbTypes.quoteIdentifier(columnNames.get(index)));
-            connection.execute(
-                    "COPY (SELECT " + columns + " FROM " + relation.getSql() + " r) TO "
-                            + DuckDbSettings.quotePath(file)
-                            + " (FORMAT parquet, PARQUET_VERSION v2, COMPRESSION zstd, COMPRESSION_LEVEL 1, USE_TMP_FILE false)");
-        }
-    }
-
     /** Reads the named columns of all rows, in order, from a file of any layout version. */
     public RowStream readColumns(Path file, List<String> columnNames, List<SqlType> types) {
         String columns = formatColumns(
                 types.size(),
-                index -> formatDecodedColumn(
-                        "r." + DuckDbTypes.quoteIdentifier(columnNames.get(index)), types.get(index), 0));
+                index -> "CAST("
+                        + formatDecodedColumn(
+                                "r." + DuckDbTypes.quoteIdentifier(columnNames.get(index)), types.get(index), 0)
+                        + " AS " + DuckDbTypes.formatType(types.get(index)) + ")");
         DuckDbConnection connection = instance.connect();
         try {
             RowStream rows = connection.query(
@@ -109,8 +89,10 @@ public final class ParquetFiles {
                 : IntStream.range(0, columnCount).mapToObj(formatColumn).collect(Collectors.joining(", "));
     }
 
-    private static String convertIntervals(String columnSql, SqlType type, String template) {
-        return isOfType(type, SqlType.INTERVAL) ? convertValues(columnSql, type, template) : columnSql;
+    private static String decodeIntervals(String columnSql, SqlType type) {
+        return Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.INTERVAL
+                ? convertValues(columnSql, type, DECODE_INTERVAL)
+                : columnSql;
     }
 
     private static String convertValues(String columnSql, SqlType type, String template) {

@@ -104,10 +104,6 @@ class TypeRoundTripTest {
             connection.appendRows("t", batch);
             assertValues(connection.query("SELECT " + functionName + "(v) FROM t", types), expected);
         }
-        ParquetFiles files = new ParquetFiles(instance);
-        Path file = directory.resolve(functionName + ".parquet");
-        files.writeFile(file, List.of("c7"), types, RowStream.of(List.of(batch)));
-        assertValues(files.readColumns(file, List.of("c7"), types), expected);
     }
 
     @Test
@@ -131,13 +127,8 @@ class TypeRoundTripTest {
     @Test
     void refusesNumericsThatDoNotFit() {
         for (BigDecimal value : parseDecimals("1e18", "1e-16384")) {
-            RowStream rows = RowStream.of(List.of(RowBatch.of(List.of(SqlType.NUMERIC), List.of(List.of(value)))));
-            assertThatThrownBy(() -> new ParquetFiles(instance)
-                            .writeFile(
-                                    directory.resolve("numeric.parquet"),
-                                    List.of("c1"),
-                                    List.of(SqlType.NUMERIC),
-                                    rows))
+            RowBatch rows = RowBatch.of(List.of(SqlType.NUMERIC), List.of(List.of(value)));
+            assertThatThrownBy(() -> ParquetFiles.checkWritable(rows))
                     .hasFieldOrPropertyWithValue("sqlState", SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
         }
     }

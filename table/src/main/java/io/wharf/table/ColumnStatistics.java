@@ -10,11 +10,16 @@ import org.jspecify.annotations.Nullable;
  * is unknown.
  *
  * @param storedType the type with which a file was written; the column may have been widened since. UNKNOWN for several files
+ * @param shortDecimalType the 8-byte decimal type that a file stores instead of the 16-byte one of {@code storedType}
  */
 public record ColumnStatistics(
-        @Nullable Object lowerBound, @Nullable Object upperBound, int nullCount, SqlType storedType) {
+        @Nullable Object lowerBound,
+        @Nullable Object upperBound,
+        int nullCount,
+        SqlType storedType,
+        @Nullable SqlType shortDecimalType) {
     /** Describes any values. */
-    static final ColumnStatistics UNKNOWN = new ColumnStatistics(null, null, Integer.MAX_VALUE, SqlType.UNKNOWN);
+    static final ColumnStatistics UNKNOWN = new ColumnStatistics(null, null, Integer.MAX_VALUE, SqlType.UNKNOWN, null);
 
     /** Returns statistics that cover the values of both. {@code nullCount} saturates. */
     ColumnStatistics union(ColumnStatistics other) {
@@ -22,7 +27,8 @@ public record ColumnStatistics(
                 chooseBound(lowerBound, other.lowerBound, -1),
                 chooseBound(upperBound, other.upperBound, 1),
                 IntMath.saturatedAdd(nullCount, other.nullCount),
-                SqlType.UNKNOWN);
+                SqlType.UNKNOWN,
+                null);
     }
 
     private static @Nullable Object chooseBound(@Nullable Object first, @Nullable Object second, int direction) {

@@ -6,7 +6,6 @@ import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.data.vector.RowStream;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndexEncoder;
@@ -110,9 +109,9 @@ final class DataFileWriter implements AutoCloseable {
         List<RowBatch> batches = takeBufferedBatches();
         // The key index is the longest single step, so it starts first.
         CompletableFuture<Optional<KeyIndexDescriptor>> indexing = submitStep(() -> writeKeyIndex(batches));
-        CompletableFuture<DataFileDescriptor.Builder> encoding = ParquetWriter.supportsTypes(table.getColumnTypes())
-                ? writePagedFile(batches)
-                : submitStep(() -> writeUnpagedFile(batches));
+        CompletableFuture<DataFileDescriptor.Builder> encoding = submitStep(() -> new ParquetWriter(
+                        ParquetFileCache.listColumnNames(table.columns()), table.getColumnTypes(), batches))
+                .thenCompose(writer -> writeFile(writer, batches));
         files.add(encoding.thenCombine(
                         indexing,
                         (descriptor, keyIndex) ->
@@ -141,9 +140,7 @@ final class DataFileWriter implements AutoCloseable {
     }
 
     /** Row groups are encoded in parallel, so that a statement does not wait for one worker to encode its last file. */
-    private CompletableFuture<DataFileDescriptor.Builder> writePagedFile(List<RowBatch> batches) {
-        ParquetWriter writer =
-                new ParquetWriter(ParquetFileCache.listColumnNames(table.columns()), table.getColumnTypes(), batches);
+    private CompletableFuture<DataFileDescriptor.Builder> writeFile(ParquetWriter writer, List<RowBatch> batches) {
         List<CompletableFuture<EncodedRowGroup>> encodings = IntStream.range(0, writer.getRowGroupCount())
                 .mapToObj(index -> submitStep(() -> writer.encodeRowGroup(index)))
                 .toList();
@@ -151,31 +148,22 @@ final class DataFileWriter implements AutoCloseable {
                 .thenCompose(_ -> storage.getTransferWorkers().submitTask(() -> {
                     List<EncodedRowGroup> rowGroups =
                             encodings.stream().map(CompletableFuture::join).toList();
-                    return uploadFile(batches, path -> writer.writeFile(path, rowGroups))
+                    return DataFileDescriptor.newBuilder()
+                            .setObject(storage.createObject(
+                                    scope.createDataKey("parquet"), path -> writer.writeFile(path, rowGroups)))
+                            .setLayoutVersion(ParquetFiles.LAYOUT_VERSION)
+                            .setRowCount(batches.stream()
+                                    .mapToInt(RowBatch::rowCount)
+                                    .sum())
                             .setPaged(true)
                             .setStatistics(FileStatisticsEncoding.computeStatistics(
                                     table.columns(),
                                     batches,
                                     rowGroups.stream()
                                             .map(EncodedRowGroup::getBounds)
-                                            .toList()));
+                                            .toList(),
+                                    writer::findShortDecimalType));
                 }));
-    }
-
-    private DataFileDescriptor.Builder writeUnpagedFile(List<RowBatch> batches) {
-        List<String> names = ParquetFileCache.listColumnNames(table.columns());
-        return uploadFile(
-                        batches,
-                        path -> storage.getParquetFiles()
-                                .writeFile(path, names, table.getColumnTypes(), RowStream.of(batches)))
-                .setStatistics(FileStatisticsEncoding.computeStatistics(table.columns(), batches));
-    }
-
-    private DataFileDescriptor.Builder uploadFile(List<RowBatch> batches, LocalObjectCache.Loader loader) {
-        return DataFileDescriptor.newBuilder()
-                .setObject(storage.createObject(scope.createDataKey("parquet"), loader))
-                .setLayoutVersion(ParquetFiles.LAYOUT_VERSION)
-                .setRowCount(batches.stream().mapToInt(RowBatch::rowCount).sum());
     }
 
     private Optional<KeyIndexDescriptor> writeKeyIndex(List<RowBatch> batches) {

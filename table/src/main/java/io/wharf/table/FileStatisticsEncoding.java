@@ -18,7 +18,9 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Computes, stores and reads the column statistics of a data file. */
 final class FileStatisticsEncoding {
@@ -26,12 +28,15 @@ final class FileStatisticsEncoding {
     private FileStatisticsEncoding() {}
 
     static ByteString computeStatistics(List<ColumnDefinition> columns, List<RowBatch> batches) {
-        return computeStatistics(columns, batches, batches);
+        return computeStatistics(columns, batches, batches, _ -> null);
     }
 
     /** {@code extremeRows} has the same bounds as {@code batches}, and may be much smaller. */
     static ByteString computeStatistics(
-            List<ColumnDefinition> columns, List<RowBatch> batches, List<RowBatch> extremeRows) {
+            List<ColumnDefinition> columns,
+            List<RowBatch> batches,
+            List<RowBatch> extremeRows,
+            IntFunction<@Nullable SqlType> shortDecimalTypes) {
         FileStatistics.Builder statistics = FileStatistics.newBuilder();
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
             SqlType type = columns.get(columnIndex).type();
@@ -40,12 +45,16 @@ final class FileStatisticsEncoding {
                 batchBounds.appendRange(ColumnBounds.findBounds(batch.getColumn(columnIndex)), 0, 2);
             }
             ColumnVector bounds = ColumnBounds.removeLongStrings(ColumnBounds.findBounds(batchBounds.build()));
-            statistics
+            FileStatistics.Column.Builder column = statistics
                     .addColumnsBuilder()
                     .setColumnId(columns.get(columnIndex).id())
                     .setType(DefinitionEncoding.encodeType(type))
                     .setNullCount(ColumnBounds.countNulls(batches, columnIndex))
                     .setBounds(RowBatchEncoding.encodeRows(new RowBatch(List.of(bounds), 2)));
+            SqlType shortDecimalType = shortDecimalTypes.apply(columnIndex);
+            if (shortDecimalType != null) {
+                column.setShortDecimalType(DefinitionEncoding.encodeType(shortDecimalType));
+            }
         }
         return statistics.build().toByteString();
     }
@@ -86,6 +95,11 @@ final class FileStatisticsEncoding {
         SqlType type = DefinitionEncoding.decodeType(column.getType());
         ColumnVector bounds =
                 RowBatchEncoding.decodeRows(column.getBounds(), List.of(type)).getColumn(0);
-        return new ColumnStatistics(bounds.getValue(0), bounds.getValue(1), column.getNullCount(), type);
+        return new ColumnStatistics(
+                bounds.getValue(0),
+                bounds.getValue(1),
+                column.getNullCount(),
+                type,
+                column.hasShortDecimalType() ? DefinitionEncoding.decodeType(column.getShortDecimalType()) : null);
     }
 }

@@ -92,9 +92,9 @@ class StoredObjectsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void readsChosenRowsOfBothLayouts(boolean paged) {
-        SqlType keyType = paged ? SqlType.createNumeric(18, 0) : SqlType.createNumeric(30, 0);
+    @ValueSource(ints = {18, 30})
+    void readsChosenRows(int keyPrecision) {
+        SqlType keyType = SqlType.createNumeric(keyPrecision, 0);
         TableDefinition table = TestDatabase.defineTable(TABLE_ID, "t", List.of(keyType));
         writer.createTable(table);
         RowBatch rows = RowBatch.of(
@@ -109,7 +109,7 @@ class StoredObjectsTest {
 
         RowBatch chosen = writer.storage.getFileCache().readRows(file, columns, new int[] {0, 2048, 2048, 4999});
 
-        assertThat(file.isPaged()).isEqualTo(paged);
+        assertThat(file.isPaged()).isTrue();
         assertThat(IntStream.range(0, chosen.rowCount()).mapToObj(chosen::getRow))
                 .containsExactly(
                         Arrays.asList(0L, null),
@@ -255,10 +255,10 @@ class StoredObjectsTest {
         assertThat(FileStatisticsEncoding.decodeStatistics(
                         FileStatisticsEncoding.computeStatistics(columns, List.of(first, second))))
                 .isEqualTo(Map.of(
-                        0, new ColumnStatistics(5L, 9L, 1, types.get(0)),
-                        1, new ColumnStatistics(-1.0, Double.NaN, 1, types.get(1)),
-                        2, new ColumnStatistics("b", null, 1, types.get(2)),
-                        3, new ColumnStatistics(new BigDecimal("-2"), new BigDecimal("1.50"), 1, types.get(3)),
-                        4, new ColumnStatistics(null, null, 3, types.get(4))));
+                        0, new ColumnStatistics(5L, 9L, 1, types.get(0), null),
+                        1, new ColumnStatistics(-1.0, Double.NaN, 1, types.get(1), null),
+                        2, new ColumnStatistics("b", null, 1, types.get(2), null),
+                        3, new ColumnStatistics(new BigDecimal("-2"), new BigDecimal("1.50"), 1, types.get(3), null),
+                        4, new ColumnStatistics(null, null, 3, types.get(4), null)));
     }
 }

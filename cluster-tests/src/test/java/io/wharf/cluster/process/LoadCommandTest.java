@@ -6,12 +6,11 @@ import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.data.vector.RowStream;
 import io.wharf.duckdb.DuckDbConnection;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbTypes;
-import io.wharf.duckdb.ParquetFiles;
 import io.wharf.server.node.ComputeNode;
+import io.wharf.table.parquet.ParquetWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -50,15 +49,10 @@ class LoadCommandTest {
                 directory.resolve("orders.csv"), "\uFEFFID;due date;Cost\r\n1;31.01.2024;1.234,5\r\n;;\r\n2;;\r\n\r\n");
         Path parquetFile = directory.resolve("orders [1].parquet");
         List<SqlType> types = List.of(SqlType.BIGINT, SqlType.TEXT, SqlType.DATE, SqlType.BYTEA, SqlType.TEXT);
-        try (DuckDbInstance duckDb = ComputeNode.openFileCodec(directory)) {
-            RowBatch rows = RowBatch.of(types, List.of(List.of(3L, "skipped", 1L, new byte[] {0, 'a'}, "a\tb")));
-            new ParquetFiles(duckDb)
-                    .writeFile(
-                            parquetFile,
-                            List.of("id", "source", "due_date", "photo", "note"),
-                            types,
-                            RowStream.of(List.of(rows)));
-        }
+        RowBatch rows = RowBatch.of(types, List.of(List.of(3L, "skipped", 1L, new byte[] {0, 'a'}, "a\tb")));
+        ParquetWriter writer =
+                new ParquetWriter(List.of("id", "source", "due_date", "photo", "note"), types, List.of(rows));
+        writer.writeFile(parquetFile, List.of(writer.encodeRowGroup(0)));
 
         assertThat(cluster.runWharf(
                         "load",

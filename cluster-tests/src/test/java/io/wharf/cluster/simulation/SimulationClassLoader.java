@@ -20,7 +20,7 @@ import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.SimpleRemapper;
 
 /**
- * Loads a second copy of the production classes, in which time, randomness, threads, sockets and Parquet encoding are
+ * Loads a second copy of the production classes, in which time, randomness, threads and sockets are
  * simulated, and whose methods are preemption points. The production source therefore needs no hooks.
  */
 final class SimulationClassLoader extends ClassLoader implements Predicate<StackWalker.StackFrame> {
@@ -40,9 +40,7 @@ final class SimulationClassLoader extends ClassLoader implements Predicate<Stack
             "io/wharf/common/rpc/RpcConnection",
             Type.getInternalName(SimulatedNetwork.Connection.class),
             "io/wharf/common/WriteBack",
-            Type.getInternalName(SimulatedWriteBack.class),
-            "io/wharf/duckdb/ParquetFiles",
-            Type.getInternalName(SimulatedParquetFiles.class));
+            Type.getInternalName(SimulatedWriteBack.class));
 
     private static final Set<String> REPLACED_SIGNATURES = Arrays.stream(SimulatedJdk.class.getDeclaredMethods())
             .filter(method -> Modifier.isPublic(method.getModifiers()))

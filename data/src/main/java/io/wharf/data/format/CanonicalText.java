@@ -4,6 +4,7 @@ import io.wharf.data.DateTimes;
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import java.math.BigDecimal;
 import java.time.Month;
 import java.time.Year;
 import java.time.ZoneId;
@@ -48,11 +49,7 @@ final class CanonicalText {
 
     /** Returns NaN if the spelling is not canonical. Both operands of the division are exact, so it rounds correctly. */
     static double parseDouble(byte[] bytes, int start, int end) {
-        int pointIndex = start;
-        while (pointIndex < end && bytes[pointIndex] != '.') {
-            pointIndex++;
-        }
-        int scale = Math.max(0, end - pointIndex - 1);
+        int scale = countFractionDigits(bytes, start, end);
         long unscaled = scale > MAX_EXACT_DOUBLE_DIGITS
                 ? UNRECOGNIZED
                 : parseUnscaled(bytes, start, end, MAX_EXACT_DOUBLE_DIGITS, scale);
@@ -61,6 +58,21 @@ final class CanonicalText {
         }
         return Math.copySign(
                 (double) unscaled / (double) Numerics.getPowerOfTen(scale), bytes[start] == '-' ? -1.0 : 1.0);
+    }
+
+    /** Returns a numeric with the scale of its spelling, or null if that is not canonical. */
+    static @Nullable BigDecimal parseNumeric(byte[] bytes, int start, int end) {
+        int scale = countFractionDigits(bytes, start, end);
+        long unscaled = parseUnscaled(bytes, start, end, MAX_DIGIT_COUNT, scale);
+        return unscaled == UNRECOGNIZED ? null : BigDecimal.valueOf(unscaled, scale);
+    }
+
+    private static int countFractionDigits(byte[] bytes, int start, int end) {
+        int pointIndex = start;
+        while (pointIndex < end && bytes[pointIndex] != '.') {
+            pointIndex++;
+        }
+        return Math.max(0, end - pointIndex - 1);
     }
 
     /** Returns the 16 bytes of a UUID in groups of 8, 4, 4, 4 and 12 digits, or null for any other spelling. */

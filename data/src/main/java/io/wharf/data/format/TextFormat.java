@@ -64,6 +64,12 @@ public final class TextFormat {
                 builder.appendLong(value);
                 return;
             }
+        } else if (kind == TypeKind.NUMERIC) {
+            BigDecimal value = CanonicalText.parseNumeric(bytes, offset, offset + length);
+            if (value != null) {
+                builder.appendValue(TypeModifiers.enforceModifiers(value, type, CastContext.ASSIGNMENT));
+                return;
+            }
         }
         builder.appendValue(parseAnySpelling(Utf8.decodeText(bytes, offset, length), type, timeZone));
     }

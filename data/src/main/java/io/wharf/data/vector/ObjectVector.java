@@ -1,12 +1,15 @@
 package io.wharf.data.vector;
 
 import io.wharf.data.SqlType;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A vector of {@link io.wharf.data.VectorKind#OBJECT} values. */
 public final class ObjectVector extends ColumnVector {
     private static final int ESTIMATED_VALUE_BYTES = 48;
+    private static final int ESTIMATED_ELEMENT_BYTES = 24;
+    private static final int MAX_SAMPLED_ARRAY_COUNT = 32;
 
     private final @Nullable Object[] values;
 
@@ -17,7 +20,16 @@ public final class ObjectVector extends ColumnVector {
 
     @Override
     public long getSizeBytes() {
-        return (long) ESTIMATED_VALUE_BYTES * size();
+        long elementBytes = 0;
+        int sampleCount = getType().elementType() == null ? 0 : Math.min(size(), MAX_SAMPLED_ARRAY_COUNT);
+        for (long sample = 0; sample < sampleCount; sample++) {
+            if (values[(int) (sample * size() / sampleCount)] instanceof List<?> array) {
+                for (Object element : array) {
+                    elementBytes += ESTIMATED_ELEMENT_BYTES + (element instanceof String text ? text.length() : 0);
+                }
+            }
+        }
+        return (ESTIMATED_VALUE_BYTES + elementBytes / Math.max(1, sampleCount)) * size();
     }
 
     @Override

@@ -25,7 +25,11 @@ import java.util.stream.IntStream;
 /** Prints the live rows of some segments of a table as a union of Parquet scans and a scan of Java vectors. */
 final class ScanPrinter {
     /** Files that one {@code read_parquet} call can scan with one projection and one filter. */
-    private record FileGroup(Map<Integer, SqlType> storedTypesByColumnId, boolean hasDeletions, int layoutVersion) {}
+    private record FileGroup(
+            Map<Integer, SqlType> storedTypesByColumnId,
+            Map<Integer, SqlType> shortDecimalTypesByColumnId,
+            boolean hasDeletions,
+            int layoutVersion) {}
 
     private static final int MAX_PLANNED_FILE_COUNT = 1000;
     private static final String FILE_INDEX = "CAST(file_index AS BIGINT)";
@@ -84,13 +88,17 @@ final class ScanPrinter {
     private FileGroup getFileGroup(Segment segment) {
         DataFile file = (DataFile) segment.data();
         Map<Integer, SqlType> storedTypes = new HashMap<>();
+        Map<Integer, SqlType> shortDecimalTypes = new HashMap<>();
         for (ColumnDefinition column : columns) {
             ColumnStatistics statistics = file.findStatistics(column.id());
             if (statistics != null) {
                 storedTypes.put(column.id(), statistics.storedType());
+                if (statistics.shortDecimalType() != null) {
+                    shortDecimalTypes.put(column.id(), statistics.shortDecimalType());
+                }
             }
         }
-        return new FileGroup(storedTypes, hasDeletions(segment), file.getLayoutVersion());
+        return new FileGroup(storedTypes, shortDecimalTypes, hasDeletions(segment), file.getLayoutVersion());
     }
 
     /** Prints {@code segments}, which are of one {@link FileGroup}, for the query that has {@code fileResources}. */
@@ -131,7 +139,7 @@ final class ScanPrinter {
             return ConstantPrinter.printConstant(column.type(), column.parseMissingValue());
         }
         String sql = ParquetFiles.formatDecodedColumn("c" + column.id(), storedType, group.layoutVersion);
-        return storedType.equals(column.type())
+        return storedType.equals(column.type()) && !group.shortDecimalTypesByColumnId.containsKey(column.id())
                 ? sql
                 : "CAST(" + sql + " AS " + DuckDbTypes.formatType(column.type()) + ")";
     }

@@ -194,7 +194,9 @@ final class AggregatePrinter {
     /** DuckDB adds a RANGE offset to the sort key, so both must be native numbers, and the sum must not overflow. */
     private String printRangeValue(Expression value) {
         String sql = expressions.printExpression(value);
-if (value.type().kind() == TypeKind.BIGINT) { return "CAST(" + sql + " AS HUGEINT)"; }
+        if (value.type().kind() == TypeKind.BIGINT) {
+            return "CAST(" + sql + " AS HUGEINT)";
+        }
         return NumericTypes.isUnconstrained(value.type())
                 ? expressions.printExpression(Lowering.lowerRangeValue(expressions.wrapFragment(sql, value.type())))
                 : sql;

@@ -41,7 +41,8 @@ final class OuterReferences {
         return Plans.rewriteExpressions(
                 query,
                 part -> part instanceof Expression.Column column && outerSymbols.contains(column.symbol())
-                        ? new Expression.Coalesce(part.type(), List.of(part, new Expression.Constant(part.type(), null)))
+                        ? new Expression.Coalesce(
+                                part.type(), List.of(part, new Expression.Constant(part.type(), null)))
                         : part);
     }
 

@@ -44,8 +44,8 @@ public final class PlanPrinter {
 
     /** Returns a query whose first columns are the outputs of {@code original}. */
     public static String printPlan(Plan original, PrintTarget target, ZoneId timeZone) {
-        Plan plan =
-                EvaluationBarriers.insertBarriers(OuterReferences.rewritePlan(CorrelatedValues.rewritePlan(SubqueryLowering.rewritePlan(original))));
+        Plan plan = EvaluationBarriers.insertBarriers(
+                OuterReferences.rewritePlan(CorrelatedValues.rewritePlan(SubqueryLowering.rewritePlan(original))));
         PlanPrinter printer = new PlanPrinter(target, timeZone);
         Plans.forEachNode(plan, node -> printer.usedSymbols.addAll(Plans.getReferencedSymbols(node)));
         return printer.printQuery(plan);

@@ -1,24 +1,24 @@
 package io.wharf.executor.printer;
 
-import io.wharf.sql.function.Volatility;
-import io.wharf.sql.function.NumericTypes;
-import io.wharf.sql.plan.WindowCall;
-import io.wharf.sql.plan.SortKey;
 import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
-import java.math.BigDecimal;
-import java.util.function.BiConsumer;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.WindowCall;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * Finishes the average of bigints or wide numerics in the expressions that read it. The quotient then stays in Java,
@@ -30,73 +30,81 @@ final class WideAverages {
 
     private static final List<String> PART_NAMES = List.of("count", "sum");
 
-private WideAverages() {}
+    private WideAverages() {}
 
     static Plan rewritePlan(Plan plan) {
-return Plans.containsNode(plan, WideAverages::hasWideAverage)
-? Plans.rewrite(new Plan.Project(plan, Plans.passSymbols(plan.outputs())), WideAverages::rewriteNode)
-: plan;
-}
+        return Plans.containsNode(plan, WideAverages::hasWideAverage)
+                ? Plans.rewrite(new Plan.Project(plan, Plans.passSymbols(plan.outputs())), WideAverages::rewriteNode)
+                : plan;
+    }
 
-private static boolean hasWideAverage(Plan node) {
-return switch (node) {
-case Plan.Aggregate aggregate -> aggregate.calls().stream().anyMatch(call -> isWideAverage(call.function()));
-case Plan.Window window -> window.calls().stream().anyMatch(call -> isWideAverage(call.function()));
-default -> false;
-};
-}
+    private static boolean hasWideAverage(Plan node) {
+        return switch (node) {
+            case Plan.Aggregate aggregate ->
+                aggregate.calls().stream().anyMatch(call -> isWideAverage(call.function()));
+            case Plan.Window window -> window.calls().stream().anyMatch(call -> isWideAverage(call.function()));
+            default -> false;
+        };
+    }
 
-private static boolean isWideAverage(AggregateFunction function) {
-return function.name().equals("avg") && ComparisonPrinter.exceedsKeyRange(function.argumentTypes().getFirst());
-}
+    private static boolean isWideAverage(AggregateFunction function) {
+        return function.name().equals("avg")
+                && ComparisonPrinter.exceedsKeyRange(function.argumentTypes().getFirst());
+    }
 
-private static Plan rewriteNode(Plan node) {
-return switch (node) {
-case Plan.Project _ -> inlineAverages(node, new HashMap<>());
-case Plan.Sort(Plan.Project project, var keys) -> splitSortKeys(project, keys);
-case Plan.Sort(Plan input, var keys) -> splitSortKeys((Plan.Project) rewriteNode(new Plan.Project(input, Plans.passSymbols(input.outputs()))), keys);
-default -> node;
-};
-}
+    private static Plan rewriteNode(Plan node) {
+        return switch (node) {
+            case Plan.Project _ -> inlineAverages(node, new HashMap<>());
+            case Plan.Sort(Plan.Project project, var keys) -> splitSortKeys(project, keys);
+            case Plan.Sort(Plan input, var keys) ->
+                splitSortKeys(
+                        (Plan.Project) rewriteNode(new Plan.Project(input, Plans.passSymbols(input.outputs()))), keys);
+            default -> node;
+        };
+    }
 
-/** Sorts by the integer part and then the fraction of each key that computes an average, since DuckDB can hold both. */
-private static Plan splitSortKeys(Plan.Project project, List<SortKey> keys) {
-List<Plan.Assignment> assignments = new ArrayList<>(project.assignments());
-List<SortKey> splitKeys = new ArrayList<>();
-for (SortKey key : keys) {
-int index = project.outputs().indexOf(key.symbol());
-if (index < 0 || !isAverageValue(assignments.get(index).expression())) {
-splitKeys.add(key);
-continue;
-}
-Expression value = assignments.get(index).expression();
-Expression integer = new Expression.Call(FunctionCatalog.resolveScalar("trunc", List.of(value.type())), List.of(value));
-List<Expression> parts = List.of(
-new Expression.Cast(SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, 0), integer, CastContext.EXPLICIT),
-Lowering.applyOperator("%", value, new Expression.Constant(SqlType.NUMERIC, BigDecimal.ONE)));
-for (Expression part : parts) {
-Plan.Assignment assignment = new Plan.Assignment(createPartSymbol(key.symbol(), PART_NAMES.size() + parts.indexOf(part), part.type()), part);
-if (!assignments.contains(assignment)) {
-assignments.add(assignment);
-splitKeys.add(new SortKey(assignment.symbol(), key.descending(), key.nullsFirst()));
-}
-}
-}
-return Plans.selectOutputs(new Plan.Sort(new Plan.Project(project.input(), assignments), splitKeys), project.outputs());
-}
+    /** Sorts by the integer part and then the fraction of each key that computes an average, since DuckDB can hold both. */
+    private static Plan splitSortKeys(Plan.Project project, List<SortKey> keys) {
+        List<Plan.Assignment> assignments = new ArrayList<>(project.assignments());
+        List<SortKey> splitKeys = new ArrayList<>();
+        for (SortKey key : keys) {
+            int index = project.outputs().indexOf(key.symbol());
+            if (index < 0 || !isAverageValue(assignments.get(index).expression())) {
+                splitKeys.add(key);
+                continue;
+            }
+            Expression value = assignments.get(index).expression();
+            Expression integer =
+                    new Expression.Call(FunctionCatalog.resolveScalar("trunc", List.of(value.type())), List.of(value));
+            List<Expression> parts = List.of(
+                    new Expression.Cast(
+                            SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, 0), integer, CastContext.EXPLICIT),
+                    Lowering.applyOperator("%", value, new Expression.Constant(SqlType.NUMERIC, BigDecimal.ONE)));
+            for (Expression part : parts) {
+                Plan.Assignment assignment = new Plan.Assignment(
+                        createPartSymbol(key.symbol(), PART_NAMES.size() + parts.indexOf(part), part.type()), part);
+                if (!assignments.contains(assignment)) {
+                    assignments.add(assignment);
+                    splitKeys.add(new SortKey(assignment.symbol(), key.descending(), key.nullsFirst()));
+                }
+            }
+        }
+        return Plans.selectOutputs(
+                new Plan.Sort(new Plan.Project(project.input(), assignments), splitKeys), project.outputs());
+    }
 
-private static boolean isAverageValue(Expression value) {
-return NumericTypes.isUnconstrained(value.type())
-&& Expressions.getVolatility(value) != Volatility.VOLATILE
-&& Expressions.getReferencedSymbols(value).stream().anyMatch(symbol -> symbol.id() >= SYMBOL_BASE);
-}
+    private static boolean isAverageValue(Expression value) {
+        return NumericTypes.isUnconstrained(value.type())
+                && Expressions.getVolatility(value) != Volatility.VOLATILE
+                && Expressions.getReferencedSymbols(value).stream().anyMatch(symbol -> symbol.id() >= SYMBOL_BASE);
+    }
 
-/** {@code partIndex} selects the count, the sum, or one of the two sort keys of {@code symbol}. */
-private static Symbol createPartSymbol(Symbol symbol, int partIndex, SqlType type) {
-return new Symbol(SYMBOL_BASE + 4 * symbol.id() + partIndex, type);
-}
+    /** {@code partIndex} selects the count, the sum, or one of the two sort keys of {@code symbol}. */
+    private static Symbol createPartSymbol(Symbol symbol, int partIndex, SqlType type) {
+        return new Symbol(SYMBOL_BASE + 4 * symbol.id() + partIndex, type);
+    }
 
-private static Plan inlineAverages(Plan node, Map<Symbol, Expression> averages) {
+    private static Plan inlineAverages(Plan node, Map<Symbol, Expression> averages) {
         Plan extended = Plans.mapInputs(node, input -> addParts(input, averages));
         return averages.isEmpty()
                 ? node
@@ -109,37 +117,54 @@ private static Plan inlineAverages(Plan node, Map<Symbol, Expression> averages) 
             return new Plan.With(with.tables(), addParts(with.input(), averages));
         }
         if (plan instanceof Plan.Window window) {
-List<WindowCall> calls = new ArrayList<>(window.calls());
-for (WindowCall call : window.calls()) {
-if (isWideAverage(call.function())) {
-averages.put(call.symbol(), createQuotient(call.symbol(), call.function(), (part, function) -> calls.add(
-new WindowCall(part, function, call.arguments(), call.filter(), call.partitionBy(), call.orderBy(), call.frame()))));
-}
-}
-return new Plan.Window(window.input(), calls);
-}
-if (!(plan instanceof Plan.Aggregate aggregate)) {
+            List<WindowCall> calls = new ArrayList<>(window.calls());
+            for (WindowCall call : window.calls()) {
+                if (isWideAverage(call.function())) {
+                    averages.put(
+                            call.symbol(),
+                            createQuotient(
+                                    call.symbol(),
+                                    call.function(),
+                                    (part, function) -> calls.add(new WindowCall(
+                                            part,
+                                            function,
+                                            call.arguments(),
+                                            call.filter(),
+                                            call.partitionBy(),
+                                            call.orderBy(),
+                                            call.frame()))));
+                }
+            }
+            return new Plan.Window(window.input(), calls);
+        }
+        if (!(plan instanceof Plan.Aggregate aggregate)) {
             return plan instanceof Plan.PassThrough ? inlineAverages(plan, averages) : plan;
         }
         List<Plan.AggregateCall> calls = new ArrayList<>(aggregate.calls());
         for (Plan.AggregateCall call : aggregate.calls()) {
             if (isWideAverage(call.function())) {
-averages.put(call.symbol(), createQuotient(call.symbol(), call.function(), (part, function) -> calls.add(
-new Plan.AggregateCall(part, function, call.arguments(), call.distinct(), call.filter(), List.of()))));
-}
+                averages.put(
+                        call.symbol(),
+                        createQuotient(
+                                call.symbol(),
+                                call.function(),
+                                (part, function) -> calls.add(new Plan.AggregateCall(
+                                        part, function, call.arguments(), call.distinct(), call.filter(), List.of()))));
+            }
         }
         return new Plan.Aggregate(aggregate.input(), aggregate.keys(), aggregate.groupingSets(), calls);
     }
 
-/** Passes the count and the sum of {@code average} to {@code addCall}, and returns their quotient. */
-private static Expression createQuotient(Symbol symbol, AggregateFunction average, BiConsumer<Symbol, AggregateFunction> addCall) {
-List<Expression> parts = new ArrayList<>();
-for (String name : PART_NAMES) {
-AggregateFunction function = FunctionCatalog.resolveAggregate(name, average.argumentTypes());
-Symbol part = createPartSymbol(symbol, parts.size(), function.resultType());
-addCall.accept(part, function);
-parts.add(new Expression.Column(part));
-}
-return new Expression.Call(FunctionCatalog.getAggregateForm(average).finisher(), parts);
-}
+    /** Passes the count and the sum of {@code average} to {@code addCall}, and returns their quotient. */
+    private static Expression createQuotient(
+            Symbol symbol, AggregateFunction average, BiConsumer<Symbol, AggregateFunction> addCall) {
+        List<Expression> parts = new ArrayList<>();
+        for (String name : PART_NAMES) {
+            AggregateFunction function = FunctionCatalog.resolveAggregate(name, average.argumentTypes());
+            Symbol part = createPartSymbol(symbol, parts.size(), function.resultType());
+            addCall.accept(part, function);
+            parts.add(new Expression.Column(part));
+        }
+        return new Expression.Call(FunctionCatalog.getAggregateForm(average).finisher(), parts);
+    }
 }

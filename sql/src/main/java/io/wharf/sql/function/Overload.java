@@ -43,9 +43,10 @@ record Overload(
 
     Binding bindTypes(List<SqlType> types) {
         if (hasUndeterminedType(types)) {
-throw new WharfException(SqlState.DATATYPE_MISMATCH, "could not determine the type of the argument of " + name)
-.withHint("Cast the argument to its type.");
-}
+            throw new WharfException(
+                            SqlState.DATATYPE_MISMATCH, "could not determine the type of the argument of " + name)
+                    .withHint("Cast the argument to its type.");
+        }
         SqlType elementType = findElementType(types).orElseThrow();
         List<SqlType> argumentTypes = new ArrayList<>(types.size());
         for (int index = 0; index < types.size(); index++) {
@@ -55,10 +56,12 @@ throw new WharfException(SqlState.DATATYPE_MISMATCH, "could not determine the ty
     }
 
     /** Returns whether the first argument is polymorphic and of unknown type, and no other argument determines that type. */
-private boolean hasUndeterminedType(List<SqlType> types) {
+    private boolean hasUndeterminedType(List<SqlType> types) {
         return !types.isEmpty()
                 && types.getFirst().kind() == TypeKind.UNKNOWN
-                && (getParameter(0).category() == ParameterType.Category.ANYARRAY || (getParameter(0).category() == ParameterType.Category.ANYELEMENT && FunctionCatalog.isWindowFunction(name)))
+                && (getParameter(0).category() == ParameterType.Category.ANYARRAY
+                        || (getParameter(0).category() == ParameterType.Category.ANYELEMENT
+                                && FunctionCatalog.isWindowFunction(name)))
                 && parameters.stream()
                         .skip(1)
                         .allMatch(parameter -> parameter.category() == ParameterType.Category.CONCRETE);

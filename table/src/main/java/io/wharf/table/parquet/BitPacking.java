@@ -48,8 +48,8 @@ final class BitPacking {
 
     /** Returns value number {@code index} of those that begin at byte {@code offset}. */
     static long unpackValue(ByteBuffer input, int offset, int index, int width) {
-        int bitOffset = index * width;
-        return input.getLong(offset + (bitOffset >>> 3)) >>> (bitOffset & 7) & computeMask(width);
+        long bitOffset = (long) index * width;
+        return input.getLong(offset + (int) (bitOffset >>> 3)) >>> (bitOffset & 7) & computeMask(width);
     }
 
     /** Writes the values as a single bit-packed run of the RLE hybrid encoding, which allows random access. */

@@ -17,7 +17,7 @@ import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes one column of one row group as uncompressed pages, in the smallest encoding that suits its values. */
+/** Encodes one leaf column of one row group as uncompressed pages, in the smallest encoding that suits its values. */
 final class ChunkEncoder {
     /** The header lacks the sizes. */
     record Page(PageHeader header, ByteWriter content) {}
@@ -42,8 +42,9 @@ final class ChunkEncoder {
     ChunkEncoder(ColumnVector column, boolean optional) {
         this.column = column;
         this.optional = optional;
-        type = ParquetTypes.getPhysicalType(column.getType());
-        ColumnVector nonNullValues = removeNulls(column);
+        ColumnVector nonNullValues =
+                removeNulls(column.getType().elementType() == null ? column : ArrayVectors.flattenArrays(column));
+        type = ParquetTypes.getPhysicalType(nonNullValues.getType());
         values = ParquetTypes.convertToPhysical(nonNullValues);
         Dictionary candidate = type == Type.BOOLEAN ? null : Dictionary.buildDictionary(values);
         bounds = ColumnBounds.findBounds(candidate == null ? nonNullValues : candidate.gatherEntries(nonNullValues));
@@ -60,11 +61,17 @@ final class ChunkEncoder {
         return encoding;
     }
 
-    /** Floats get no bounds, because readers disagree on how NaN compares with them. */
-    Statistics describeValues() {
+    /**
+     * Floats get no bounds, because readers disagree on how NaN compares with them. Nor do 16-byte decimals of both
+     * signs, whose order is not that of their bytes.
+     */
+    Statistics describeValues(boolean isDecimal) {
         Statistics statistics = new Statistics().setNull_count(column.size() - values.size());
         ColumnVector storedBounds = ColumnBounds.removeLongStrings(bounds);
-        if (!(bounds instanceof DoubleVector) && !storedBounds.isNull(0) && !storedBounds.isNull(1)) {
+        if (!(bounds instanceof DoubleVector)
+                && !storedBounds.isNull(0)
+                && !storedBounds.isNull(1)
+                && !(isDecimal && bounds instanceof BytesVector decimals && haveDifferentSigns(decimals))) {
             statistics
                     .setMin_value(encodeBound(0))
                     .setMax_value(encodeBound(1))
@@ -92,13 +99,14 @@ final class ChunkEncoder {
             int rowCount = Math.min(ParquetWriter.PAGE_ROW_COUNT, column.size() - start);
             ByteWriter content = new ByteWriter(PAGE_HEADROOM_BYTES
                     + (start == 0 ? 0 : pages.getLast().content.getSize()));
-            int valueCount = optional ? encodeLevels(start, rowCount, content) : rowCount;
-            encodeValues(valueStart, valueStart + valueCount, content);
-            valueStart += valueCount;
+            Levels.Counts counts = encodeLevels(start, rowCount, content);
+            encodeValues(valueStart, valueStart + counts.valueCount(), content);
+            valueStart += counts.valueCount();
             pages.add(new Page(
                     new PageHeader()
                             .setType(PageType.DATA_PAGE)
-                            .setData_page_header(new DataPageHeader(rowCount, encoding, Encoding.RLE, Encoding.RLE)),
+                            .setData_page_header(
+                                    new DataPageHeader(counts.levelCount(), encoding, Encoding.RLE, Encoding.RLE)),
                     content));
         }
         return pages;
@@ -138,18 +146,17 @@ final class ChunkEncoder {
         return type == Type.BYTE_ARRAY ? Encoding.DELTA_LENGTH_BYTE_ARRAY : Encoding.PLAIN;
     }
 
-    /** Returns the number of non-NULL values. */
-    private int encodeLevels(int start, int rowCount, ByteWriter content) {
-        long[] levels = new long[rowCount];
-        int valueCount = 0;
-        for (int index = 0; index < rowCount; index++) {
-            levels[index] = column.isNull(start + index) ? 0 : 1;
-            valueCount += (int) levels[index];
+    private static boolean haveDifferentSigns(BytesVector bounds) {
+        return (bounds.getBytes()[bounds.getOffsets()[0]] ^ bounds.getBytes()[bounds.getOffsets()[1]]) < 0;
+    }
+
+    private Levels.Counts encodeLevels(int start, int rowCount, ByteWriter content) {
+        if (column.getType().elementType() != null) {
+            return Levels.encodeArrays(column, start, rowCount, content);
         }
-        content.reserveBytes(Integer.BYTES).putInt(0);
-        BitPacking.writeRun(levels, 0, rowCount, 1, content);
-        content.reserveBytes(0).putInt(0, content.getSize() - Integer.BYTES);
-        return valueCount;
+        return optional
+                ? Levels.encodeScalars(column, start, rowCount, content)
+                : new Levels.Counts(rowCount, rowCount);
     }
 
     private void encodeValues(int start, int end, ByteWriter content) {

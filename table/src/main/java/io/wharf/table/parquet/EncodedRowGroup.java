@@ -4,12 +4,14 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.io.CountingOutputStream;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.parquet.ChunkEncoder.Page;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -19,7 +21,6 @@ import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 
@@ -31,30 +32,38 @@ public final class EncodedRowGroup {
     private record StoredPage(PageHeader header, ByteBuffer content) {}
 
     private record Chunk(
-            SchemaElement element,
+            FileSchema.Leaf leaf,
             Encoding encoding,
             boolean compressed,
             Statistics statistics,
-            ColumnVector bounds,
             List<StoredPage> pages) {}
 
     private final List<Chunk> chunks = new ArrayList<>();
+    private final List<ColumnVector> bounds = new ArrayList<>();
     private final int rowCount;
 
-    /** {@code columns} returns the encoder for an index in {@code elements}. */
-    EncodedRowGroup(List<SchemaElement> elements, int rowCount, IntFunction<ChunkEncoder> columns) {
+    /** {@code columns} returns the values for an index in {@code layouts}. */
+    EncodedRowGroup(FileSchema schema, List<ColumnLayout> layouts, int rowCount, IntFunction<ColumnVector> columns) {
         this.rowCount = rowCount;
         try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
             compressor.setLevel(1);
-            for (int index = 0; index < elements.size(); index++) {
-                chunks.add(encodeChunk(elements.get(index), columns.apply(index), compressor));
+            for (int index = 0; index < layouts.size(); index++) {
+                ColumnVector column = columns.apply(index);
+                ColumnVector columnBounds = column instanceof ObjectVector ? ColumnBounds.findBounds(column) : null;
+                for (ColumnVector leaf : layouts.get(index).splitColumn(column)) {
+                    ChunkEncoder encoder =
+                            new ChunkEncoder(leaf, layouts.get(index).optional());
+                    chunks.add(encodeChunk(schema.getLeaves().get(chunks.size()), encoder, compressor));
+                    columnBounds = Objects.requireNonNullElse(columnBounds, encoder.getBounds());
+                }
+                bounds.add(Objects.requireNonNull(columnBounds));
             }
         }
     }
 
     /** Returns two rows with the least and the greatest value of each column. */
     public RowBatch getBounds() {
-        return new RowBatch(chunks.stream().map(Chunk::bounds).toList(), 2);
+        return new RowBatch(bounds, 2);
     }
 
     /** Writes the column chunks, and returns their part of the footer. */
@@ -72,7 +81,7 @@ public final class EncodedRowGroup {
     }
 
     /** The dictionary and the first data page decide on compression. */
-    private static Chunk encodeChunk(SchemaElement element, ChunkEncoder encoder, ZstdCompressCtx compressor) {
+    private static Chunk encodeChunk(FileSchema.Leaf leaf, ChunkEncoder encoder, ZstdCompressCtx compressor) {
         List<Page> pages = encoder.encodePages();
         List<Page> samples = pages.subList(0, encoder.getEncoding() == Encoding.RLE_DICTIONARY ? 2 : 1);
         List<ByteBuffer> compressedSamples =
@@ -97,7 +106,11 @@ public final class EncodedRowGroup {
                     content));
         }
         return new Chunk(
-                element, encoder.getEncoding(), compresses, encoder.describeValues(), encoder.getBounds(), storedPages);
+                leaf,
+                encoder.getEncoding(),
+                compresses,
+                encoder.describeValues(leaf.element().isSetPrecision()),
+                storedPages);
     }
 
     private static ByteBuffer compressPage(Page page, ZstdCompressCtx compressor) {
@@ -114,6 +127,7 @@ public final class EncodedRowGroup {
     private ColumnChunk writeChunk(Chunk chunk, CountingOutputStream output) throws IOException {
         long startOffset = output.getCount();
         long savedBytes = 0;
+        long levelCount = 0;
         List<PageLocation> locations = new ArrayList<>();
         for (StoredPage page : chunk.pages) {
             long offset = output.getCount();
@@ -122,6 +136,7 @@ public final class EncodedRowGroup {
             output.write(content.array(), content.arrayOffset(), content.remaining());
             savedBytes += page.header.getUncompressed_page_size() - page.content.remaining();
             if (page.header.isSetData_page_header()) {
+                levelCount += page.header.getData_page_header().getNum_values();
                 locations.add(new PageLocation(
                         offset,
                         (int) (output.getCount() - offset),
@@ -131,13 +146,13 @@ public final class EncodedRowGroup {
         long endOffset = output.getCount();
         boolean hasDictionary = chunk.encoding == Encoding.RLE_DICTIONARY;
         ColumnMetaData metadata = new ColumnMetaData(
-                        chunk.element.getType(),
+                        chunk.leaf.element().getType(),
                         hasDictionary
                                 ? List.of(chunk.encoding, Encoding.PLAIN, Encoding.RLE)
                                 : List.of(chunk.encoding, Encoding.RLE),
-                        List.of(chunk.element.getName()),
+                        chunk.leaf.path(),
                         chunk.compressed ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED,
-                        rowCount,
+                        levelCount,
                         endOffset - startOffset + savedBytes,
                         endOffset - startOffset,
                         locations.getFirst().getOffset())

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes chosen rows of the data pages that {@link ChunkEncoder} writes. One thread uses it. */
 final class PageDecoder {
-    private final long[] decodedValues = new long[ParquetWriter.PAGE_ROW_COUNT];
+    private long[] decodedValues = new long[ParquetWriter.PAGE_ROW_COUNT];
 
     /**
      * Returns the values at the first {@code count} of {@code rowIndexes}, which ascend and may repeat.
@@ -29,29 +29,18 @@ final class PageDecoder {
             @Nullable ColumnVector dictionary,
             int[] rowIndexes,
             int count) {
-        if (!optional) {
-            return decodeValues(header, page, type, dictionary, rowIndexes, count);
+        if (decodedValues.length < header.getNum_values()) {
+            decodedValues = new long[header.getNum_values()];
         }
-        page.skipBytes(Integer.BYTES);
-        int levelOffset = BitPacking.skipRun(page, 1);
-        int[] valueIndexes = new int[count];
-        int[] resultIndexes = new int[count];
-        int valueCount = 0;
-        int wordIndex = 0;
-        int earlierValueCount = 0;
-        for (int index = 0; index < count; index++) {
-            int row = rowIndexes[index];
-            for (; wordIndex < row / Long.SIZE; wordIndex++) {
-                earlierValueCount += Long.bitCount(page.getBuffer().getLong(levelOffset + wordIndex * Long.BYTES));
-            }
-            long levels = page.getBuffer().getLong(levelOffset + wordIndex * Long.BYTES);
-            boolean hasValue = (levels >>> row & 1) != 0;
-            resultIndexes[index] = hasValue ? valueCount : -1;
-            valueIndexes[valueCount] = earlierValueCount + Long.bitCount(levels & ((1L << row) - 1));
-            valueCount += hasValue ? 1 : 0;
+        SqlType valueType = Objects.requireNonNullElse(type.elementType(), type);
+        Levels.ValueDecoder decoder =
+                (indexes, valueCount) -> decodeValues(header, page, valueType, dictionary, indexes, valueCount);
+        if (type.elementType() != null) {
+            return Levels.decodeArrays(page, header.getNum_values(), rowIndexes, count, decoder);
         }
-        ColumnVector values = decodeValues(header, page, type, dictionary, valueIndexes, valueCount);
-        return valueCount == count ? values : values.gather(resultIndexes, count);
+        return optional
+                ? Levels.decodeScalars(page, rowIndexes, count, decoder)
+                : decoder.decodeValues(rowIndexes, count);
     }
 
     private ColumnVector decodeValues(

@@ -11,6 +11,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -23,7 +24,6 @@ import java.util.Objects;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
@@ -46,7 +46,7 @@ public final class ParquetReader implements AutoCloseable {
 
     private final FileChannel channel;
     private final FileMetaData metadata;
-    private final Map<String, Integer> columnIndexes = new HashMap<>();
+    private final FileSchema schema;
     private final Map<Integer, Chunk> lastChunks = new HashMap<>();
     private final PageDecoder decoder = new PageDecoder();
     private final ZstdDecompressCtx decompressor;
@@ -61,23 +61,40 @@ public final class ParquetReader implements AutoCloseable {
             channel.close();
             throw exception;
         }
-        for (int index = 1; index < metadata.getSchemaSize(); index++) {
-            columnIndexes.put(metadata.getSchema().get(index).getName(), index - 1);
-        }
+        schema = new FileSchema(metadata.getSchema());
         decompressor = new ZstdDecompressCtx();
     }
 
     /** Returns the values at {@code positions}, which ascend and may repeat. */
     public ColumnVector readColumn(String name, SqlType type, int[] positions) throws IOException {
-        int columnIndex = Objects.requireNonNull(columnIndexes.get(name), name);
-        boolean optional =
-                metadata.getSchema().get(columnIndex + 1).getRepetition_type() == FieldRepetitionType.OPTIONAL;
+        ColumnLayout layout = schema.getLayout(name, type);
+        try {
+            return layout.joinLeaves(field -> {
+                try {
+                    return readLeaf(
+                            schema.getFirstLeafIndex(name) + field,
+                            layout.getLeafType(field),
+                            layout.optional(),
+                            positions);
+                } catch (IOException exception) {
+                    throw new UncheckedIOException(exception);
+                }
+            });
+        } catch (UncheckedIOException exception) {
+            throw Objects.requireNonNull(exception.getCause());
+        }
+    }
+
+    private ColumnVector readLeaf(int columnIndex, SqlType type, boolean optional, int[] positions) throws IOException {
         List<RowBatch> parts = new ArrayList<>();
         int[] rowIndexes = new int[Math.min(positions.length, ParquetWriter.PAGE_ROW_COUNT)];
         for (int start = 0; start < positions.length; ) {
             int pageNumber = positions[start] / ParquetWriter.PAGE_ROW_COUNT;
             int count = selectPageRows(positions, start, pageNumber * ParquetWriter.PAGE_ROW_COUNT, rowIndexes);
-            Chunk chunk = loadChunk(columnIndex, type, pageNumber / ParquetWriter.PAGES_PER_ROW_GROUP);
+            Chunk chunk = loadChunk(
+                    columnIndex,
+                    Objects.requireNonNullElse(type.elementType(), type),
+                    pageNumber / ParquetWriter.PAGES_PER_ROW_GROUP);
             PageLocation location = chunk.pages.get(pageNumber % ParquetWriter.PAGES_PER_ROW_GROUP);
             Page page = readPage(location.getOffset(), location.getCompressed_page_size(), chunk.compressed);
             parts.add(new RowBatch(

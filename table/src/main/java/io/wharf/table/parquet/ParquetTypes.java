@@ -30,7 +30,10 @@ final class ParquetTypes {
         return switch (type.kind()) {
             case BOOLEAN -> Type.BOOLEAN;
             case SMALLINT, INTEGER, DATE -> Type.INT32;
-            case NUMERIC -> type.precision() <= MAX_INT32_PRECISION ? Type.INT32 : Type.INT64;
+            case NUMERIC ->
+                type.getVectorKind() == VectorKind.OBJECT
+                        ? Type.FIXED_LEN_BYTE_ARRAY
+                        : type.precision() <= MAX_INT32_PRECISION ? Type.INT32 : Type.INT64;
             case BIGINT, OID, TIME, TIMESTAMP, TIMESTAMPTZ -> Type.INT64;
             case REAL -> Type.FLOAT;
             case DOUBLE -> Type.DOUBLE;
@@ -52,6 +55,9 @@ final class ParquetTypes {
         SchemaElement element = new SchemaElement(name)
                 .setType(getPhysicalType(type))
                 .setRepetition_type(hasNulls ? FieldRepetitionType.OPTIONAL : FieldRepetitionType.REQUIRED);
+        if (element.getType() == Type.FIXED_LEN_BYTE_ARRAY) {
+            element.setType_length(UUID_BYTES);
+        }
         TimeUnit microseconds = TimeUnit.MICROS(new MicroSeconds());
         return switch (type.kind()) {
             case BOOLEAN, INTEGER, BIGINT, OID, REAL, DOUBLE, BYTEA -> element;
@@ -65,7 +71,7 @@ final class ParquetTypes {
             case TIME -> element.setLogicalType(LogicalType.TIME(new TimeType(false, microseconds)));
             case TIMESTAMP, TIMESTAMPTZ ->
                 element.setLogicalType(LogicalType.TIMESTAMP(new TimestampType(false, microseconds)));
-            case UUID -> element.setType_length(UUID_BYTES).setLogicalType(LogicalType.UUID(new UUIDType()));
+            case UUID -> element.setLogicalType(LogicalType.UUID(new UUIDType()));
             default -> element.setConverted_type(ConvertedType.UTF8);
         };
     }

@@ -2,7 +2,6 @@ package io.wharf.table.parquet;
 
 import com.google.common.io.CountingOutputStream;
 import io.wharf.data.SqlType;
-import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
@@ -17,14 +16,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnOrder;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a Parquet file in the paged layout, from which {@link ParquetReader} reads single rows cheaply. See docs/formats.md. */
 public final class ParquetWriter {
@@ -36,24 +33,23 @@ public final class ParquetWriter {
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
     private static final int OUTPUT_BUFFER_BYTES = 1 << 18;
 
-    private final List<SqlType> types;
+    private final List<ColumnLayout> layouts;
     private final List<RowBatch> batches;
-    private final List<SchemaElement> elements;
+    private final FileSchema schema;
     private final int rowCount;
 
     public ParquetWriter(List<String> names, List<SqlType> types, List<RowBatch> batches) {
-        this.types = types;
-        this.batches = batches;
-        elements = IntStream.range(0, types.size())
-                .mapToObj(index -> ParquetTypes.describeColumn(
-                        names.get(index), types.get(index), ColumnBounds.countNulls(batches, index) > 0))
-                .toList();
         rowCount = batches.stream().mapToInt(RowBatch::rowCount).sum();
+        this.batches = batches;
+        layouts = IntStream.range(0, types.size())
+                .mapToObj(index -> ColumnLayout.chooseLayout(types.get(index), batches, index))
+                .toList();
+        schema = FileSchema.describeColumns(names, layouts);
     }
 
-    /** Returns whether the paged layout has all of {@code types}. */
-    public static boolean supportsTypes(List<SqlType> types) {
-        return !types.isEmpty() && types.stream().allMatch(type -> type.getVectorKind() != VectorKind.OBJECT);
+    /** Returns the 8-byte decimal type that this file stores instead of the 16-byte one of a column, if any. */
+    public @Nullable SqlType findShortDecimalType(int columnIndex) {
+        return layouts.get(columnIndex).shortDecimalType();
     }
 
     public int getRowGroupCount() {
@@ -64,12 +60,7 @@ public final class ParquetWriter {
     public EncodedRowGroup encodeRowGroup(int rowGroupIndex) {
         int start = rowGroupIndex * ROW_GROUP_ROW_COUNT;
         int count = Math.min(ROW_GROUP_ROW_COUNT, rowCount - start);
-        return new EncodedRowGroup(
-                elements,
-                count,
-                index -> new ChunkEncoder(
-                        sliceColumn(index, start, count),
-                        elements.get(index).getRepetition_type() == FieldRepetitionType.OPTIONAL));
+        return new EncodedRowGroup(schema, layouts, count, index -> sliceColumn(index, start, count));
     }
 
     /** {@code rowGroups} are all results of {@link #encodeRowGroup}, in order. */
@@ -81,15 +72,13 @@ public final class ParquetWriter {
             for (EncodedRowGroup rowGroup : rowGroups) {
                 descriptions.add(rowGroup.writeChunks(output));
             }
-            List<SchemaElement> schema = Stream.concat(
-                            Stream.of(new SchemaElement("schema").setNum_children(elements.size())), elements.stream())
-                    .toList();
+
             long footerOffset = output.getCount();
             Util.writeFileMetaData(
-                    new FileMetaData(2, schema, rowCount, descriptions)
+                    new FileMetaData(2, schema.getElements(), rowCount, descriptions)
                             .setCreated_by("Wharf")
                             .setColumn_orders(Collections.nCopies(
-                                    elements.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
+                                    schema.getLeaves().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
                     output);
             output.write(ByteBuffer.allocate(Integer.BYTES)
                     .order(ByteOrder.LITTLE_ENDIAN)
@@ -100,7 +89,7 @@ public final class ParquetWriter {
     }
 
     private ColumnVector sliceColumn(int columnIndex, int start, int count) {
-        VectorBuilder builder = new VectorBuilder(types.get(columnIndex), count);
+        VectorBuilder builder = new VectorBuilder(layouts.get(columnIndex).type(), count);
         int batchStart = 0;
         for (RowBatch batch : batches) {
             int first = Math.max(start - batchStart, 0);

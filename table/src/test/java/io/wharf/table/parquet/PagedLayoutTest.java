@@ -2,7 +2,9 @@ package io.wharf.table.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.data.Interval;
 import io.wharf.data.SqlType;
+import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
@@ -25,6 +27,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -88,10 +91,22 @@ class PagedLayoutTest {
                 SqlType.TEXT,
                 SqlType.JSON,
                 SqlType.BYTEA,
-                SqlType.UUID);
+                SqlType.UUID,
+                SqlType.NUMERIC,
+                SqlType.createNumeric(20, 2),
+                SqlType.createNumeric(38, 30),
+                SqlType.INTERVAL,
+                SqlType.createArray(SqlType.BIGINT),
+                SqlType.createArray(SqlType.BOOLEAN),
+                SqlType.createArray(SqlType.TEXT),
+                SqlType.createArray(SqlType.NUMERIC),
+                SqlType.createArray(SqlType.INTERVAL));
         return Stream.concat(
                 types.flatMap(type -> Stream.of(Arguments.of(type, 1), Arguments.of(type, PAGE + 258))),
-                Stream.of(Arguments.of(SqlType.INTEGER, 7 * PAGE + 1), Arguments.of(SqlType.TEXT, 7 * PAGE)));
+                Stream.of(
+                        Arguments.of(SqlType.INTEGER, 7 * PAGE + 1),
+                        Arguments.of(SqlType.TEXT, 7 * PAGE),
+                        Arguments.of(SqlType.createArray(SqlType.REAL), 7 * PAGE)));
     }
 
     @ParameterizedTest
@@ -130,7 +145,9 @@ class PagedLayoutTest {
                 assertSameValues(reader.readColumn(names.get(index), type, Indexes.createRange(0, rowCount)), expected);
                 assertSameValues(
                         reader.readColumn(names.get(index), type, sample), expected.gather(sample, sample.length));
-                assertFilterFindsBounds(file, names.get(index), expected);
+                if (type.getVectorKind() != VectorKind.OBJECT || type.scale() != SqlType.UNSPECIFIED) {
+                    assertFilterFindsBounds(file, names.get(index), expected);
+                }
             }
         }
         Files.delete(file);
@@ -193,7 +210,18 @@ class PagedLayoutTest {
             case OID -> Integer.toUnsignedLong((int) seed);
             case REAL -> seed % 5 == 0 ? Double.NaN : (double) (float) (1.0 / seed);
             case DOUBLE -> seed % 7 == 0 ? -0.0 : seed % 11 == 0 ? Double.NaN : seed / 3.0;
-            case NUMERIC -> BigDecimal.valueOf(seed % Math.powExact(10L, type.precision()), type.scale());
+            case NUMERIC ->
+                type.equals(SqlType.NUMERIC)
+                        ? BigDecimal.valueOf(seed / 10, (int) (seed == (int) seed ? seed & 3 : seed & 31))
+                        : new BigDecimal(
+                                BigInteger.valueOf(seed).remainder(BigInteger.TEN.pow(type.precision())), type.scale());
+            case INTERVAL -> new Interval((int) seed, (int) (seed >> 8) % 1000, seed / 2);
+            case ARRAY ->
+                LongStream.range(0, seed & 3)
+                        .mapToObj(index -> (seed + index) % 5 == 0
+                                ? null
+                                : createValue(Objects.requireNonNull(type.elementType()), seed ^ index))
+                        .toList();
             case DATE -> seed == Long.MAX_VALUE ? Integer.MAX_VALUE : seed % 700_000;
             case TIME -> Math.floorMod(seed, 86_400_000_000L);
             case TIMESTAMP, TIMESTAMPTZ -> seed == Long.MAX_VALUE ? seed : seed % (1L << 55);
