@@ -54,6 +54,10 @@ public record TableDefinition(
         return columns.stream().map(ColumnDefinition::type).toList();
     }
 
+    public List<SqlType> getPrimaryKeyTypes() {
+        return primaryKey.stream().map(index -> columns.get(index).type()).toList();
+    }
+
     /** Returns the names of the indexes, including that of the primary key. */
     public List<String> listIndexNames() {
         return Stream.concat(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.engine.api.SqlSession.PreparedStatement;
 import io.wharf.engine.statement.StatementHandle;
+import io.wharf.sql.binder.KeyAnalysis;
 import io.wharf.sql.command.Write;
 import java.util.List;
 import java.util.Random;
@@ -42,7 +43,8 @@ class CatchUpTest extends EngineTestBase {
     @MethodSource("listStatements")
     void equalsRunOnTheNewerSnapshot(String sql) {
         createTables(3000);
-        assertThat(((Write) ((StatementHandle) local.prepare(sql)).getLastPlan().getCommand()).keyRestricted())
+        assertThat(KeyAnalysis.analyzeWrite((Write)
+                        ((StatementHandle) local.prepare(sql)).getLastPlan().getCommand()))
                 .isNotNull();
         String concurrentWrites = "UPDATE items SET hits = hits + 1, total = total + 1000 WHERE id % 2 = 0 OR id < 50";
         remote.execute("BEGIN");

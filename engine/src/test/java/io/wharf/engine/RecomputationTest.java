@@ -3,6 +3,7 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.engine.statement.StatementHandle;
+import io.wharf.sql.binder.KeyAnalysis;
 import io.wharf.sql.command.Write;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,16 +42,9 @@ class RecomputationTest extends EngineTestBase {
                 "SELECT DISTINCT ON (amount) id, amount FROM events",
                 "SELECT id, row_number() OVER (ORDER BY amount) FROM events",
                 "SELECT id, amount FROM events LIMIT 5",
-                "SELECT id, amount FROM events WHERE random() < 0.5",
-                "SELECT id, max(balance) OVER () FROM accounts",
-                "SELECT id, amount FROM events WHERE amount > (SELECT max(balance) FROM accounts)",
-                "SELECT id + 1, balance FROM accounts",
-                "SELECT e.id, b.balance FROM events e JOIN accounts b ON b.id = e.sequence_number",
-                "SELECT e.id, b.balance FROM events e JOIN accounts b ON b.id = e.id OR b.balance = 0",
-                "SELECT b.id, amount FROM events e LEFT JOIN accounts b ON b.balance = e.amount",
-                "SELECT b.id, c.balance FROM accounts b, accounts c WHERE b.balance = c.balance",
-                "SELECT id, amount FROM events WHERE id IN (SELECT max(id) FROM accounts)",
-                "SELECT id, amount FROM events WHERE id IN (SELECT balance FROM accounts)"
+                "SELECT (random() * 9)::int, amount FROM events",
+                "SELECT id, amount FROM events WHERE amount > (SELECT random() * 9)",
+                "SELECT e.id, r.amount FROM events e JOIN (SELECT id, random() AS amount FROM events) r ON r.id = e.sequence_number"
             })
     void rejectsSourceWhoseChoicesAffectSeveralKeys(String sourceSql) {
         assertThat(isRecomputable(MERGE.formatted(sourceSql))).isFalse();
@@ -66,6 +60,8 @@ class RecomputationTest extends EngineTestBase {
     }
 
     private boolean isRecomputable(String sql) {
-        return ((Write) ((StatementHandle) local.prepare(sql)).getLastPlan().getCommand()).keyRestricted() != null;
+        return KeyAnalysis.analyzeWrite((Write)
+                        ((StatementHandle) local.prepare(sql)).getLastPlan().getCommand())
+                != null;
     }
 }

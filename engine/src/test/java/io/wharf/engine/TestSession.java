@@ -3,6 +3,7 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
@@ -68,6 +69,15 @@ final class TestSession implements SessionClient, AutoCloseable {
     Result executeWithoutSync(String sql) {
         return abortOnError(() -> runStatement(
                 session.prepareStatement(session.parseStatements(sql).getFirst(), List.of()), List.of(), false));
+    }
+
+    /** Runs one statement of a query string. If the session allows it, the result is read only on request. */
+    Supplier<Result> executeWithheld(String sql) {
+        return abortOnError(() -> {
+            StatementResult result = session.executeStatement(
+                    session.prepareStatement(session.parseStatements(sql).getFirst(), List.of()), List.of(), false);
+            return result.tryWithhold() ? () -> readResult(result) : Suppliers.ofInstance(readResult(result));
+        });
     }
 
     void sync() {
@@ -150,7 +160,10 @@ final class TestSession implements SessionClient, AutoCloseable {
     }
 
     private Result runStatement(PreparedStatement statement, List<Object> parameters, boolean isLast) {
-        StatementResult result = session.executeStatement(statement, parameters, isLast);
+        return readResult(session.executeStatement(statement, parameters, isLast));
+    }
+
+    private static Result readResult(StatementResult result) {
         List<String> rows = new ArrayList<>();
         for (RowBatch batch : result.getRows().readAllBatches()) {
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
@@ -160,7 +173,7 @@ final class TestSession implements SessionClient, AutoCloseable {
         return new Result(result.getCommandTag(rows.size()), rows);
     }
 
-    private Result abortOnError(Supplier<Result> action) {
+    private <T> T abortOnError(Supplier<T> action) {
         try {
             return action.get();
         } catch (WharfException e) {

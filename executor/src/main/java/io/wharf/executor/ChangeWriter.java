@@ -3,6 +3,7 @@ package io.wharf.executor;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.sql.command.Write;
@@ -10,8 +11,10 @@ import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableWriter;
 import io.wharf.table.TableWriter.RepeatedKeyPolicy;
 import io.wharf.table.Workspace;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +65,7 @@ public final class ChangeWriter implements AutoCloseable {
         writer.close();
     }
 
-    /** Returns the RETURNING columns of the applied changes, or null if {@code batch} has no such columns. */
+    /** Returns the RETURNING columns and then the primary key of the applied changes, or null if there is no RETURNING. */
     public @Nullable RowBatch applyBatch(RowBatch batch) {
         RowBatch changes = dropRows(batch, deleteOldRows(batch));
         int returningIndex = Write.FIRST_COLUMN_INDEX + table.columns().size();
@@ -83,10 +86,13 @@ public final class ChangeWriter implements AutoCloseable {
             }
         }
         rowCount += changes.rowCount() - skippedRows.cardinality();
-        return returningIndex == changes.columns().size()
-                ? null
-                : dropRows(
-                        sliceColumns(changes, returningIndex, changes.columns().size()), skippedRows);
+        if (returningIndex == changes.columns().size()) {
+            return null;
+        }
+        List<ColumnVector> returned = new ArrayList<>(
+                changes.columns().subList(returningIndex, changes.columns().size()));
+        table.primaryKey().forEach(index -> returned.add(changes.getColumn(Write.FIRST_COLUMN_INDEX + index)));
+        return dropRows(new RowBatch(returned, changes.rowCount()), skippedRows);
     }
 
     /** Returns the indexes of the changes to skip, because the statement already changed their row. */

@@ -12,16 +12,23 @@ import io.wharf.engine.api.SqlSession;
 import io.wharf.pgwire.copy.Carriers;
 import io.wharf.sql.command.ResultColumn;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the server's messages in a buffer, so that a small response costs one write. */
 final class MessageWriter {
     private static final int INITIAL_CAPACITY = 512;
+    private static final int BYTES_PER_DEFERRAL = 32;
     private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
     private static final int RETAINED_CAPACITY = 4 * FLUSH_THRESHOLD_BYTES;
 
     private final Transport transport;
+    /** Each appends messages that precede those in the buffer. */
+    private final List<Runnable> deferrals = new ArrayList<>(0);
+
+    private int deferredBytes;
     private OutputBuffer buffer = new OutputBuffer(INITIAL_CAPACITY);
     /** The size of the finished messages. What follows them was abandoned after an error. */
     private int finishedSize;
@@ -41,13 +48,26 @@ final class MessageWriter {
     void endMessage() {
         buffer.setInt(finishedSize + 1, buffer.size() - finishedSize - 1);
         finishedSize = buffer.size();
-        if (finishedSize >= FLUSH_THRESHOLD_BYTES) {
+        if (finishedSize + deferredBytes >= FLUSH_THRESHOLD_BYTES) {
             flushMessages();
             Carriers.yieldCarrier();
         }
     }
 
+    /** Leaves a gap in the output, which {@code action} fills with messages at the next flush. */
+    void deferMessages(Runnable action) {
+        deferredBytes += finishedSize + BYTES_PER_DEFERRAL;
+        deferBuffer();
+        deferrals.add(action);
+        if (deferredBytes >= FLUSH_THRESHOLD_BYTES) {
+            flushMessages();
+        }
+    }
+
     void flushMessages() {
+        if (!deferrals.isEmpty()) {
+            writeDeferredMessages();
+        }
         if (finishedSize > 0) {
             transport.writeBytes(buffer.getBytes(), finishedSize);
             finishedSize = 0;
@@ -158,6 +178,24 @@ final class MessageWriter {
     void writeString(String text) {
         buffer.writeText(text.replace('\0', ' '));
         buffer.writeByte(0);
+    }
+
+    private void deferBuffer() {
+        byte[] messages = Arrays.copyOf(buffer.getBytes(), finishedSize);
+        finishedSize = 0;
+        deferrals.add(() -> {
+            buffer.truncate(finishedSize);
+            buffer.writeBytes(messages);
+            finishedSize = buffer.size();
+        });
+    }
+
+    private void writeDeferredMessages() {
+        deferBuffer();
+        List<Runnable> actions = List.copyOf(deferrals);
+        deferrals.clear();
+        deferredBytes = 0;
+        actions.forEach(Runnable::run);
     }
 
     private void beginReport(char type, String severity, String sqlStateCode, @Nullable String message) {

@@ -54,10 +54,17 @@ final class Portal implements AutoCloseable {
         }
         if (result == null) {
             result = session.executeStatement(statement, parameters, endsImplicitTransaction);
-            rows = result.getRows();
+
             if (describesOnStart && statement.getResultColumns() != null) {
                 writeDescription(writer);
             }
+            if (maxRowCount == Long.MAX_VALUE && result.tryWithhold()) {
+                StatementResult withheld = result;
+                ZoneId timeZone = session.getTimeZone();
+                writer.deferMessages(() -> writeResult(withheld, timeZone, writer));
+                return;
+            }
+            rows = result.getRows();
         } else if (statement.getResultColumns() == null) {
             throw new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
         }
@@ -82,6 +89,16 @@ final class Portal implements AutoCloseable {
         if (openRows != null) {
             openRows.close();
         }
+    }
+
+    private void writeResult(StatementResult withheld, ZoneId timeZone, MessageWriter writer) {
+        long sentRowCount = 0;
+        for (RowBatch resultBatch : withheld.getRows().readAllBatches()) {
+            for (int rowIndex = 0; rowIndex < resultBatch.rowCount(); rowIndex++, sentRowCount++) {
+                writer.writeDataRow(resultBatch, rowIndex, resultFormats, timeZone);
+            }
+        }
+        writer.writeMessage('C', withheld.getCommandTag(sentRowCount));
     }
 
     private boolean hasNextRow() {

@@ -3,7 +3,6 @@ package io.wharf.table;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
@@ -143,31 +142,6 @@ public final class DatabaseState implements DatabaseSnapshot {
                 .map(files -> PrefetchSelection.selectFiles(
                         getStorage(), getTableState(files.table().id()), files))
                 .toList();
-    }
-
-    /**
-     * Returns the distinct primary keys of the rows that were inserted, updated or deleted since {@code older}, an
-     * ancestor of this state. A table that was altered, truncated or dropped in between is error 40001.
-     */
-    public RowBatch findChangedKeys(DatabaseState older, long tableId) {
-        if (catalog.getDefinitionVersion(tableId) != older.catalog.getDefinitionVersion(tableId)) {
-            throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_SCHEMA_CHANGE);
-        }
-        return ChangedKeys.findChangedKeys(older.getTableState(tableId), getTableState(tableId));
-    }
-
-    /**
-     * Returns a snapshot whose table has only the segments with rows that were added since {@code older}. They hold the
-     * live rows of all the keys of {@link #findChangedKeys}, so a query of those keys need not read the others.
-     */
-    public DatabaseSnapshot selectAddedSegments(DatabaseState older, long tableId) {
-        TableState table = getTableState(tableId);
-        SegmentTree added = SegmentTree.EMPTY;
-        for (TableSegment segment :
-                table.listSegmentsAddedSince(older.getTableState(tableId).getCounters())) {
-            added = added.putSegment(segment);
-        }
-        return withTable(table.withTree(added));
     }
 
     private void addNewFiles(long tableId, List<SegmentRecord> records, List<NewFiles> newFiles) {

@@ -14,13 +14,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replacesRows whether the transaction created or truncated the table, so that no committed row matters
  * @param sourceVersions for the object key of each staged file that is shared with another table, that table's version
+ * @param movedChunk the last chunk that was replaced by a copy of its live rows
  */
-record StagedTable(StagedDeletes deletes, boolean replacesRows, Map<String, Long> sourceVersions) {
-    static final StagedTable UNCHANGED = new StagedTable(StagedDeletes.EMPTY, false, Map.of());
-    static final StagedTable REPLACED = new StagedTable(StagedDeletes.EMPTY, true, Map.of());
+record StagedTable(
+        StagedDeletes deletes,
+        boolean replacesRows,
+        Map<String, Long> sourceVersions,
+        @Nullable TableSegment movedChunk) {
+    static final StagedTable UNCHANGED = new StagedTable(StagedDeletes.EMPTY, false, Map.of(), null);
+    static final StagedTable REPLACED = new StagedTable(StagedDeletes.EMPTY, true, Map.of(), null);
 
     StagedTable withDeletes(StagedDeletes newDeletes) {
-        return new StagedTable(newDeletes, replacesRows, sourceVersions);
+        return new StagedTable(newDeletes, replacesRows, sourceVersions, movedChunk);
+    }
+
+    StagedTable withMovedChunk(TableSegment chunk) {
+        return new StagedTable(deletes, replacesRows, sourceVersions, chunk);
+    }
+
+    /** Returns whether the row at {@code address} was copied from {@code movedChunk}. */
+    boolean isMovedRow(long address) {
+        return movedChunk != null
+                && address >= movedChunk.getFirstRowId()
+                && address < movedChunk.getEndRowId()
+                && !movedChunk.getMask().isDeleted((int) (address - movedChunk.getFirstRowId()));
     }
 
     boolean hasUploads(TableState view) {

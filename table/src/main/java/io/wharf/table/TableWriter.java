@@ -114,18 +114,20 @@ public final class TableWriter implements AutoCloseable {
         }
         // A workspace has at most one chunk for each table. A chunk that cannot grow is replaced with its live rows.
         TableSegment chunk = table.findLastChunk(RowIdSpace.STAGED);
+        Workspace target = workspace;
         if (chunk != null && fileWriter.hasRows() && !canAppendTo((MemoryChunk) chunk.getRows())) {
             fileWriter.appendRows(chunk.loadLiveRows(table.getDefinition().columns(), 0));
             table = table.withTree(table.getTree().removeSegment(chunk));
+            target = workspace.withMovedChunk(original.getDefinition().id(), chunk);
         }
         if (fitsInline(0, 0)) {
             table = fileWriter.hasRows() ? table.appendRows(RowIdSpace.STAGED, concatenateBufferedRows()) : table;
             fileWriter.close();
-            return workspace.withWrite(table, MaskEdits.findDeletedIds(masked, original));
+            return target.withWrite(table, MaskEdits.findDeletedIds(masked, original));
         }
         // The deletes are uploaded, and prefetched by other nodes, while the workers write the last file.
         fileWriter.endFile();
-        Workspace deleting = workspace.withWrite(masked, MaskEdits.findDeletedIds(masked, original));
+        Workspace deleting = target.withWrite(masked, MaskEdits.findDeletedIds(masked, original));
         deleting.announceDeletes(original.getDefinition().id());
         table = stageFiles(table);
         if (!keysAreChecked) {

@@ -6,21 +6,17 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.RowIdSet;
-import io.wharf.table.key.KeyBatch;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.HashTreePSet;
@@ -35,9 +31,6 @@ import org.pcollections.TreePVector;
  * collection for as long as the version passed to {@link #begin} is pinned.
  */
 public final class Workspace {
-    /** {@code discardedKeyCount} is the number of distinct keys that had a staged change. */
-    public record Discard(Workspace workspace, int discardedKeyCount) {}
-
     private final UploadScope scope;
     private final DatabaseState base;
 
@@ -134,7 +127,7 @@ public final class Workspace {
                 sourceVersions.put(file.getObjectKey(), source.base.getVersion());
             }
         }
-        StagedTable staged = new StagedTable(StagedDeletes.EMPTY, true, sourceVersions);
+        StagedTable staged = new StagedTable(StagedDeletes.EMPTY, true, sourceVersions, null);
         Workspace sharing = new Workspace(
                 scope, base, view.withTable(target), schemaChanges, stagedTables.plus(targetId, staged), readTableIds);
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
@@ -195,16 +188,7 @@ public final class Workspace {
         if (newer == base) {
             return this;
         }
-        ChangeValidator.findViolatedPrecondition(newer, encodePreconditions().build())
-                .ifPresent(reason -> {
-                    throw TableErrors.createSerializationFailure(reason);
-                });
-        DatabaseState newView;
-        try {
-            newView = newer.applySchemaChanges(schemaChanges);
-        } catch (WharfException exception) {
-            throw TableErrors.createSerializationFailure(ChangeValidator.describeSchemaConflict(exception), null);
-        }
+        DatabaseState newView = rebaseSchemaChanges(newer);
         for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
             long tableId = entry.getKey();
             TableState table = view.getTableState(tableId);
@@ -217,43 +201,21 @@ public final class Workspace {
         return new Workspace(scope, newer, newView, schemaChanges, stagedTables, readTableIds);
     }
 
-    /** Returns those of {@link DatabaseState#findChangedKeys} since the base that have a staged change too. */
-    public RowBatch findConflictingKeys(DatabaseState newer, long tableId) {
-        RowBatch keys = newer.findChangedKeys(base, tableId);
-        long[] committedAddresses = getUnalteredBaseTable(tableId).findKeys(keys);
-        long[] viewAddresses = view.getTable(tableId).findKeys(keys);
-        int[] keyIndexes = IntStream.range(0, keys.rowCount())
-                .filter(index -> committedAddresses[index] != viewAddresses[index])
-                .toArray();
-        return keys.gather(keyIndexes, keyIndexes.length);
+    /** Throws 40001 if DDL in {@code newer} conflicts with the changes, or a table of {@link #recordRead} has changed. */
+    public void checkPreconditions(DatabaseState newer) {
+        DatabaseState _ = rebaseSchemaChanges(newer);
     }
 
-    /** Discards the staged inserts and deletes of the rows with {@code keys}, and then does {@link #rebase}. */
-    public Discard rebaseDiscardingKeys(DatabaseState newer, long tableId, RowBatch keys) {
-        TableState table = view.getTableState(tableId);
-        KeyBatch encodedKeys = KeyBatch.encodeKeys(keys);
-        BitSet repeated = encodedKeys.findRepeatedKeys();
-        long[] committedAddresses = getUnalteredBaseTable(tableId).findKeys(encodedKeys);
-        long[] viewAddresses = table.findKeys(encodedKeys);
-        MaskEdits edits = new MaskEdits(table);
-        int discardedKeyCount = 0;
-        for (int index = 0; index < keys.rowCount(); index++) {
-            if (committedAddresses[index] != viewAddresses[index] && !repeated.get(index)) {
-                discardedKeyCount++;
-                if (viewAddresses[index] != TableSnapshot.ABSENT) {
-                    edits.deleteRow(viewAddresses[index]);
-                }
-                if (committedAddresses[index] != TableSnapshot.ABSENT) {
-                    edits.restoreRow(committedAddresses[index]);
-                }
-            }
+    private DatabaseState rebaseSchemaChanges(DatabaseState newer) {
+        ChangeValidator.findViolatedPrecondition(newer, encodePreconditions().build())
+                .ifPresent(reason -> {
+                    throw TableErrors.createSerializationFailure(reason);
+                });
+        try {
+            return newer.applySchemaChanges(schemaChanges);
+        } catch (WharfException exception) {
+            throw TableErrors.createSerializationFailure(ChangeValidator.describeSchemaConflict(exception), null);
         }
-        TableState edited = edits.buildTable();
-        Workspace remaining = discardedKeyCount == 0
-                ? this
-                : withTable(
-                        edited, getStagedTable(tableId).deletes().removeIds(MaskEdits.findDeletedIds(table, edited)));
-        return new Discard(remaining.rebase(newer), discardedKeyCount);
     }
 
     /** Lets other nodes prefetch the table's newest delete file. */
@@ -276,28 +238,24 @@ public final class Workspace {
                 : withTable(table, getStagedTable(tableId).deletes().addIds(deletedIds, scope));
     }
 
+    /** Notes that the live rows of {@code chunk} get new addresses without being changed. */
+    Workspace withMovedChunk(long tableId, TableSegment chunk) {
+        return withStagedTable(
+                view.getTableState(tableId), getStagedTable(tableId).withMovedChunk(chunk));
+    }
+
     private Workspace withTable(TableState table, StagedDeletes deletes) {
+        return withStagedTable(table, getStagedTable(table.getDefinition().id()).withDeletes(deletes));
+    }
+
+    Workspace withStagedTable(TableState table, StagedTable staged) {
         long tableId = table.getDefinition().id();
         return new Workspace(
-                scope,
-                base,
-                view.withTable(table),
-                schemaChanges,
-                stagedTables.plus(tableId, getStagedTable(tableId).withDeletes(deletes)),
-                readTableIds);
+                scope, base, view.withTable(table), schemaChanges, stagedTables.plus(tableId, staged), readTableIds);
     }
 
-    private StagedTable getStagedTable(long tableId) {
+    StagedTable getStagedTable(long tableId) {
         return stagedTables.getOrDefault(tableId, StagedTable.UNCHANGED);
-    }
-
-    /** Returns the table in the base, whose addresses are those of the view unless DDL has changed it. */
-    private TableState getUnalteredBaseTable(long tableId) {
-        if (view.getPersistentCatalog().getDefinitionVersion(tableId)
-                != base.getPersistentCatalog().getDefinitionVersion(tableId)) {
-            throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE);
-        }
-        return base.getTableState(tableId);
     }
 
     private void checkAddedConstraints(@Nullable TableState previous, @Nullable TableState altered) {

@@ -179,17 +179,17 @@ final class ModelSimulation {
 
     private Transaction discardConflicts(Transaction transaction) {
         Set<Long> changedKeys = findDifferingKeys(transaction.baseRows, committedRows);
-        assertSameKeys(database.head.findChangedKeys(transaction.workspace.getBase(), TABLE_ID), changedKeys);
-        assertSameKeys(transaction.workspace.findConflictingKeys(database.head, TABLE_ID), findConflicts(transaction));
+        StatementChanges changes =
+                new StatementChanges(Workspace.begin(transaction.workspace.getBase()), transaction.workspace, TABLE_ID);
+        assertSameKeys(changes.findChangedKeys(database.beginTransaction()), changedKeys);
         Set<Long> discardedKeys = new HashSet<>(random.nextBoolean() ? changedKeys : findConflicts(transaction));
         random.longs(5, 0, KEY_COUNT).forEach(discardedKeys::add);
-        Workspace.Discard discard =
-                transaction.workspace.rebaseDiscardingKeys(database.head, TABLE_ID, createKeys(discardedKeys));
-        assertThat(discard.discardedKeyCount())
+        assertThat(changes.findWrittenKeys(createKeys(discardedKeys)).cardinality())
                 .isEqualTo(transaction.findWrittenKeys().stream()
                         .filter(discardedKeys::contains)
                         .count());
-        return moveToHead(transaction, discard.workspace(), discardedKeys);
+        return moveToHead(
+                transaction, changes.moveOnto(database.beginTransaction(), createKeys(discardedKeys)), discardedKeys);
     }
 
     private Transaction moveToHead(Transaction transaction, Workspace rebased, Set<Long> discardedKeys) {

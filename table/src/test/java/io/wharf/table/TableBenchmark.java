@@ -133,12 +133,9 @@ public final class TableBenchmark {
         });
         for (int round = 0; round < 30; round++) {
             commitIngest("ingest during merge", INGEST_ROW_COUNT, INGEST_UPSERT_COUNT);
-            Workspace stale = workspace;
-            workspace = measure(
-                    name + ": catch-up round",
-                    () -> stale.rebaseDiscardingKeys(
-                                    database.head, TABLE_ID, database.head.findChangedKeys(stale.getBase(), TABLE_ID))
-                            .workspace());
+            StatementChanges stale = new StatementChanges(Workspace.begin(workspace.getBase()), workspace, TABLE_ID);
+            Workspace head = Workspace.begin(database.head);
+            workspace = measure(name + ": catch-up round", () -> stale.moveOnto(head, stale.findChangedKeys(head)));
         }
         commitWorkspace(name, workspace);
     }

@@ -145,10 +145,11 @@ class TableWriterTest {
     void discardedDeletesCanBeStagedAgain() {
         database.commitRows(LongStream.range(0, 1000));
         Workspace workspace = deleteKeys(database.beginTransaction(), LongStream.range(0, 500));
-        Workspace.Discard discard = workspace.rebaseDiscardingKeys(
-                database.head, TABLE_ID, createRows(LongStream.of(1, 400, 900)).selectColumns(List.of(0)));
-        assertThat(discard.discardedKeyCount()).isEqualTo(2);
-        database.commitWorkspace(deleteKeys(discard.workspace(), LongStream.range(400, 999)));
+        StatementChanges changes = new StatementChanges(database.beginTransaction(), workspace, TABLE_ID);
+        RowBatch keys = createRows(LongStream.of(1, 400, 900)).selectColumns(List.of(0));
+        assertThat(changes.findWrittenKeys(keys).cardinality()).isEqualTo(2);
+        database.commitWorkspace(
+                deleteKeys(changes.moveOnto(database.beginTransaction(), keys), LongStream.range(400, 999)));
         assertThat(database.scanTable(database.head).values())
                 .extracting(List::getFirst)
                 .containsExactly(1L, 999L);

@@ -37,6 +37,11 @@ public interface SqlSession extends AutoCloseable {
 
         /** Returns the tag, such as {@code INSERT 0 5}, given the number of rows that were sent. */
         String getCommandTag(long sentRowCount);
+
+        /** Returns whether the result is complete, stays readable after the transaction, and may change until it is first read. The caller then reads it as late as it can, which lets the transaction catch up with concurrent commits. */
+        default boolean tryWithhold() {
+            return false;
+        }
     }
 
     /** Heap that counts against a limit of the node until this is closed, once. */

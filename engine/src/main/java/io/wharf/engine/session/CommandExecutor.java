@@ -17,7 +17,7 @@ import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.statement.StatementHandle;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.write.CopyInput;
-import io.wharf.engine.write.WriteOutcome;
+import io.wharf.engine.write.LoggedQuery;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.sql.binder.SchemaHistory;
@@ -88,7 +88,7 @@ final class CommandExecutor {
         StatementRun run = new StatementRun(session, statement, parameters);
         session.activeStatement.activateRun(run);
         return switch (statement.getLastPlan().getCommand()) {
-            case Command.Query _ -> Results.createCounted("SELECT", startQuery(run));
+            case Command.Query _ -> Results.createCounted("SELECT", startQuery(run, endsTransaction));
             case Command.CopyTo _ -> executeCopyTo(run);
             case Command.Explain explain -> executeExplain(run, explain);
             case Command.DeclareCursor _ -> declareCursor(run);
@@ -99,25 +99,32 @@ final class CommandExecutor {
                         target, evaluateArguments(run, execute, target.getParameterTypes()), endsTransaction);
             }
             default -> {
-                WriteOutcome outcome = executeWrite(run, endsTransaction);
-                yield Results.createBuffered(outcome.commandTag(), outcome.returnedRows());
+                Transaction transaction = session.transactions.getTransaction();
+                WriteStatement write = executeWrite(run, endsTransaction);
+                yield Results.createForWrite(write, transaction.prefersWithheldResults());
             }
         };
     }
 
-    private RowStream startQuery(StatementRun run) {
+    private RowStream startQuery(StatementRun run, boolean endsTransaction) {
         Transaction transaction = session.transactions.getTransaction();
-        transaction.disableReplay();
         DatabaseSnapshot snapshot = transaction.getStatementSnapshot(false);
         BoundPlan plan = run.bindPlan(snapshot.getCatalog());
         transaction.recordReads(plan);
         RowStream rows = plan.getQueries().getMainQuery().execute(run.createContext(snapshot, Map.of()));
-        return new QueryStream(
+        RowStream stream = new QueryStream(
                 rows,
                 run,
                 session.activeStatement,
                 transaction,
                 session.services.sessionMemory().getResultAccount());
+        if (!transaction.logsQuery(endsTransaction)) {
+            return stream;
+        }
+        LoggedQuery query =
+                new LoggedQuery(plan, run, snapshot, stream, session.services.executor(), session.services.admission());
+        transaction.logQuery(query);
+        return query;
     }
 
     private StatementResult declareCursor(StatementRun run) {
@@ -128,7 +135,7 @@ final class CommandExecutor {
             session.transactions.requireBlock("DECLARE CURSOR");
         }
         session.cursors.declareCursor(
-                cursor.name(), cursor.query().columns(), cursor.withHold(), () -> startQuery(run));
+                cursor.name(), cursor.query().columns(), cursor.withHold(), () -> startQuery(run, false));
         return Results.createEmpty("DECLARE CURSOR");
     }
 
@@ -173,7 +180,7 @@ final class CommandExecutor {
     }
 
     private StatementResult executeCopyTo(StatementRun run) {
-        try (RowStream rows = startQuery(run)) {
+        try (RowStream rows = startQuery(run, false)) {
             Command.CopyTo copy =
                     (Command.CopyTo) run.getStatement().getLastPlan().getCommand();
             return Results.createEmpty(
@@ -181,7 +188,7 @@ final class CommandExecutor {
         }
     }
 
-    private WriteOutcome executeWrite(StatementRun run, boolean endsTransaction) {
+    private WriteStatement executeWrite(StatementRun run, boolean endsTransaction) {
         BoundPlan plan = run.getStatement().getLastPlan();
         session.transactions.requireWritable(getCommandName(plan.getCommand()));
         Transaction transaction = session.transactions.getTransaction();
@@ -200,9 +207,8 @@ final class CommandExecutor {
         if (endsTransaction) {
             session.transactions.commitTransaction();
         }
-        WriteOutcome outcome = statement.reportOutcome();
-        outcome.notices().forEach(session::sendNotice);
-        return outcome;
+        statement.getOutcome().notices().forEach(session::sendNotice);
+        return statement;
     }
 
     /** Receives the first rows before the statement takes its snapshot, which is then as recent as possible. */
@@ -217,7 +223,7 @@ final class CommandExecutor {
 
     private StatementResult executeExplain(StatementRun run, Command.Explain explain) {
         Transaction transaction = session.transactions.getTransaction();
-        transaction.disableReplay();
+        transaction.disableCatchUp("ran EXPLAIN");
         DatabaseSnapshot snapshot = transaction.getStatementSnapshot(false);
         BoundPlan plan = run.bindPlan(snapshot.getCatalog());
         List<String> lines = new ArrayList<>();
@@ -235,8 +241,8 @@ final class CommandExecutor {
         if (explain.analyze()) {
             long startNanos = System.nanoTime();
             long rowCount = explain.command() instanceof Command.Query
-                    ? countRows(startQuery(run))
-                    : executeWrite(run, false).rowCount();
+                    ? countRows(startQuery(run, false))
+                    : executeWrite(run, false).reportOutcome().rowCount();
             lines.add("Rows: " + rowCount);
             lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - startNanos) / 1e6));
         }

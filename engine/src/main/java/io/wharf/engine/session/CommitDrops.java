@@ -21,7 +21,7 @@ final class CommitDrops {
 
     /** Runs {@code creation}, which must not commit, and remembers the table that it creates, if any. */
     void trackCreation(Runnable creation) {
-        session.transactions.getTransaction().disableReplay();
+        session.transactions.getTransaction().enterBlock();
         Set<Long> previousIds = readTemporaryRelations().keySet();
         creation.run();
         tableIds.addAll(Sets.difference(readTemporaryRelations().keySet(), previousIds));

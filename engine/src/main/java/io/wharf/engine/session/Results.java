@@ -4,6 +4,9 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.api.SqlSession.StatementResult;
+import io.wharf.engine.write.LoggedQuery;
+import io.wharf.engine.write.WriteOutcome;
+import io.wharf.engine.write.WriteStatement;
 import java.util.Collections;
 import java.util.List;
 
@@ -21,6 +24,28 @@ final class Results {
         public String getCommandTag(long sentRowCount) {
             return appendsRowCount ? tag + ' ' + sentRowCount : tag;
         }
+
+        @Override
+        public boolean tryWithhold() {
+            return rows instanceof LoggedQuery query && query.tryBufferRows();
+        }
+    }
+
+    private record WithheldWrite(WriteStatement statement) implements StatementResult {
+        @Override
+        public RowStream getRows() {
+            return RowStream.of(statement.reportOutcome().listReturnedRows());
+        }
+
+        @Override
+        public String getCommandTag(long sentRowCount) {
+            return statement.reportOutcome().commandTag();
+        }
+
+        @Override
+        public boolean tryWithhold() {
+            return true;
+        }
     }
 
     private Results() {}
@@ -31,6 +56,14 @@ final class Results {
 
     static StatementResult createBuffered(String commandTag, List<RowBatch> batches) {
         return new Result(RowStream.of(batches), commandTag, false);
+    }
+
+    static StatementResult createForWrite(WriteStatement statement, boolean withheld) {
+        if (withheld && statement.getOutcome().notices().isEmpty()) {
+            return new WithheldWrite(statement);
+        }
+        WriteOutcome outcome = statement.reportOutcome();
+        return createBuffered(outcome.commandTag(), outcome.listReturnedRows());
     }
 
     /** The tag is {@code commandName} followed by the number of rows that were sent. */

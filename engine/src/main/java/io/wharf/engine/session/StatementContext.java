@@ -38,6 +38,7 @@ final class StatementContext implements SessionContext {
     private final long statementStartMicros = TransactionManager.readClockMicros();
     private final Cancellation cancellation = new Cancellation();
     private @Nullable SchemaCatalog lastCatalog;
+    private volatile boolean settingsFrozen;
 
     StatementContext(SessionState session, List<@Nullable Object> parameters) {
         this.session = session;
@@ -49,6 +50,11 @@ final class StatementContext implements SessionContext {
 
     SettingValues getSettingValues() {
         return settingValues;
+    }
+
+    /** Hides from a later run what was set after the statement started. */
+    void freezeSettings() {
+        settingsFrozen = true;
     }
 
     Cancellation getCancellation() {
@@ -110,7 +116,8 @@ final class StatementContext implements SessionContext {
 
     @Override
     public @Nullable String findSetting(String name) {
-        return session.findSetting(name);
+        String frozenValue = settingsFrozen ? settingValues.findValue(name.toLowerCase(Locale.ROOT)) : null;
+        return frozenValue != null || (settingsFrozen && name.contains(".")) ? frozenValue : session.findSetting(name);
     }
 
     @Override

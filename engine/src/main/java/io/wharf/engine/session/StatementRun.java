@@ -117,6 +117,13 @@ final class StatementRun implements StatementScope, SchemaHistory {
     }
 
     @Override
+    public void resumeStatement() {
+        context.freezeSettings();
+        session.activeStatement.activateRun(this);
+        getCancellation().throwIfCancelled();
+    }
+
+    @Override
     public void reportProgress(long rowCount) {
         changedRowCount = rowCount;
     }

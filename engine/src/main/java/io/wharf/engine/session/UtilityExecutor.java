@@ -56,10 +56,7 @@ final class UtilityExecutor {
     /** {@code endsTransaction} tells that no further statement joins the implicit transaction. */
     StatementResult executeUtility(Command.Utility command, boolean endsTransaction) {
         if (!exitsFailedState(command)) {
-            Transaction transaction = transactions.getTransaction();
-            if (transaction.hasChanges()) {
-                transaction.disableReplay();
-            }
+            Transaction _ = transactions.getTransaction();
         }
         return switch (command) {
             case Command.ShowSetting show -> showSettings(show.name());

@@ -1,8 +1,10 @@
 package io.wharf.engine.statement;
 
 import com.google.common.base.Suppliers;
+import io.wharf.data.SchemaChange;
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.sql.command.Command;
@@ -69,6 +71,28 @@ public final class CommandQueries {
                 yield write == null ? null : write.changes();
             }
         };
+    }
+
+    /** Returns whether the commands are equal, apart from the id of a table that they create. */
+    public static boolean areEquivalent(Command left, Command right) {
+        Command.ChangeSchema leftChange = findSchemaChange(left);
+        Command.ChangeSchema rightChange = findSchemaChange(right);
+        if (leftChange == null || rightChange == null || left instanceof Command.RewriteTable) {
+            return left.equals(right);
+        }
+        return removeNewTableIds(leftChange).equals(removeNewTableIds(rightChange))
+                && leftChange.notices().equals(rightChange.notices())
+                && Objects.equals(findMainPlan(left), findMainPlan(right))
+                && !(left instanceof Command.CloneTable clone
+                        && clone.sourceId() != ((Command.CloneTable) right).sourceId());
+    }
+
+    private static List<SchemaChange> removeNewTableIds(Command.ChangeSchema command) {
+        return command.changes().stream()
+                .map(change -> change instanceof SchemaChange.CreateRelation(TableDefinition table)
+                        ? new SchemaChange.CreateRelation(table.withId(0))
+                        : change)
+                .toList();
     }
 
     /** Throws the error of a constant expression that fails. A success holds for every session. */

@@ -1,14 +1,14 @@
 package io.wharf.engine.transaction;
 
 import io.wharf.commit.PinnedSnapshot;
-import io.wharf.commit.Rebaser;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.engine.statement.BoundPlan;
-import io.wharf.engine.write.ReplayRebaser;
+import io.wharf.engine.statement.CommandQueries;
+import io.wharf.engine.write.LoggedQuery;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.sql.command.AccessEdit;
@@ -23,12 +23,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot and the uncommitted changes of one transaction. One thread uses it. */
 public final class Transaction {
-    /** Bounds the memory and the time of a replay. */
-    private static final int MAX_REPLAYED_STATEMENT_COUNT = 50_000;
+    /** The SQLSTATE classes of the errors that depend on the rows and the catalog. */
+    private static final Set<String> STATEMENT_ERROR_CLASSES = Set.of("21", "22", "23", "2B", "3F", "42");
 
     private final SessionDatabase database;
     private final SessionSettings settings;
@@ -51,8 +53,10 @@ public final class Transaction {
     private @Nullable WriteReservation reservation;
     /** By table id, the committed state in which the transaction first read the table. */
     private final Map<Long, DatabaseState> firstReadStates = new HashMap<>(0);
-    /** The statements so far, or null once the client has observed more than their outcomes. */
-    private @Nullable List<WriteStatement> replayLog = new ArrayList<>(0);
+
+    private final TransactionLog log = new TransactionLog();
+    private boolean inBlock;
+    private boolean hasBulkWrite;
 
     Transaction(SessionDatabase database, SessionSettings settings, long startMicros) {
         this.database = database;
@@ -103,9 +107,28 @@ public final class Transaction {
         readOnly = newReadOnly;
     }
 
-    /** Makes a conflict at commit error 40001, instead of a reason to run the statements again. */
-    public void disableReplay() {
-        replayLog = null;
+    /** Makes a conflict error 40001, instead of a reason to catch up. {@code reason} completes "The transaction ...". */
+    public void disableCatchUp(String reason) {
+        log.disableLog(reason);
+    }
+
+    /** From now on, a conflict of an update or delete by key, or of DDL, is error 40001. */
+    public void enterBlock() {
+        inBlock = true;
+    }
+
+    /** Returns whether a catch-up may need to change the results so far, so that they are better sent after the commit. */
+    public boolean prefersWithheldResults() {
+        return hasBulkWrite && log.isEnabled();
+    }
+
+    /** Returns whether {@link #logQuery} is needed for a query, which is the last statement if {@code endsTransaction}. */
+    public boolean logsQuery(boolean endsTransaction) {
+        return log.isEnabled() && (!endsTransaction || workspace != null);
+    }
+
+    public void logQuery(LoggedQuery query) {
+        log.addQuery(query, getBase());
     }
 
     /** Returns whether the next statement gets a new snapshot. */
@@ -171,24 +194,27 @@ public final class Transaction {
             if (combinable && commitCombined(statement)) {
                 return;
             }
-            workspace = runStatement(statement, combinable || !statement.isSmall());
+            long startNanos = System.nanoTime();
+            Workspace changed = runStatement(statement, combinable || !statement.isSmall());
+            log.addWrite(statement, getWorkspace(), changed, inBlock, System.nanoTime() - startNanos);
+            hasBulkWrite |= !statement.isSmall()
+                    && CommandQueries.findWrite(statement.getPlan().getCommand()) != null;
+            workspace = changed;
         } finally {
             recordReads(statement.getPlan());
             reservation = statement.getReservation().transferTo(reservation);
-        }
-        if (replayLog != null) {
-            replayLog.add(statement);
-            replayLog = replayLog.size() <= MAX_REPLAYED_STATEMENT_COUNT ? replayLog : null;
         }
     }
 
     /** Returns the changes so far, for {@link #restoreChanges}. */
     @Nullable
-    Workspace getChanges() {
+    Workspace saveChanges() {
+        log.fixResults();
         return workspace;
     }
 
     void restoreChanges(@Nullable Workspace changes, boolean wasReadOnly) {
+        disableCatchUp("rolled back to a savepoint");
         workspace = changes;
         readOnly = wasReadOnly;
     }
@@ -197,15 +223,17 @@ public final class Transaction {
         if (workspace == null || !workspace.hasChanges()) {
             return;
         }
-        if (replayLog != null && !triedCombining && isCombinable(replayLog)) {
-            if (database.commitCombined(replayLog, workspace)) {
+        if (!triedCombining && isCombinable(log.getWrites())) {
+            if (database.commitCombined(log.getWrites(), workspace)) {
                 return;
             }
             // The statements may have run again, so their outcomes no longer describe the workspace.
-            advanceSnapshotAndReplay(replayLog);
+            workspace = null;
+            advanceSnapshot(true);
+            workspace = translateErrors(() -> log.rerunWrites(getBase()), isImplicitWriteBatch());
         }
-        Rebaser rebaser = replayLog == null ? Workspace::rebase : new ReplayRebaser(replayLog, this::addReplayedReads);
-        database.commitWorkspace(addReads(workspace), rebaser);
+        database.commitWorkspace(
+                addReads(workspace), (changes, newer) -> rebaseChanges(changes, newer, isImplicitWriteBatch()));
         if (stagedAccessEdit) {
             // A revocation applies to the other sessions of this node before it is acknowledged.
             database.awaitOwnCommits();
@@ -216,6 +244,7 @@ public final class Transaction {
     void releaseResources() {
         pastPins.values().forEach(PinnedSnapshot::close);
         pastPins.clear();
+        log.disableLog("has ended");
         firstReadStates.clear();
         releaseOlderPins();
         if (pin != null) {
@@ -223,24 +252,61 @@ public final class Transaction {
             pin = null;
         }
         if (reservation != null) {
-            if (replayLog != null) {
-                replayLog.forEach(statement -> statement.getReservation().releaseAll());
-            }
+
             reservation.releaseAll();
         }
         workspace = null;
     }
 
     private boolean isCombinable(List<WriteStatement> statements) {
-        return replayLog != null
+        return isImplicitWriteBatch()
                 && isolationLevel != IsolationLevel.SERIALIZABLE
                 && WriteCombiners.canCombine(statements);
     }
 
-    private void advanceSnapshotAndReplay(List<WriteStatement> statements) {
-        workspace = null;
-        advanceSnapshot(true);
-        workspace = ReplayRebaser.rerunStatements(statements, getBase());
+    /** Returns whether the client has seen nothing but the outcomes of writes, and has not asked for a block. */
+    private boolean isImplicitWriteBatch() {
+        return !inBlock && log.hasOnlyWrites();
+    }
+
+    /** If {@code restarts}, the transaction counts as not yet run, so neither its earlier reads nor concurrent DDL are conflicts. */
+    private Workspace rebaseChanges(Workspace changes, DatabaseState newer, boolean restarts) {
+        WharfException conflict;
+        try {
+            return changes.rebase(newer);
+        } catch (WharfException e) {
+            if (!WriteStatement.isConflict(e)) {
+                throw e;
+            }
+            conflict = e;
+        }
+        if (!restarts) {
+            changes.checkPreconditions(newer);
+        } else if (log.getWrites().size() == 1 && !log.getWrites().getFirst().canRunAgain()) {
+            // A streamed COPY only inserts, so a run on the newer snapshot would meet the same live key.
+            throw conflict.getCause() instanceof WharfException cause ? cause : conflict;
+        }
+        Workspace caughtUp = translateErrors(() -> log.catchUp(newer, conflict), restarts);
+        if (restarts) {
+            firstReadStates.clear();
+            log.getWrites().forEach(statement -> recordReads(statement.getPlan(), newer));
+        }
+        return addReads(caughtUp);
+    }
+
+    /** An error of a statement that has succeeded before is a conflict. After a restart, only a changed result type is. */
+    private static Workspace translateErrors(Supplier<Workspace> rerun, boolean restarts) {
+        try {
+            return rerun.get();
+        } catch (WharfException e) {
+            String errorClass = e.getSqlState().getCode().substring(0, 2);
+            throw errorClass.equals("0A") || (!restarts && STATEMENT_ERROR_CLASSES.contains(errorClass))
+                    ? new WharfException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access due to a concurrent change: " + e.getMessage(),
+                            e)
+                    : e;
+        }
     }
 
     private boolean commitCombined(WriteStatement statement) {
@@ -291,7 +357,7 @@ public final class Transaction {
                 releaseOlderPins();
             }
         } else if (workspace.getBase() != getBase()) {
-            workspace = workspace.guardDiscardedData(firstReadStates, true).rebase(getBase());
+            workspace = rebaseChanges(workspace.guardDiscardedData(firstReadStates, true), getBase(), false);
         }
     }
 
@@ -308,16 +374,10 @@ public final class Transaction {
         return workspace != null ? workspace : Workspace.begin(getBase());
     }
 
-    /** A replay supersedes the earlier reads, and its names may resolve to other tables. */
-    private Workspace addReplayedReads(Workspace changes) {
-        firstReadStates.clear();
-        Objects.requireNonNull(replayLog).forEach(statement -> recordReads(statement.getPlan(), changes.getBase()));
-        return addReads(changes);
-    }
-
     /** Adds the tables that must be unchanged at the commit. An autocommit DROP or TRUNCATE has none, so it cannot starve. */
     private Workspace addReads(Workspace changes) {
-        Workspace result = changes.guardDiscardedData(firstReadStates, replayLog == null || replayLog.size() > 1);
+        Workspace result = changes.guardDiscardedData(
+                firstReadStates, !isImplicitWriteBatch() || log.getWrites().size() > 1);
         if (isolationLevel == IsolationLevel.SERIALIZABLE) {
             for (long tableId : firstReadStates.keySet()) {
                 result = result.recordRead(tableId);

@@ -79,7 +79,7 @@ public final class TransactionManager {
     public void beginBlock(Command.TransactionMode mode) {
         Transaction current = getTransaction();
         current.changeMode(mode);
-        current.disableReplay();
+        current.enterBlock();
         status = TransactionStatus.IN_TRANSACTION;
     }
 
@@ -119,7 +119,7 @@ public final class TransactionManager {
         Transaction current = getTransaction();
         savepoints.add(new Savepoint(
                 name,
-                current.getChanges(),
+                current.saveChanges(),
                 current.isReadOnly(),
                 settings.getState(),
                 listener.createRollbackAction()));

@@ -3,6 +3,8 @@ package io.wharf.engine.write;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.admission.WriteLimits;
 import io.wharf.engine.admission.WriteReservation;
+import io.wharf.engine.incremental.PlanRunner;
+import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.Binder;
@@ -11,12 +13,12 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.parser.Parser;
 import io.wharf.table.DatabaseState;
+import io.wharf.table.StatementChanges;
 import io.wharf.table.TableStorage;
 import io.wharf.table.Workspace;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Runs bulk writes on synthetic rows of a private database, so that the JIT compiler optimizes their code before a user's
@@ -69,9 +71,18 @@ public final class BulkWarmup {
     private void mergeWithConflicts(DatabaseState state) {
         BoundStatement merge = bindStatement(state, MERGE.formatted("dense"));
         Workspace changes = runStatement(state, merge.command());
-        KeyRecomputation recomputation =
-                new KeyRecomputation((Write) merge.command(), merge, executor, scope, reservation);
-        Objects.requireNonNull(recomputation.recomputeKeys(changes, commitStatement(state, MERGE.formatted("hot"))));
+        Write write = (Write) merge.command();
+        DatabaseState newer = commitStatement(state, MERGE.formatted("hot"));
+        SnapshotChange change =
+                new SnapshotChange(write.changes(), state, new PlanRunner(executor, scope::createContext), reservation);
+        change.advanceTo(newer);
+        var _ = new KeyRecomputation(
+                        write,
+                        new StatementChanges(
+                                Workspace.begin(state), changes, write.table().id()),
+                        change,
+                        workspace -> new ChangeApplier(write, workspace, reservation, scope))
+                .recomputeKeys(Workspace.begin(newer));
         reservation.releaseAll();
     }
 

@@ -12,6 +12,7 @@ import java.util.List;
 /** Stages the rows of a {@link Write#changes} query in a workspace, and collects the RETURNING rows. */
 final class ChangeApplier implements AutoCloseable {
 
+    private final Write write;
     private final ChangeWriter writer;
     private final WriteReservation reservation;
     private final StatementScope scope;
@@ -20,6 +21,7 @@ final class ChangeApplier implements AutoCloseable {
     ChangeApplier(Write write, Workspace workspace, WriteReservation reservation, StatementScope scope) {
         this.reservation = reservation;
         this.scope = scope;
+        this.write = write;
         this.writer = new ChangeWriter(write.kind(), write.repeatPolicy(), write.table(), workspace);
         if (write.replacesKeys()) {
             writer.getTableWriter().assumeVacantKeys();
@@ -30,16 +32,20 @@ final class ChangeApplier implements AutoCloseable {
     void applyChanges(RowStream changes) {
         try (changes) {
             for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
-                scope.getCancellation().throwIfCancelled();
-                reservation.addChanges(batch.getSizeBytes(), scope.getCancellation());
-                RowBatch returned = writer.applyBatch(batch);
-                if (returned != null) {
-                    reservation.addRetainedRows(returned.getSizeBytes());
-                    returnedRows.add(returned);
-                }
-                scope.reportProgress(writer.getRowCount());
+                applyBatch(batch);
             }
         }
+    }
+
+    void applyBatch(RowBatch batch) {
+        scope.getCancellation().throwIfCancelled();
+        reservation.addChanges(batch.getSizeBytes(), scope.getCancellation());
+        RowBatch returned = writer.applyBatch(batch);
+        if (returned != null) {
+            reservation.addRetainedRows(returned.getSizeBytes());
+            returnedRows.add(returned);
+        }
+        scope.reportProgress(writer.getRowCount());
     }
 
     /** Checks the keys, and returns the workspace with the changes. */
@@ -51,8 +57,8 @@ final class ChangeApplier implements AutoCloseable {
         return writer.getRowCount();
     }
 
-    List<RowBatch> getReturnedRows() {
-        return returnedRows;
+    ReturnedRows getReturnedRows() {
+        return new ReturnedRows(write, returnedRows);
     }
 
     @Override

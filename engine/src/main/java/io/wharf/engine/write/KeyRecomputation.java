@@ -1,91 +1,181 @@
 package io.wharf.engine.write;
 
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
+import io.wharf.data.Values;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.engine.admission.WriteReservation;
-import io.wharf.executor.QueryExecutor;
-import io.wharf.sql.binder.BoundStatement;
+import io.wharf.engine.incremental.KeySets;
+import io.wharf.engine.incremental.PlanRunner;
+import io.wharf.engine.incremental.RestrictedPlan;
+import io.wharf.engine.incremental.RowIndex;
+import io.wharf.engine.incremental.SnapshotChange;
+import io.wharf.engine.write.StaleChangeFinder.StaleChanges;
+import io.wharf.sql.binder.KeyAnalysis;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.KeyPath;
+import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.DatabaseState;
+import io.wharf.table.RowReader;
+import io.wharf.table.StatementChanges;
+import io.wharf.table.TableWriter;
 import io.wharf.table.Workspace;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * Catches a bulk statement up with concurrent commits to its target, in time proportional to the keys that they changed.
- * The changes for a key depend on no other target row (see {@link Write#keyRestricted}), so replacing those of every
- * changed key yields the changes of a run on the newer snapshot, provided that the other tables did not change.
+ * Moves the changes of one run of a write to newer snapshots. It keeps the changes of the keys that no concurrent change
+ * affects and computes the others again, which yields the changes of a run on the newer snapshot: see {@link KeyAnalysis}.
+ * After an exception, only a new run can continue.
  */
 final class KeyRecomputation {
-    record Result(Workspace workspace, long rowCountDelta) {}
+    /** Keeps each query within the local executor's budget. */
+    private static final int MAX_KEYS_PER_QUERY = 20_000;
+
+    /** {@code returnedRows} replace those of {@code primaryKeys}. */
+    record Result(Workspace workspace, long rowCountDelta, RowBatch primaryKeys, ReturnedRows returnedRows) {}
 
     private final Write write;
-    private final Set<Long> readTableIds;
-    private final StatementScope scope;
-    private final WriteReservation reservation;
-    private final RestrictedQuery query;
+    private final SnapshotChange change;
+    private final StaleChangeFinder finder;
+    private final Function<Workspace, ChangeApplier> applierFactory;
+    private final StatementChanges firstChanges;
+    /** The primary keys that have a change now but had none in the first run, or the reverse. */
+    private final Set<List<Object>> toggledKeys = new HashSet<>();
+
+    private StatementChanges changes;
 
     KeyRecomputation(
             Write write,
-            BoundStatement bound,
-            QueryExecutor executor,
-            StatementScope scope,
-            WriteReservation reservation) {
+            StatementChanges changes,
+            SnapshotChange change,
+            Function<Workspace, ChangeApplier> applierFactory) {
         this.write = write;
-        this.readTableIds = bound.readTableIds();
-        this.scope = scope;
-        this.reservation = reservation;
-        this.query = new RestrictedQuery(write, executor, scope, reservation);
+        this.changes = changes;
+        this.change = change;
+        this.applierFactory = applierFactory;
+        firstChanges = changes;
+        finder = new StaleChangeFinder(write, change, this::findWrittenKeys);
     }
 
-    /** Returns null if a source table or a definition changed between the base of {@code workspace} and {@code newer}. */
-    @Nullable
-    Result recomputeKeys(Workspace workspace, DatabaseState newer) {
-        DatabaseState base = workspace.getBase();
-        long tableId = write.table().id();
-        RowBatch keys;
-        Workspace.Discard discard;
-        try {
-            validateSources(base, newer);
-            keys = query.changesEverySourceKey()
-                    ? workspace.findConflictingKeys(newer, tableId)
-                    : newer.findChangedKeys(base, tableId);
-            discard = workspace.rebaseDiscardingKeys(newer, tableId, keys);
-        } catch (WharfException e) {
-            if (WriteStatement.isConflict(e)) {
-                return null;
+    /** {@code before} is the workspace to which the statement would now write. The {@link SnapshotChange} has been advanced. */
+    Result recomputeKeys(Workspace before) {
+        StaleChanges stale = finder.findStaleChanges(changes, before);
+        Workspace kept = deleteRows(changes.moveOnto(before, stale.primaryKeys()), stale.insertedAddresses());
+        try (ChangeApplier applier = applierFactory.apply(kept)) {
+            RowBatch keys = applyChanges(stale, kept, applier);
+            Workspace after = applier.finishChanges();
+            long discardedCount = stale.insertedAddresses().size();
+            if (keys.rowCount() > 0) {
+                BitSet toggled = findWrittenKeys(keys);
+                discardedCount += toggled.cardinality();
+                toggled.xor(new StatementChanges(kept, after, changes.tableId()).findWrittenKeys(keys));
+                toggled.stream().mapToObj(index -> boxKey(keys, index)).forEach(this::toggleKey);
             }
-            throw e;
+            changes = new StatementChanges(before, after, changes.tableId());
+            return new Result(after, applier.getRowCount() - discardedCount, keys, applier.getReturnedRows());
         }
+    }
+
+    /** Returns the stale primary keys, and those of the new changes. */
+    private RowBatch applyChanges(StaleChanges stale, Workspace kept, ChangeApplier applier) {
+        KeyAnalysis analysis = finder.getAnalysis();
+        if (analysis == null) {
+            return stale.primaryKeys();
+        }
+        RowBatch sourceKeys = stale.sourceKeys();
+        if (analysis.isByPrimaryKey() && !analysis.keepsTargetRows()) {
+            for (int start = 0; start < sourceKeys.rowCount(); start += MAX_KEYS_PER_QUERY) {
+                int[] indexes = Indexes.createRange(start, Math.min(sourceKeys.rowCount(), start + MAX_KEYS_PER_QUERY));
+                applier.applyBatch(new RestrictedPlan(change, kept.getSnapshot(), null)
+                        .computeRows(analysis.changes(), sourceKeys.gather(indexes, indexes.length)));
+            }
+            return stale.primaryKeys();
+        }
+        if (sourceKeys.rowCount() == 0
+                && (analysis.join() == null || stale.primaryKeys().rowCount() == 0)) {
+            return stale.primaryKeys();
+        }
+        RowBatch rows = analysis.join() == null
+                ? new RestrictedPlan(change).computeRows(analysis.changes(), sourceKeys)
+                : computeMerge(analysis, stale, kept.getSnapshot());
+        applier.applyBatch(rows);
+        if (write.table().primaryKey().isEmpty()) {
+            return stale.primaryKeys();
+        }
+        RowBatch newKeys = rows.selectColumns(write.table().primaryKey().stream()
+                .map(index -> Write.FIRST_COLUMN_INDEX + index)
+                .toList());
+        return KeySets.unionKeys(
+                write.table().getPrimaryKeyTypes(),
+                List.of(
+                        stale.primaryKeys(),
+                        KeySets.filterRows(newKeys, rows.getColumn(Write.DELETED_ADDRESS_INDEX)::isNull)));
+    }
+
+    /** Joins the stale target rows to their source rows. Only the stale source rows meet all their matches, so only they may insert. */
+    private RowBatch computeMerge(KeyAnalysis analysis, StaleChanges stale, DatabaseSnapshot target) {
+        long[] addresses = RowReader.findAddresses(target.getTable(changes.tableId()), stale.primaryKeys());
+        RowBatch matchedKeys = change.getLookup()
+                .readValues(analysis.getTargetScan(), analysis.target().keys(), target, addresses);
+        KeyPath path = analysis.changes();
+        Plan.Project project = (Plan.Project) path.plan();
+        List<Plan.Assignment> assignments = new ArrayList<>(project.assignments());
+        assignments.addAll(PlanRunner.createAssignments(path.keys()));
+        RowBatch rows = new RestrictedPlan(change, target, addresses)
+                .computeRows(
+                        new KeyPath(new Plan.Project(project.input(), assignments), path.keys(), List.of()),
+                        KeySets.unionKeys(
+                                path.getKeyTypes(), List.of(stale.sourceKeys(), KeySets.removeNulls(matchedKeys))));
+        int columnCount = project.assignments().size();
+        BitSet staleRows = new RowIndex(stale.sourceKeys())
+                .findMatchingProbes(
+                        new RowBatch(rows.columns().subList(columnCount, assignments.size()), rows.rowCount()));
+        return KeySets.filterRows(
+                new RowBatch(rows.columns().subList(0, columnCount), rows.rowCount()),
+                row -> staleRows.get(row)
+                        || !rows.getColumn(Write.DELETED_ADDRESS_INDEX).isNull(row));
+    }
+
+    private Workspace deleteRows(Workspace workspace, LongList addresses) {
+        if (addresses.isEmpty()) {
+            return workspace;
+        }
+        try (TableWriter writer =
+                workspace.openWriter(changes.tableId(), TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            writer.deleteRows(addresses.toLongArray(), addresses.size());
+            return writer.finish();
+        }
+    }
+
+    /** The current workspaces cannot tell, because they also differ in copies of earlier statements' rows. */
+    private BitSet findWrittenKeys(RowBatch keys) {
         if (keys.rowCount() == 0) {
-            return new Result(discard.workspace(), 0);
+            return new BitSet();
         }
+        BitSet written = firstChanges.findWrittenKeys(keys);
+        if (!toggledKeys.isEmpty()) {
+            IntStream.range(0, keys.rowCount())
+                    .filter(index -> toggledKeys.contains(boxKey(keys, index)))
+                    .forEach(written::flip);
+        }
+        return written;
+    }
 
-        DatabaseSnapshot snapshot = newer.selectAddedSegments(base, tableId);
-        reservation.resetUsage();
-
-        try (ChangeApplier applier = new ChangeApplier(write, discard.workspace(), reservation, scope)) {
-            applier.applyChanges(query.computeChanges(keys, snapshot));
-            return new Result(applier.finishChanges(), applier.getRowCount() - discard.discardedKeyCount());
-        } finally {
-            reservation.finishRun();
+    private void toggleKey(List<Object> key) {
+        if (!toggledKeys.remove(key)) {
+            toggledKeys.add(key);
         }
     }
 
-    /** Throws 40001 if the statement now binds differently, or the rows of a table other than the target changed. */
-    private void validateSources(DatabaseState base, DatabaseState newer) {
-        if (!base.getCatalog().equals(newer.getCatalog())
-                && !scope.bindPlan(newer.getCatalog()).getCommand().equals(write)) {
-            throw new WharfException(SqlState.SERIALIZATION_FAILURE, "a relation of the statement was altered");
-        }
-        Workspace reads = Workspace.begin(base);
-        for (long tableId : readTableIds) {
-            if (tableId != write.table().id()) {
-                reads = reads.recordRead(tableId);
-            }
-        }
-        Workspace _ = reads.rebase(newer);
+    private static List<Object> boxKey(RowBatch keys, int index) {
+        return keys.getRow(index).stream()
+                .map(value -> Values.normalizeValue(Objects.requireNonNull(value)))
+                .toList();
     }
 }

@@ -28,6 +28,11 @@ public interface StatementScope {
 
     Cancellation getCancellation();
 
+    /** Makes cancel requests and the timeout apply to the statement again, and throws if it is cancelled. The session's thread calls it. */
+    default void resumeStatement() {
+        getCancellation().throwIfCancelled();
+    }
+
     /** Publishes the number of rows that the statement has changed so far. */
     void reportProgress(long rowCount);
 }

@@ -197,7 +197,10 @@ final class WriteCombiner {
                 continue;
             }
             try {
-                Workspace changed = ReplayRebaser.runStatements(request.statements, workspace);
+                Workspace changed = workspace;
+                for (WriteStatement statement : request.statements) {
+                    changed = statement.runStatement(changed);
+                }
                 WriteStatement last = request.statements.getLast();
                 request.staged = last.isReported() || last.getOutcome().rowCount() > 0;
                 workspace = request.staged ? changed : workspace;

@@ -3,7 +3,12 @@ package io.wharf.engine.write;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.admission.WriteReservation;
+import io.wharf.engine.incremental.PlanRunner;
+import io.wharf.engine.incremental.ResultRows;
+import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.executor.PreparedQuery;
@@ -12,8 +17,8 @@ import io.wharf.executor.WriteSplitter;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +39,6 @@ public final class WriteStatement {
     private BoundPlan plan;
     private @Nullable WriteOutcome outcome;
     private boolean reported;
-    private @Nullable KeyRecomputation recomputation;
 
     /** {@code plan} may be stale. {@code copyInput} is present for COPY FROM. */
     public WriteStatement(
@@ -85,6 +89,10 @@ public final class WriteStatement {
         return copyInput == null ? plan.getQueries().findPointWriteRowCount().isPresent() : copyInput.isFullyBuffered();
     }
 
+    StatementScope getScope() {
+        return scope;
+    }
+
     boolean isReported() {
         return reported;
     }
@@ -97,7 +105,11 @@ public final class WriteStatement {
     public Workspace runStatement(Workspace workspace) {
         scope.getCancellation().throwIfCancelled();
         plan = scope.bindPlan(workspace.getSnapshot().getCatalog());
-        recomputation = null;
+        return runPlan(workspace, null);
+    }
+
+    /** Like {@link #runStatement}, with the plan of the last run. {@code changes} are the rows of its query, if they are known. */
+    Workspace runPlan(Workspace workspace, @Nullable RowBatch changes) {
         reservation.resetUsage();
         Command command = plan.getCommand() instanceof Command.Explain explain ? explain.command() : plan.getCommand();
         Write write = CommandQueries.findWrite(command);
@@ -106,21 +118,25 @@ public final class WriteStatement {
         Workspace changed = schemaChange == null ? workspace : workspace.applySchemaChanges(schemaChange.changes());
         if (write == null) {
             Objects.requireNonNull(schemaChange);
-            setOutcome(new WriteOutcome(schemaChange.commandTag(), 0, List.of(), schemaChange.notices()));
+            setOutcome(new WriteOutcome(schemaChange.commandTag(), 0, null, schemaChange.notices()));
             return command instanceof Command.CloneTable clone
                             && !schemaChange.changes().isEmpty()
                     ? cloneRows(clone, changed)
                     : changed;
         }
         DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
-        Optional<WriteSplitter.SplitWrite> split = copyInput != null || isSmall()
+        Optional<WriteSplitter.SplitWrite> split = copyInput != null || changes != null || isSmall()
                 ? Optional.empty()
                 : splitter.splitWrite(write, scope.createContext(source, Map.of()));
         if (split.isPresent()) {
             return runSplitWrite(command, write, split.get(), changed);
         }
         try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
-            applyChanges(command, applier, source);
+            if (changes == null) {
+                applyChanges(command, applier, source);
+            } else {
+                applier.applyBatch(changes);
+            }
             Workspace written = applier.finishChanges();
             setOutcome(WriteOutcome.createForRows(command, write, applier.getRowCount(), applier.getReturnedRows()));
             return written;
@@ -129,31 +145,40 @@ public final class WriteStatement {
         }
     }
 
-    /**
-     * Moves {@code workspace}, which holds only this statement's changes, to {@code newer} by computing the changes of
-     * the concurrently changed keys again.
-     *
-     * @return null unless the result provably equals a run on {@code newer}
-     */
-    @Nullable
-    Workspace recomputeChangedKeys(Workspace workspace, DatabaseState newer) {
-        if (isSmall()
-                || !(plan.getCommand() instanceof Write write)
-                || write.keyRestricted() == null
-                || !write.returning().isEmpty()
-                || !plan.getBoundStatement().pastTables().isEmpty()) {
-            return null;
+    /** Returns {@code workspace} with the DDL of a statement that also writes rows, if it has any. */
+    Workspace applySchemaChange(Workspace workspace) {
+        Command.ChangeSchema change = scope.planSchemaChange(
+                plan.getCommand(), workspace.getSnapshot().getCatalog());
+        return change == null ? workspace : workspace.applySchemaChanges(change.changes());
+    }
+
+    /** Returns whether the statement means something else under {@code catalog}. If not, it keeps its plan, and so the ids of its new tables. */
+    boolean rebindPlan(SchemaCatalog catalog) {
+        BoundPlan newPlan = scope.bindPlan(catalog);
+        if (!CommandQueries.areEquivalent(plan.getCommand(), newPlan.getCommand())) {
+            plan = newPlan;
+            return true;
         }
-        if (recomputation == null) {
-            recomputation = new KeyRecomputation(write, plan.getBoundStatement(), executor, scope, reservation);
+        return !plan.getBoundStatement().inputRelationNames().isEmpty();
+    }
+
+    SnapshotChange createSnapshotChange(Plan changes, DatabaseSnapshot snapshot) {
+        return new SnapshotChange(changes, snapshot, new PlanRunner(executor, scope::createContext), reservation);
+    }
+
+    /** Applies a recomputation to the outcome of the last run. */
+    void adjustOutcome(Write write, KeyRecomputation.Result result) {
+        ReturnedRows rows = Objects.requireNonNull(getOutcome().returnedRows());
+        List<RowBatch> oldRows = rows.replaceRows(result.primaryKeys(), result.returnedRows());
+        WriteOutcome adjusted = WriteOutcome.createForRows(
+                plan.getCommand(), write, getOutcome().rowCount() + result.rowCountDelta(), rows);
+        if (reported
+                && (!adjusted.commandTag().equals(getOutcome().commandTag())
+                        || !ResultRows.areEqual(oldRows, result.returnedRows().listRows(), isSmall()))) {
+            throw createResultConflict();
         }
-        KeyRecomputation.Result result = recomputation.recomputeKeys(workspace, newer);
-        if (result == null) {
-            return null;
-        }
-        long rowCount = getOutcome().rowCount() + result.rowCountDelta();
-        setOutcome(WriteOutcome.createForRows(write, write, rowCount, List.of()));
-        return result.workspace();
+        outcome = adjusted;
+        scope.reportProgress(outcome.rowCount());
     }
 
     private Workspace cloneRows(Command.CloneTable clone, Workspace workspace) {
@@ -172,7 +197,8 @@ public final class WriteStatement {
         try {
             reservation.acquireBulkPermit(scope.getCancellation());
             WriteSplitter.Result result = split.runParts(workspace, scope::reportProgress);
-            setOutcome(WriteOutcome.createForRows(command, write, result.rowCount(), List.of()));
+            setOutcome(
+                    WriteOutcome.createForRows(command, write, result.rowCount(), new ReturnedRows(write, List.of())));
             return result.workspace();
         } finally {
             reservation.finishRun();
@@ -193,12 +219,19 @@ public final class WriteStatement {
     }
 
     private void setOutcome(WriteOutcome newOutcome) {
-        if (reported && !newOutcome.isIndistinguishableFrom(getOutcome())) {
-            throw new WharfException(
-                            SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
-                    .withDetail("A statement that reported \"%s\" has another result on the newer snapshot."
-                            .formatted(getOutcome().commandTag()));
+        if (reported && !newOutcome.isIndistinguishableFrom(getOutcome(), isSmall())) {
+            throw createResultConflict();
         }
         outcome = newOutcome;
+    }
+
+    private WharfException createResultConflict() {
+        Write write = CommandQueries.findWrite(plan.getCommand());
+        return LoggedStatement.createResultConflict("the result \"%s\"%s"
+                .formatted(
+                        getOutcome().commandTag(),
+                        write == null
+                                ? ""
+                                : " on table \"%s\"".formatted(write.table().name())));
     }
 }

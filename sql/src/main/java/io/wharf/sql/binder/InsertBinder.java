@@ -13,6 +13,7 @@ import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.binder.WriteBinder.Operation;
 import io.wharf.sql.binder.WriteTarget.RowChange;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.command.WriteKeys;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.ConstantRows;
 import io.wharf.sql.plan.Expression;
@@ -127,7 +128,8 @@ final class InsertBinder {
                 Write.Kind.INSERT,
                 Write.RepeatPolicy.FAIL,
                 target.projectChange(change, returning, outer, namespace -> namespace, null),
-                null);
+                new WriteKeys(rows.outputs(), List.of(), true),
+                false);
     }
 
     private void checkConflictTarget(WriteSyntax.OnConflict onConflict) {
@@ -171,7 +173,8 @@ final class InsertBinder {
                         table.checks().isEmpty() ? Stream.of(isNew) : Stream.of(isNew, failsCheck),
                         violations.values().stream())
                 .toList();
-        KeyRestriction restriction = new KeyRestriction(source, KeyRestriction.selectKey(table, proposedRow), true);
+        WriteKeys keys = new WriteKeys(
+                KeyAnalysis.selectPrimaryKey(table, proposedRow), KeyAnalysis.selectPrimaryKey(table, oldRow), true);
         if (onConflict.assignments().isEmpty()) {
             RowChange change = new RowChange(
                     new Plan.Filter(join, Comparisons.combineAlternatives(mustInsert)),
@@ -183,13 +186,14 @@ final class InsertBinder {
                     Write.Kind.INSERT,
                     Write.RepeatPolicy.SKIP_REPEATED_KEY,
                     target.projectChange(change, returning, outer, namespace -> namespace, null),
-                    restriction);
+                    keys,
+                    true);
         }
         context.getRelations().recordScan(table);
         Scope scope = outer.createChild(target.nameRow(oldRow).concatenate(target.nameRow("excluded", proposedRow)));
         List<Expression> updatedRow = target.bindUpdatedRow(
                 onConflict.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
-        boolean keepsKey = KeyRestriction.keepsKey(table, updatedRow, oldRow, restriction.keys());
+        boolean keepsKey = KeyAnalysis.keepsPrimaryKey(table, oldRow, updatedRow, keys);
         // PostgreSQL would insert a proposed row whose key an earlier row has vacated, whereas WHERE would skip it
         // here.
         if (!keepsKey && onConflict.where() != null && !Plans.hasAtMostOneRow(source)) {
@@ -223,6 +227,7 @@ final class InsertBinder {
                 Write.Kind.INSERT,
                 Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION,
                 target.projectChange(change, returning, outer, namespace -> namespace, null),
-                keepsKey ? restriction : null);
+                keepsKey ? keys : null,
+                keepsKey);
     }
 }

@@ -10,6 +10,8 @@ import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.ast.WriteSyntax.MatchKind;
 import io.wharf.sql.ast.WriteSyntax.MergeClause;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.command.WriteKeys;
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -25,7 +27,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Binds MERGE as a join of the source to the target, over which CASE expressions pick each row's action. */
 final class MergeBinder {
@@ -68,9 +69,16 @@ final class MergeBinder {
                 .filter(index -> merge.clauses().get(index).action() != null)
                 .mapToObj(index -> bindAction(merge.clauses().get(index), conditions.get(index)))
                 .toList();
-        List<Expression> sourceKey = findSourceKey(condition);
-        boolean keepsKey = sourceKey != null
-                && actions.stream().allMatch(action -> KeyRestriction.keepsKey(table, action.row(), oldRow, sourceKey));
+        List<List<Expression>> insertedRows = listRows(actions, "INSERT");
+        WriteKeys keys = KeyAnalysis.findMergeKeys(source.plan(), scan, condition, insertedRows);
+        boolean joinsOnKey =
+                keys.keptByInserts() && keys.targetKeys().equals(KeyAnalysis.selectPrimaryKey(table, oldRow));
+        // In another join, one source row may insert the primary key of a row that another one deletes.
+        boolean keepsKey = listRows(actions, "UPDATE").stream()
+                        .allMatch(row -> KeyAnalysis.keepsPrimaryKey(table, oldRow, row, keys))
+                && (joinsOnKey
+                        || listRows(actions, "DELETE").isEmpty()
+                        || insertedRows.stream().allMatch(this::hasGeneratedKey));
         // The row of a DELETE is needed only by RETURNING. An INSERT comes first, as in the plan of an upsert.
         List<Action> rowActions = actions.stream()
                 .filter(action -> !returning.isEmpty() || !action.name().equals("DELETE"))
@@ -97,12 +105,23 @@ final class MergeBinder {
                 Write.Kind.MERGE,
                 Write.RepeatPolicy.FAIL,
                 query,
-                keepsKey && sourceKey != null
-                        ? new KeyRestriction(
-                                source.plan(),
-                                sourceKey,
-                                Expressions.splitConjuncts(condition).size() == sourceKey.size())
-                        : null);
+                keepsKey ? keys : null,
+                keepsKey
+                        && joinsOnKey
+                        && Expressions.splitConjuncts(condition).size()
+                                == keys.sourceKeys().size());
+    }
+
+    private static List<List<Expression>> listRows(List<Action> actions, String actionName) {
+        return actions.stream()
+                .filter(action -> action.name().equals(actionName))
+                .map(Action::row)
+                .toList();
+    }
+
+    private boolean hasGeneratedKey(List<Expression> row) {
+        return KeyAnalysis.selectPrimaryKey(table, row).stream()
+                .anyMatch(value -> Expressions.getVolatility(value) == Volatility.VOLATILE);
     }
 
     private boolean hasClause(MatchKind matchKind) {
@@ -240,28 +259,5 @@ final class MergeBinder {
                 ? valueWithoutActions
                 : WriteTarget.selectValue(
                         createWhens(actions.subList(0, actions.size() - 1), value), value.apply(actions.getLast()));
-    }
-
-    /** Returns the source expressions that {@code condition} equates with the key columns; null unless all have one. */
-    private @Nullable List<Expression> findSourceKey(Expression condition) {
-        Map<Expression, Expression> partners = new HashMap<>();
-        for (Expression conjunct : Expressions.splitConjuncts(condition)) {
-            if (conjunct instanceof Expression.Comparison comparison
-                    && comparison.operator() == ComparisonOperator.EQUAL) {
-                if (dependsOnlyOnSource(comparison.left())) {
-                    partners.putIfAbsent(comparison.right(), comparison.left());
-                } else if (dependsOnlyOnSource(comparison.right())) {
-                    partners.putIfAbsent(comparison.left(), comparison.right());
-                }
-            }
-        }
-        List<Expression> key = KeyRestriction.selectKey(table, oldRow);
-        return hasClause(MatchKind.NOT_MATCHED_BY_SOURCE) || !partners.keySet().containsAll(key)
-                ? null
-                : key.stream().map(partners::get).toList();
-    }
-
-    private boolean dependsOnlyOnSource(Expression expression) {
-        return source.plan().outputs().containsAll(Expressions.getReferencedSymbols(expression));
     }
 }

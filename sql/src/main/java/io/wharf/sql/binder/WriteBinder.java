@@ -7,6 +7,7 @@ import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.binder.WriteTarget.RowChange;
 import io.wharf.sql.command.ResultColumn;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.command.WriteKeys;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -21,13 +22,13 @@ final class WriteBinder {
      * What one kind of statement contributes.
      *
      * @param query the result of {@link WriteTarget#projectChange}
-     * @param restriction present if each change concerns one key and keeps it
      */
     record Operation(
             Write.Kind kind,
             Write.RepeatPolicy repeatPolicy,
             BoundQuery query,
-            @Nullable KeyRestriction restriction) {}
+            @Nullable WriteKeys keys,
+            boolean replacesKeys) {}
 
     private WriteBinder() {}
 
@@ -68,22 +69,14 @@ final class WriteBinder {
         List<ResultColumn> returning = IntStream.range(0, names.size())
                 .mapToObj(index -> new ResultColumn(names.get(index), types.get(index)))
                 .toList();
-        KeyRestriction restriction = operation.restriction();
-
-        Plan statement = addCommonTables.apply(changes);
-        Plan keyRestricted = restriction != null
-                        && !table.primaryKey().isEmpty()
-                        && Recomputability.isRecomputable(table, statement, changes, restriction.keys())
-                ? addCommonTables.apply(restriction.restrictPlan(context, table, changes))
-                : null;
         return new Write(
                 operation.kind(),
                 table,
-                statement,
+                addCommonTables.apply(changes),
                 operation.repeatPolicy(),
                 returning,
-                keyRestricted,
-                restriction != null && restriction.matchesEveryRow());
+                operation.keys(),
+                operation.replacesKeys());
     }
 
     /** Binds {@code update}, which stands for a DELETE if it has no assignments. */
@@ -118,12 +111,15 @@ final class WriteBinder {
                 deletes ? Expressions.FALSE : Expressions.TRUE,
                 oldRow,
                 deletes && returning.isEmpty() ? target.createNullRow() : newRow);
-        List<Expression> key = KeyRestriction.selectKey(table, oldRow);
+        List<Expression> key = KeyAnalysis.selectPrimaryKey(table, oldRow);
+        WriteKeys keys = new WriteKeys(key, key, true);
+        boolean keepsKey = KeyAnalysis.keepsPrimaryKey(table, oldRow, newRow, keys);
         return new Operation(
                 deletes ? Write.Kind.DELETE : Write.Kind.UPDATE,
                 update.from().isEmpty() ? Write.RepeatPolicy.FAIL : Write.RepeatPolicy.SKIP_REPEATED_ADDRESS,
                 target.projectChange(
                         change, returning, outer, namespace -> namespace.concatenate(others.namespace()), null),
-                KeyRestriction.keepsKey(table, newRow, oldRow, key) ? new KeyRestriction(scan, key, true) : null);
+                keepsKey ? keys : null,
+                keepsKey);
     }
 }

@@ -12,9 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param changes its outputs are, in order: the address of the row to delete (bigint, NULL for none); whether to insert
  *     a row (boolean); the new row, with exactly the table's column types; the {@code returning} columns
  * @param returning empty if there is no RETURNING clause
- * @param keyRestricted if present, the same query over only those source rows whose primary key in the target is in
- *     the input relation {@link #RESTRICTED_KEYS_NAME}, which has the key columns. The binder provides it only if the
- *     changes for each key depend on no target row but the one with that key, keep that key, and share no random or arbitrary choice with another key
+ * @param keys null if a change may move a row to another primary key
  * @param replacesKeys whether a change that inserts a key which the table has also deletes the row with that key
  */
 public record Write(
@@ -23,13 +21,12 @@ public record Write(
         Plan changes,
         RepeatPolicy repeatPolicy,
         List<ResultColumn> returning,
-        @Nullable Plan keyRestricted,
+        @Nullable WriteKeys keys,
         boolean replacesKeys)
         implements Command {
     public static final int DELETED_ADDRESS_INDEX = 0;
     public static final int INSERTS_ROW_INDEX = 1;
     public static final int FIRST_COLUMN_INDEX = 2;
-    public static final String RESTRICTED_KEYS_NAME = "restricted_keys";
 
     public enum Kind {
         INSERT,

@@ -11,7 +11,6 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -77,28 +76,21 @@ class BinderTest {
             true  | INSERT INTO t SELECT k, v FROM s ON CONFLICT (k) DO UPDATE SET k = excluded.k, v = t.v + 1
             true  | INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING
             true  | MERGE INTO t USING s ON s.k = t.k AND t.v > 0 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.k)
-            false | INSERT INTO t VALUES (1)
+            false | INSERT INTO t SELECT count(*) FROM s
             false | UPDATE s SET v = 1
             false | UPDATE t SET k = k + 1
-            false | DELETE FROM t WHERE v < random()
-            false | UPDATE t SET v = (SELECT max(v) FROM t)
+            true  | DELETE FROM t WHERE v < random()
+            true  | UPDATE t SET v = (SELECT max(v) FROM t)
             true  | DELETE FROM t WHERE k IN (SELECT k FROM recent)
-            false | DELETE FROM t WHERE k + 1 IN (SELECT k FROM recent)
+            true  | DELETE FROM t WHERE k + 1 IN (SELECT k FROM recent)
             false | DELETE FROM t WHERE k IN (SELECT k FROM s LIMIT 1)
-            false | MERGE INTO t USING s ON t.v = s.v WHEN MATCHED THEN DELETE
-            false | MERGE INTO t USING s ON t.k = s.k WHEN NOT MATCHED THEN INSERT VALUES (s.k + 1)
-            false | MERGE INTO t USING s ON t.k = s.k WHEN NOT MATCHED BY SOURCE THEN DELETE
+            true  | MERGE INTO t USING s ON t.v = s.v WHEN MATCHED THEN DELETE
+            true  | MERGE INTO t USING s ON t.k = s.k WHEN NOT MATCHED THEN INSERT VALUES (s.k + 1)
+            true  | MERGE INTO t USING s ON t.k = s.k WHEN NOT MATCHED BY SOURCE THEN DELETE
             """)
-    void keyRestrictionExistsOnlyWhereKeysAreIndependent(boolean expected, String sql) {
+    void partitionsChangesUnlessKeysShareAChoice(boolean expected, String sql) {
         Write write = (Write) catalog.bindStatement(sql).command();
-        assertThat(write.keyRestricted() != null).isEqualTo(expected);
-        if (expected) {
-            List<Plan> nodes = new ArrayList<>();
-            Plans.forEachNode(write.keyRestricted(), nodes::add);
-            assertThat(nodes).filteredOn(Plan.InputRelation.class::isInstance).hasSize(1);
-            assertThat(write.keyRestricted().outputs())
-                    .isEqualTo(write.changes().outputs());
-        }
+        assertThat(KeyAnalysis.analyzeWrite(write) != null).isEqualTo(expected);
     }
 
     @Test

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.engine.incremental;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,134 @@
+package io.wharf.engine.transaction;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.incremental.RerunRequiredException;
+import io.wharf.engine.write.LoggedQuery;
+import io.wharf.engine.write.LoggedStatement;
+import io.wharf.engine.write.LoggedWrite;
+import io.wharf.engine.write.WriteStatement;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.Workspace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The statements of an open transaction. After a conflict, it moves them in order to a newer snapshot, with the outcome of
+ * a run of the whole transaction on it. The client cannot observe that, because each result that it has seen must repeat.
+ */
+final class TransactionLog {
+    /** These bound the memory of the log, and the time of a round. */
+    private static final int MAX_WRITE_COUNT = 50_000;
+
+    private static final int MAX_QUERY_COUNT = 32;
+    private static final int MAX_KEPT_SMALL_RUN_COUNT = 100;
+
+    /** Rounds that take this long in all, and several times as long as the transaction, do not converge. */
+    private static final Duration MIN_CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final int CATCH_UP_TIMEOUT_FACTOR = 4;
+
+    private final List<LoggedStatement> statements = new ArrayList<>(0);
+    private final List<WriteStatement> writes = new ArrayList<>(0);
+    /** The committed catalog under which all statements were bound, or null if there were several. */
+    private @Nullable SchemaCatalog catalog;
+
+    private @Nullable String disabledReason;
+    private long runNanos;
+    private long catchUpNanos;
+
+    boolean isEnabled() {
+        return disabledReason == null;
+    }
+
+    boolean hasOnlyWrites() {
+        return isEnabled() && statements.size() == writes.size();
+    }
+
+    List<WriteStatement> getWrites() {
+        return writes;
+    }
+
+    void addWrite(WriteStatement statement, Workspace before, Workspace after, boolean inBlock, long durationNanos) {
+        if (writes.size() == MAX_WRITE_COUNT) {
+            disableLog("has over %d writes".formatted(MAX_WRITE_COUNT));
+        }
+        if (isEnabled()) {
+            runNanos += durationNanos;
+            writes.add(statement);
+            boolean keepsRun = !statement.isSmall() || writes.size() <= MAX_KEPT_SMALL_RUN_COUNT;
+            addStatement(new LoggedWrite(statement, before, after, inBlock, keepsRun), before.getBase());
+        }
+    }
+
+    void addQuery(LoggedQuery query, DatabaseState base) {
+        if (statements.size() - writes.size() == MAX_QUERY_COUNT) {
+            disableLog("has over %d queries".formatted(MAX_QUERY_COUNT));
+        }
+        if (isEnabled()) {
+            addStatement(query, base);
+        }
+    }
+
+    /** Makes each later conflict error 40001. {@code reason} completes "The transaction ...". */
+    void disableLog(String reason) {
+        if (isEnabled()) {
+            disabledReason = reason;
+            writes.forEach(statement -> statement.getReservation().releaseAll());
+            writes.clear();
+            statements.clear();
+        }
+    }
+
+    void fixResults() {
+        statements.forEach(LoggedStatement::fixResult);
+    }
+
+    /** Returns the transaction's changes on {@code newer}, where they met {@code conflict}. */
+    Workspace catchUp(DatabaseState newer, WharfException conflict) {
+        if (disabledReason != null) {
+            throw conflict.withHint("The transaction cannot catch up with concurrent commits, because it %s."
+                    .formatted(disabledReason));
+        }
+        if (statements.stream()
+                .anyMatch(statement -> statement instanceof LoggedWrite write && !write.canCatchUp(newer))) {
+            throw conflict.withHint(
+                    "Another transaction changed a row that this one updates or deletes by key. Retry the transaction.");
+        }
+        if (catchUpNanos > Math.max(MIN_CATCH_UP_TIMEOUT.toNanos(), CATCH_UP_TIMEOUT_FACTOR * runNanos)) {
+            throw conflict.withHint("Concurrent commits change the transaction's inputs faster than it can catch up."
+                    + " Fix its sources first with a staging table or FOR VERSION AS OF.");
+        }
+        long startNanos = System.nanoTime();
+        boolean catalogChanged = !newer.getCatalog().equals(catalog);
+        Workspace workspace = Workspace.begin(newer);
+        try {
+            for (LoggedStatement statement : statements) {
+                workspace = statement.catchUp(workspace, catalogChanged);
+            }
+        } catch (RerunRequiredException e) {
+            throw conflict.withHint(
+                    "A statement cannot catch up with concurrent commits, because it %s.".formatted(e.getMessage()));
+        }
+        catalog = newer.getCatalog();
+        catchUpNanos += System.nanoTime() - startNanos;
+        return workspace;
+    }
+
+    /** Runs the statements, which are all small writes, again on {@code newer}. */
+    Workspace rerunWrites(DatabaseState newer) {
+        Workspace workspace = Workspace.begin(newer);
+        for (LoggedStatement statement : statements) {
+            workspace = ((LoggedWrite) statement).restartStatement(workspace);
+        }
+        catalog = newer.getCatalog();
+        return workspace;
+    }
+
+    private void addStatement(LoggedStatement statement, DatabaseState base) {
+        catalog = statements.isEmpty() || base.getCatalog().equals(catalog) ? base.getCatalog() : null;
+        statements.add(statement);
+    }
+}

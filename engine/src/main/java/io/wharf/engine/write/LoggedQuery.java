@@ -1,0 +1,146 @@
+package io.wharf.engine.write;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.engine.admission.WriteAdmission;
+import io.wharf.engine.incremental.PlanRunner;
+import io.wharf.engine.incremental.ResultRows;
+import io.wharf.engine.incremental.SnapshotChange;
+import io.wharf.engine.statement.BoundPlan;
+import io.wharf.engine.statement.CommandQueries;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.PlanInliner;
+import io.wharf.sql.plan.Plans;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.Workspace;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A query of an open transaction. It passes its rows on, and keeps a small result to compare it with that of a later run. */
+public final class LoggedQuery implements LoggedStatement, RowStream {
+    private static final long MAX_KEPT_BYTES = 8 << 10;
+
+    private final BoundPlan plan;
+    private final StatementScope scope;
+    private final QueryExecutor executor;
+    private final WriteAdmission admission;
+    private final RowStream source;
+    private final Deque<RowBatch> unsentBatches = new ArrayDeque<>(0);
+    private final DatabaseSnapshot snapshot;
+    private final List<RowBatch> keptBatches = new ArrayList<>(1);
+    private long sizeBytes;
+    private boolean exhausted;
+    private boolean sent;
+    private @Nullable SnapshotChange change;
+
+    /** {@code source} has the rows of {@code plan} on {@code snapshot}. */
+    public LoggedQuery(
+            BoundPlan plan,
+            StatementScope scope,
+            DatabaseSnapshot snapshot,
+            RowStream source,
+            QueryExecutor executor,
+            WriteAdmission admission) {
+        this.plan = plan;
+        this.scope = scope;
+        this.snapshot = snapshot;
+        this.source = source;
+        this.executor = executor;
+        this.admission = admission;
+    }
+
+    /** Reads ahead, and returns whether the whole result is kept. Until it is read, a catch-up may then replace it. */
+    public boolean tryBufferRows() {
+        while (!exhausted && sizeBytes <= MAX_KEPT_BYTES) {
+            fetchBatch();
+        }
+        return isKept();
+    }
+
+    @Override
+    public @Nullable RowBatch readBatch() {
+        sent = true;
+        if (unsentBatches.isEmpty() && !exhausted) {
+            fetchBatch();
+        }
+        return unsentBatches.poll();
+    }
+
+    @Override
+    public void close() {
+        source.close();
+    }
+
+    @Override
+    public void fixResult() {
+        sent = true;
+    }
+
+    @Override
+    public Workspace catchUp(Workspace before, boolean catalogChanged) {
+        scope.resumeStatement();
+        Plan query = PlanInliner.inlineSubplans(Objects.requireNonNull(CommandQueries.findMainPlan(plan.getCommand())));
+        if (catalogChanged
+                && !scope.bindPlan(before.getSnapshot().getCatalog())
+                        .getCommand()
+                        .equals(plan.getCommand())) {
+            throw createConflict();
+        }
+        if (change == null) {
+            change = new SnapshotChange(
+                    query, snapshot, new PlanRunner(executor, scope::createContext), admission.createReservation());
+        }
+        change.advanceTo(before.getSnapshot());
+        if (!change.affectsPlan(query)
+                && !(catalogChanged
+                        && !plan.getBoundStatement().inputRelationNames().isEmpty())) {
+            return before;
+        }
+        if (!isKept() || Plans.isVolatile(query)) {
+            throw createConflict();
+        }
+        RowBatch rows = change.computeRows(query);
+        if (!sent) {
+            keptBatches.clear();
+            keptBatches.add(rows);
+            unsentBatches.clear();
+            unsentBatches.add(rows);
+        } else if (!ResultRows.areEqual(
+                keptBatches, List.of(rows), Plans.containsNode(query, Plan.Sort.class::isInstance))) {
+            throw createConflict();
+        }
+        return before;
+    }
+
+    private void fetchBatch() {
+        RowBatch batch = source.readBatch();
+        exhausted = batch == null;
+        if (batch != null) {
+            unsentBatches.add(batch);
+            sizeBytes += batch.getSizeBytes();
+            if (sizeBytes <= MAX_KEPT_BYTES) {
+                keptBatches.add(batch);
+            }
+        }
+    }
+
+    private boolean isKept() {
+        return exhausted && sizeBytes <= MAX_KEPT_BYTES;
+    }
+
+    private WharfException createConflict() {
+        String names = plan.getBoundStatement().scannedRelations().stream()
+                .map(relation -> '"' + relation.name() + '"')
+                .distinct()
+                .collect(Collectors.joining(", "));
+        return LoggedStatement.createResultConflict(
+                "the result of a query on " + (names.isEmpty() ? "the catalog" : names));
+    }
+}

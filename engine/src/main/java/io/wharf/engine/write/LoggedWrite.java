@@ -1,0 +1,170 @@
+package io.wharf.engine.write;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.engine.incremental.RerunRequiredException;
+import io.wharf.engine.incremental.SnapshotChange;
+import io.wharf.engine.statement.CommandQueries;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.PlanInliner;
+import io.wharf.sql.plan.Plans;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.StatementChanges;
+import io.wharf.table.Workspace;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A DML or DDL statement of an open transaction. It recomputes the affected keys if it can, and otherwise runs again. */
+public final class LoggedWrite implements LoggedStatement {
+    /** A run that takes longer does not fit the owner's reservation, so it can lose indefinitely. */
+    private static final Duration MAX_FAST_RUN_DURATION = Duration.ofMillis(40);
+
+    private static final int MAX_SLOW_RERUN_COUNT = 2;
+
+    /** The workspaces around the last complete run. */
+    private record Run(Workspace before, Workspace after) {}
+
+    private final WriteStatement statement;
+    private final boolean inBlock;
+    private final boolean keepsRun;
+    private @Nullable Run run;
+    private @Nullable SnapshotChange change;
+    private @Nullable KeyRecomputation recomputation;
+    private Predicate<DatabaseState> rowsAreLive = _ -> true;
+    private int slowRerunCount;
+
+    /** {@code statement} has turned {@code before} into {@code after}. Without {@code keepsRun}, it retains neither and always runs again. */
+    public LoggedWrite(WriteStatement statement, Workspace before, Workspace after, boolean inBlock, boolean keepsRun) {
+        this.statement = statement;
+        this.inBlock = inBlock;
+        this.keepsRun = keepsRun;
+        recordRun(before, after);
+    }
+
+    /** Binds and runs the statement again, without using its last run. */
+    public Workspace restartStatement(Workspace before) {
+        Workspace after = statement.runStatement(before);
+        change = null;
+        recordRun(before, after);
+        return after;
+    }
+
+    /** Returns false if this is a block's update or delete by key, and another transaction has changed its row first. */
+    public boolean canCatchUp(DatabaseState newer) {
+        return rowsAreLive.test(newer);
+    }
+
+    @Override
+    public void fixResult() {
+        WriteOutcome _ = statement.reportOutcome();
+    }
+
+    @Override
+    public Workspace catchUp(Workspace before, boolean catalogChanged) {
+        statement.getScope().resumeStatement();
+        boolean rebound =
+                catalogChanged && statement.rebindPlan(before.getSnapshot().getCatalog());
+        Command command = statement.getPlan().getCommand();
+        if (rebound && inBlock && CommandQueries.findSchemaChange(command) != null) {
+            throw new WharfException(
+                    SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change");
+        }
+        Write write = CommandQueries.findWrite(command);
+        // A small statement is quicker to run again, but must keep its generated values.
+        if (rebound || write == null || run == null || (statement.isSmall() && !Plans.isVolatile(write.changes()))) {
+            return rerunStatement(before, null, "uses an altered relation");
+        }
+        if (change == null) {
+            change = statement.createSnapshotChange(
+                    PlanInliner.inlineSubplans(write.changes()), run.before.getSnapshot());
+        }
+        SnapshotChange current = change;
+        KeyRecomputation.Result result;
+        try {
+            current.advanceTo(before.getSnapshot());
+            result = recomputeKeys(write, run, current, before);
+        } catch (RerunRequiredException e) {
+            RowBatch changes = command instanceof Command.CopyFrom
+                    ? null
+                    : current.computeFromScalars(PlanInliner.inlineSubplans(write.changes()));
+            return rerunStatement(before, changes, Objects.requireNonNull(e.getMessage()));
+        } catch (WharfException e) {
+            // A lookup evaluates expressions for rows that the statement may skip, so only a complete run reports an
+            // error.
+            statement.getCancellation().throwIfCancelled();
+            return rerunStatement(before, null, "failed for the changed keys with \"%s\"".formatted(e.getMessage()));
+        }
+        statement.adjustOutcome(write, result);
+        return result.workspace();
+    }
+
+    private KeyRecomputation.Result recomputeKeys(Write write, Run lastRun, SnapshotChange current, Workspace before) {
+        if (recomputation == null) {
+            StatementChanges changes = new StatementChanges(
+                    statement.applySchemaChange(lastRun.before),
+                    lastRun.after,
+                    write.table().id());
+            recomputation = new KeyRecomputation(
+                    write,
+                    changes,
+                    current,
+                    workspace -> new ChangeApplier(write, workspace, statement.getReservation(), statement.getScope()));
+        }
+        statement.getReservation().resetUsage();
+        try {
+            return recomputation.recomputeKeys(statement.applySchemaChange(before));
+        } finally {
+            statement.getReservation().finishRun();
+        }
+    }
+
+    /** {@code changes} are the rows of the write's query, if they are known. */
+    private Workspace rerunStatement(Workspace before, @Nullable RowBatch changes, String reason) {
+        if (!statement.canRunAgain()) {
+            throw createConflict(
+                    "Concurrent commits changed keys that a COPY inserts. Copy into a staging table, and MERGE from it.");
+        }
+        if (slowRerunCount == MAX_SLOW_RERUN_COUNT) {
+            throw createConflict(
+                    ("The statement with the result \"%s\" lost a conflict in each of %d runs. It cannot compute only the changed keys, because it %s."
+                                    + " Write its source to a staging table first and join that on the primary key, or change fewer rows at a time.")
+                            .formatted(statement.getOutcome().commandTag(), slowRerunCount + 1, reason));
+        }
+        long startNanos = System.nanoTime();
+        Workspace after = statement.runPlan(before, changes);
+        if (changes == null) {
+            change = null;
+            if (!statement.isSmall() && System.nanoTime() - startNanos > MAX_FAST_RUN_DURATION.toNanos()) {
+                slowRerunCount++;
+            }
+        }
+        recordRun(before, after);
+        return after;
+    }
+
+    private void recordRun(Workspace before, Workspace after) {
+        run = keepsRun ? new Run(before, after) : null;
+        recomputation = null;
+        if (inBlock && statement.getPlan().getCommand() instanceof Write write && changesRowsByKey(write)) {
+            rowsAreLive = new StatementChanges(before, after, write.table().id()).createLivenessTest();
+        }
+    }
+
+    private static WharfException createConflict(String hint) {
+        return new WharfException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+                .withHint(hint);
+    }
+
+    private boolean changesRowsByKey(Write write) {
+        boolean changesOneRow = statement.getOutcome().rowCount() == 1;
+        return switch (write.kind()) {
+            case INSERT -> false;
+            case MERGE -> statement.isSmall() && changesOneRow;
+            case UPDATE, DELETE -> statement.isSmall() || changesOneRow;
+        };
+    }
+}

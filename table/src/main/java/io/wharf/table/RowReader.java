@@ -1,0 +1,54 @@
+package io.wharf.table;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.RowBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads rows by their addresses. */
+public final class RowReader {
+    /** Has the contract of {@link #readPositions}. */
+    @FunctionalInterface
+    public interface SegmentReader {
+        RowBatch readPositions(SegmentData segment, List<ColumnDefinition> columns, int[] positions);
+    }
+
+    private RowReader() {}
+
+    /** Returns the ascending addresses of the rows with {@code primaryKeys}. */
+    public static long[] findAddresses(TableSnapshot table, RowBatch primaryKeys) {
+        return Arrays.stream(table.findKeys(primaryKeys))
+                .filter(address -> address != TableSnapshot.ABSENT)
+                .sorted()
+                .toArray();
+    }
+
+    /** Returns {@code columns} at the ascending {@code positions}. */
+    public static RowBatch readPositions(SegmentData segment, List<ColumnDefinition> columns, int[] positions) {
+        if (columns.isEmpty()) {
+            return new RowBatch(List.of(), positions.length);
+        }
+        return segment instanceof StoredFile file
+                ? file.getStorage().getFileCache().readRows(file, columns, positions)
+                : ((MemoryChunk) segment).selectColumns(columns).gather(positions, positions.length);
+    }
+
+    /** Returns {@code columns} at the ascending {@code addresses}. */
+    public static RowBatch readAddresses(
+            TableSnapshot table, List<ColumnDefinition> columns, long[] addresses, SegmentReader reader) {
+        List<RowBatch> batches = new ArrayList<>();
+        for (int index = 0; index < addresses.length; ) {
+            SegmentData segment = table.getSegment(addresses[index]).data();
+            long firstAddress = segment.getFirstRowId();
+            long endAddress = firstAddress + segment.getRowCount();
+            IntArrayList positions = new IntArrayList();
+            for (; index < addresses.length && addresses[index] < endAddress; index++) {
+                positions.add((int) (addresses[index] - firstAddress));
+            }
+            batches.add(reader.readPositions(segment, columns, positions.toIntArray()));
+        }
+        return RowBatch.concatenate(ColumnLists.listColumnTypes(columns), batches);
+    }
+}
