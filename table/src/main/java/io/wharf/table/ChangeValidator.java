@@ -10,6 +10,7 @@ import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableRead;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -134,8 +135,10 @@ final class ChangeValidator {
         if (addedSegments.isEmpty()) {
             return VALID;
         }
-        KeyLookup lookup = new KeyLookup(
-                table.encodeKeys(RowBatchEncoding.decodeRows(write.getInlineRows(), table.getColumnTypes())));
+        KeyLookup lookup = new KeyLookup(table.encodeKeys(RowBatchEncoding.decodeFirstColumns(
+                write.getInlineRows(),
+                table.getColumnTypes(),
+                Collections.max(table.getDefinition().primaryKey()) + 1)));
         for (TableSegment segment : addedSegments) {
             KeyRange range = segment.getRows().getKeyRange();
             int firstRank = lookup.findFirstRank(range, 0, lookup.getRankCount());

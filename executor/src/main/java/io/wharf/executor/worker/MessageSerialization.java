@@ -84,7 +84,7 @@ final class MessageSerialization {
         }
 
         private void writeObject(ObjectOutputStream output) throws IOException {
-            ByteString bytes = RowBatchEncoding.encodeRows(new RowBatch(List.of(vector), vector.size()));
+            ByteString bytes = RowBatchEncoding.encodeUncompressedRows(new RowBatch(List.of(vector), vector.size()));
             output.writeObject(vector.getType());
             output.writeInt(bytes.size());
             bytes.writeTo(output);

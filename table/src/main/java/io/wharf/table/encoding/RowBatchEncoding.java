@@ -1,5 +1,6 @@
 package io.wharf.table.encoding;
 
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -23,21 +24,40 @@ import org.jspecify.annotations.Nullable;
 
 /** The columnar encoding of rows in commits and checkpoints. The reader supplies the column types. */
 public final class RowBatchEncoding {
+    private static final int FIRST_COMPRESSED_VERSION = 2;
+    private static final int MIN_COMPRESSED_BYTES = 1024;
+    private static final int COMPRESSION_LEVEL = 1;
+
     private RowBatchEncoding() {}
 
+    /** Compresses strings, since a commit's rows are sent and written about ten times. */
     public static ByteString encodeRows(RowBatch rows) {
+        return encodeRows(rows, FormatVersions.ROW_BATCH);
+    }
+
+    /** For rows that stay on this machine. */
+    public static ByteString encodeUncompressedRows(RowBatch rows) {
+        return encodeRows(rows, FIRST_COMPRESSED_VERSION - 1);
+    }
+
+    private static ByteString encodeRows(RowBatch rows, int version) {
         ByteWriter writer = new ByteWriter(
                 Math.toIntExact(rows.getSizeBytes() + 16L * rows.columns().size() + 32));
-        writer.writeByte(FormatVersions.ROW_BATCH);
+        writer.writeByte(version);
         writer.writeVarint(rows.rowCount());
         writer.writeVarint(rows.columns().size());
         for (ColumnVector column : rows.columns()) {
-            writeVector(writer, column);
+            writeVector(writer, column, version);
         }
         return writer.finishBytes();
     }
 
     public static RowBatch decodeRows(ByteString bytes, List<SqlType> types) {
+        return decodeFirstColumns(bytes, types, types.size());
+    }
+
+    /** Decodes the first {@code decodedCount} of the columns, which have {@code types}. */
+    public static RowBatch decodeFirstColumns(ByteString bytes, List<SqlType> types, int decodedCount) {
         ByteReader reader = new ByteReader(bytes, "row batch", FormatVersions.ROW_BATCH);
         int rowCount = reader.readCount();
         int columnCount = reader.readCount();
@@ -47,13 +67,13 @@ public final class RowBatchEncoding {
                     "row batch has %d columns, but %d were expected".formatted(columnCount, types.size()));
         }
         List<ColumnVector> columns = new ArrayList<>(columnCount);
-        for (SqlType type : types) {
-            columns.add(readVector(reader, type, rowCount));
+        for (SqlType type : types.subList(0, decodedCount)) {
+            columns.add(readVector(reader, type, rowCount, bytes.byteAt(0)));
         }
         return new RowBatch(columns, rowCount);
     }
 
-    private static void writeVector(ByteWriter writer, ColumnVector vector) {
+    private static void writeVector(ByteWriter writer, ColumnVector vector, int version) {
         int size = vector.size();
         writeNulls(writer, vector.getNulls(), size);
         switch (vector) {
@@ -70,21 +90,20 @@ public final class RowBatchEncoding {
                 }
                 writeLongs(writer, lengths, size);
                 int[] offsets = strings.getOffsets();
-                int byteCount = offsets[size] - offsets[0];
-                writer.reserveBytes(byteCount).put(strings.getBytes(), offsets[0], byteCount);
+                writeStringBytes(writer, strings.getBytes(), offsets[0], offsets[size] - offsets[0], version);
             }
             case ObjectVector objects -> {
                 for (int index = 0; index < size; index++) {
                     Object value = objects.getValue(index);
                     if (value != null) {
-                        writeObject(writer, objects.getType(), value);
+                        writeObject(writer, objects.getType(), value, version);
                     }
                 }
             }
         }
     }
 
-    private static ColumnVector readVector(ByteReader reader, SqlType type, int size) {
+    private static ColumnVector readVector(ByteReader reader, SqlType type, int size, int version) {
         boolean[] nulls = readNulls(reader, size);
         return switch (type.getVectorKind()) {
             case LONG -> new LongVector(type, size, nulls, readLongs(reader, size));
@@ -101,16 +120,37 @@ public final class RowBatchEncoding {
                 for (int index = 0; index < size; index++) {
                     offsets[index + 1] = offsets[index] + (int) lengths[index];
                 }
-                yield new BytesVector(type, size, nulls, offsets, reader.readBytes(offsets[size]));
+                yield new BytesVector(type, size, nulls, offsets, readStringBytes(reader, offsets[size], version));
             }
             case OBJECT -> {
                 @Nullable Object[] values = new Object[size];
                 for (int index = 0; index < size; index++) {
-                    values[index] = nulls != null && nulls[index] ? null : readObject(reader, type);
+                    values[index] = nulls != null && nulls[index] ? null : readObject(reader, type, version);
                 }
                 yield new ObjectVector(type, size, nulls, values);
             }
         };
+    }
+
+    private static boolean isCompressed(int byteCount, int version) {
+        return version >= FIRST_COMPRESSED_VERSION && byteCount >= MIN_COMPRESSED_BYTES;
+    }
+
+    private static void writeStringBytes(ByteWriter writer, byte[] bytes, int offset, int byteCount, int version) {
+        if (!isCompressed(byteCount, version)) {
+            writer.reserveBytes(byteCount).put(bytes, offset, byteCount);
+            return;
+        }
+        byte[] frame = new byte[Math.toIntExact(Zstd.compressBound(byteCount))];
+        int frameBytes =
+                (int) Zstd.compressByteArray(frame, 0, frame.length, bytes, offset, byteCount, COMPRESSION_LEVEL);
+        writer.reserveBytes(Integer.BYTES + frameBytes).putInt(frameBytes).put(frame, 0, frameBytes);
+    }
+
+    private static byte[] readStringBytes(ByteReader reader, int byteCount, int version) {
+        return isCompressed(byteCount, version)
+                ? Zstd.decompress(reader.readBytes(reader.getBuffer().getInt()), byteCount)
+                : reader.readBytes(byteCount);
     }
 
     private static void writeNulls(ByteWriter writer, boolean @Nullable [] nulls, int size) {
@@ -185,7 +225,7 @@ public final class RowBatchEncoding {
         return values;
     }
 
-    private static void writeObject(ByteWriter writer, SqlType type, Object value) {
+    private static void writeObject(ByteWriter writer, SqlType type, Object value, int version) {
         switch (value) {
             case BigDecimal decimal -> {
                 byte[] unscaledBytes = decimal.unscaledValue().toByteArray();
@@ -201,15 +241,15 @@ public final class RowBatchEncoding {
             default -> {
                 List<?> elements = (List<?>) value;
                 writer.writeVarint(elements.size());
-                writeVector(writer, ColumnVector.of(Objects.requireNonNull(type.elementType()), elements));
+                writeVector(writer, ColumnVector.of(Objects.requireNonNull(type.elementType()), elements), version);
             }
         }
     }
 
-    private static Object readObject(ByteReader reader, SqlType type) {
+    private static Object readObject(ByteReader reader, SqlType type, int version) {
         SqlType elementType = type.elementType();
         if (elementType != null) {
-            ColumnVector vector = readVector(reader, elementType, reader.readCount());
+            ColumnVector vector = readVector(reader, elementType, reader.readCount(), version);
             List<@Nullable Object> elements = new ArrayList<>(vector.size());
             for (int index = 0; index < vector.size(); index++) {
                 elements.add(vector.getValue(index));

@@ -64,6 +64,22 @@ class EncodingTest {
     }
 
     @Test
+    void compressesRepeatedStrings() {
+        List<SqlType> types = List.of(SqlType.TEXT, SqlType.BIGINT);
+        var rows = IntStream.range(0, 500)
+                .mapToObj(index -> List.<Object>of("status " + index % 7, (long) index))
+                .toList();
+        var compressed = RowBatchEncoding.encodeRows(RowBatch.of(types, rows));
+        var uncompressed = RowBatchEncoding.encodeUncompressedRows(RowBatch.of(types, rows));
+
+        assertThat(compressed.size()).isLessThan(uncompressed.size() / 3);
+        for (var bytes : List.of(compressed, uncompressed)) {
+            assertThat(IntStream.range(0, 500).mapToObj(RowBatchEncoding.decodeRows(bytes, types)::getRow))
+                    .isEqualTo(rows);
+        }
+    }
+
+    @Test
     void rowIdSetMatchesSortedSet() {
         Random random = new Random(1);
         for (int round = 0; round < 500; round++) {
