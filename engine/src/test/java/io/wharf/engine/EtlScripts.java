@@ -81,11 +81,14 @@ final class EtlScripts {
             "UPDATE items t SET id = id + :offset WHERE category = 3",
             "INSERT INTO items AS t VALUES (3, 'c3', 1, 1, 1), (290, 'c290', 1, 1, 1) ON CONFLICT (id) DO UPDATE SET total = t.total * 2");
 
-    private static final List<String> REPORTS = List.of(
+    private static final List<String> FOLLOWING_STATEMENTS = List.of(
             "INSERT INTO audit VALUES ('run', 1)",
             "INSERT INTO audit SELECT 'total', count(*) + sum(total) + min(stamp) FROM items WHERE category <> 2",
             "INSERT INTO audit SELECT code, total FROM items WHERE category < 4",
             "SELECT count(category), sum(stamp), max(code) FROM items",
+            "DELETE FROM events WHERE stamp > 20 RETURNING id",
+            "UPDATE events e SET amount = e.amount + l.weight FROM labels l WHERE l.category = e.amount",
+            "UPDATE accounts SET balance = (SELECT coalesce(max(stamp), 0) + count(*) FROM items)",
             "SELECT * FROM labels");
 
     private final Random random;
@@ -106,7 +109,7 @@ final class EtlScripts {
             statements.addAll(
                     List.of((sql + (random.nextInt(3) == 0 ? " RETURNING t.code, t.total" : "")).split(";", -1)));
             if (random.nextBoolean()) {
-                statements.add(chooseElement(REPORTS));
+                statements.add(chooseElement(FOLLOWING_STATEMENTS));
             }
         }
         return statements;

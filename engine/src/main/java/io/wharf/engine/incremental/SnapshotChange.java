@@ -30,6 +30,8 @@ public final class SnapshotChange {
     /** One snapshot, and the rows of the scalars that have been evaluated on it. */
     record Side(DatabaseSnapshot snapshot, Map<Plan, RowBatch> scalarRows) {}
 
+    private static final long MAX_SMALL_TABLE_ROW_COUNT = 100_000;
+
     final PlanRunner runner;
     final RowLookup lookup;
     final Set<Symbol> neededSymbols;
@@ -91,11 +93,15 @@ public final class SnapshotChange {
                 || !listAffectedSubqueries(plan).isEmpty();
     }
 
-    /** Returns the rows of {@code plan} on the newer snapshot, or null if it reads a table outside its scalars. */
+    /** Returns the rows of {@code plan} on the newer snapshot, or null if it reads a large table outside its scalars. */
     public @Nullable RowBatch computeFromScalars(Plan plan) {
         Plan substituted = substituteScalars(plan, newer);
         return Plans.containsNode(
-                        substituted, node -> node instanceof Plan.TableScan || node instanceof Plan.TableFunction)
+                        substituted,
+                        node -> node instanceof Plan.TableFunction
+                                || (node instanceof Plan.TableScan scan
+                                        && runner.getTable(scan, newer.snapshot).getRowCount()
+                                                > MAX_SMALL_TABLE_ROW_COUNT))
                 ? null
                 : runner.runPlan(substituted, newer.snapshot);
     }
@@ -103,6 +109,17 @@ public final class SnapshotChange {
     /** Returns the rows of {@code plan} on the newer snapshot. */
     public RowBatch computeRows(Plan plan) {
         return runner.runPlan(substituteScalars(plan, newer), newer.snapshot);
+    }
+
+    /** Returns the changes of the write {@code plan} to the target rows at the ascending {@code addresses} of the newer snapshot. */
+    public RowBatch computeForTargetRows(Plan plan, long[] addresses) {
+        return computeRows(Plans.rewrite(
+                plan,
+                node -> KeyPath.isTargetScan(node)
+                        ? runner.addRelation(
+                                lookup.readRows((Plan.TableScan) node, neededSymbols, newer.snapshot, addresses, false),
+                                node.outputs())
+                        : node));
     }
 
     List<Expression> listAffectedSubqueries(Plan node) {

@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import java.util.Arrays;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ActiveStatement {
     private final ScheduledExecutorService timer;
     private volatile @Nullable StatementRun run;
+    private volatile @Nullable StatementRun resumedRun;
     private @Nullable Future<?> timeout;
 
     ActiveStatement(ScheduledExecutorService timer) {
@@ -34,6 +36,15 @@ final class ActiveStatement {
         }
     }
 
+    /** Makes a cancellation apply also to {@code earlierRun}, which is catching up. Throws if the active statement is cancelled. */
+    void resumeRun(StatementRun earlierRun) {
+        resumedRun = earlierRun;
+        StatementRun currentRun = run;
+        if (currentRun != null) {
+            currentRun.getCancellation().throwIfCancelled();
+        }
+    }
+
     void deactivateRun() {
         deactivateRun(false);
     }
@@ -44,6 +55,7 @@ final class ActiveStatement {
             currentRun.recordHistory(failed);
         }
         run = null;
+        resumedRun = null;
         if (timeout != null) {
             timeout.cancel(false);
             timeout = null;
@@ -58,15 +70,16 @@ final class ActiveStatement {
 
     /** Any thread may call this. */
     void cancelRun() {
-        StatementRun currentRun = run;
-        if (currentRun != null) {
-            cancelRun(currentRun, "user request");
-        }
+        cancelRun(run, "user request");
     }
 
-    private static void cancelRun(StatementRun cancelledRun, String reason) {
-        cancelledRun
-                .getCancellation()
-                .cancel(new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to " + reason));
+    private void cancelRun(@Nullable StatementRun activeRun, String reason) {
+        for (StatementRun cancelledRun : Arrays.asList(activeRun, resumedRun)) {
+            if (cancelledRun != null) {
+                cancelledRun
+                        .getCancellation()
+                        .cancel(new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to " + reason));
+            }
+        }
     }
 }

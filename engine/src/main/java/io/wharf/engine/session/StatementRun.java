@@ -119,7 +119,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
     @Override
     public void resumeStatement() {
         context.freezeSettings();
-        session.activeStatement.activateRun(this);
+        session.activeStatement.resumeRun(this);
         getCancellation().throwIfCancelled();
     }
 

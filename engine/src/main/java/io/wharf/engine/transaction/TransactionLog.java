@@ -22,7 +22,10 @@ final class TransactionLog {
     /** These bound the memory of the log, and the time of a round. */
     private static final int MAX_WRITE_COUNT = 50_000;
 
-    private static final int MAX_QUERY_COUNT = 32;
+    private static final int MAX_QUERY_COUNT = 1000;
+    /** Most transactions that start with many queries never write. */
+    private static final int MAX_LEADING_QUERY_COUNT = 32;
+
     private static final int MAX_KEPT_SMALL_RUN_COUNT = 100;
 
     /** Rounds that take this long in all, and several times as long as the transaction, do not converge. */
@@ -64,7 +67,9 @@ final class TransactionLog {
     }
 
     void addQuery(LoggedQuery query, DatabaseState base) {
-        if (statements.size() - writes.size() == MAX_QUERY_COUNT) {
+        if (writes.isEmpty() && statements.size() == MAX_LEADING_QUERY_COUNT) {
+            disableLog("has over %d queries before its first write".formatted(MAX_LEADING_QUERY_COUNT));
+        } else if (statements.size() - writes.size() == MAX_QUERY_COUNT) {
             disableLog("has over %d queries".formatted(MAX_QUERY_COUNT));
         }
         if (isEnabled()) {

@@ -13,6 +13,7 @@ import io.wharf.sql.binder.KeyAnalysis;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.KeyPath;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.PlanInliner;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowReader;
 import io.wharf.table.StatementChanges;
@@ -86,6 +87,11 @@ final class KeyRecomputation {
     private RowBatch applyChanges(StaleChanges stale, Workspace kept, ChangeApplier applier) {
         KeyAnalysis analysis = finder.getAnalysis();
         if (analysis == null) {
+            if (!stale.appendedAddresses().isEmpty()) {
+                applier.applyBatch(change.computeForTargetRows(
+                        PlanInliner.inlineSubplans(write.changes()),
+                        stale.appendedAddresses().toLongArray()));
+            }
             return stale.primaryKeys();
         }
         RowBatch sourceKeys = stale.sourceKeys();

@@ -31,7 +31,7 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
     private final StatementScope scope;
     private final QueryExecutor executor;
     private final WriteAdmission admission;
-    private final RowStream source;
+    private RowStream source;
     private final Deque<RowBatch> unsentBatches = new ArrayDeque<>(0);
     private final DatabaseSnapshot snapshot;
     private final List<RowBatch> keptBatches = new ArrayList<>(1);
@@ -76,6 +76,8 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
     @Override
     public void close() {
         source.close();
+        // The log outlives the stream, whose buffers no budget covers once it is closed.
+        source = () -> null;
     }
 
     @Override
@@ -120,9 +122,17 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
     }
 
     private void fetchBatch() {
-        RowBatch batch = source.readBatch();
-        exhausted = batch == null;
-        if (batch != null) {
+        RowBatch batch;
+        try {
+            batch = source.readBatch();
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+        if (batch == null) {
+            exhausted = true;
+            close();
+        } else {
             unsentBatches.add(batch);
             sizeBytes += batch.getSizeBytes();
             if (sizeBytes <= MAX_KEPT_BYTES) {

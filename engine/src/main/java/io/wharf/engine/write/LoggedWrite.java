@@ -8,6 +8,7 @@ import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseState;
@@ -88,10 +89,10 @@ public final class LoggedWrite implements LoggedStatement {
             current.advanceTo(before.getSnapshot());
             result = recomputeKeys(write, run, current, before);
         } catch (RerunRequiredException e) {
-            RowBatch changes = command instanceof Command.CopyFrom
-                    ? null
-                    : current.computeFromScalars(PlanInliner.inlineSubplans(write.changes()));
-            return rerunStatement(before, changes, Objects.requireNonNull(e.getMessage()));
+            return rerunStatement(
+                    before,
+                    command instanceof Command.CopyFrom ? null : PlanInliner.inlineSubplans(write.changes()),
+                    Objects.requireNonNull(e.getMessage()));
         } catch (WharfException e) {
             // A lookup evaluates expressions for rows that the statement may skip, so only a complete run reports an
             // error.
@@ -122,8 +123,8 @@ public final class LoggedWrite implements LoggedStatement {
         }
     }
 
-    /** {@code changes} are the rows of the write's query, if they are known. */
-    private Workspace rerunStatement(Workspace before, @Nullable RowBatch changes, String reason) {
+    /** {@code query} is the write's query, if the values of its scalars are up to date. */
+    private Workspace rerunStatement(Workspace before, @Nullable Plan query, String reason) {
         if (!statement.canRunAgain()) {
             throw createConflict(
                     "Concurrent commits changed keys that a COPY inserts. Copy into a staging table, and MERGE from it.");
@@ -135,12 +136,15 @@ public final class LoggedWrite implements LoggedStatement {
                             .formatted(statement.getOutcome().commandTag(), slowRerunCount + 1, reason));
         }
         long startNanos = System.nanoTime();
+        RowBatch changes = query == null || change == null ? null : change.computeFromScalars(query);
         Workspace after = statement.runPlan(before, changes);
         if (changes == null) {
             change = null;
-            if (!statement.isSmall() && System.nanoTime() - startNanos > MAX_FAST_RUN_DURATION.toNanos()) {
-                slowRerunCount++;
-            }
+        }
+        if (!statement.isSmall() && System.nanoTime() - startNanos > MAX_FAST_RUN_DURATION.toNanos()) {
+            slowRerunCount++;
+        } else {
+            slowRerunCount = 0;
         }
         recordRun(before, after);
         return after;

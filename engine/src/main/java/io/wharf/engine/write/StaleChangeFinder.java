@@ -19,6 +19,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.RowDifference;
 import io.wharf.table.RowReader;
 import io.wharf.table.StatementChanges;
 import io.wharf.table.TableSnapshot;
@@ -39,8 +40,14 @@ final class StaleChangeFinder {
      * @param primaryKeys distinct keys of target rows
      * @param sourceKeys distinct values of {@link KeyAnalysis#changes}
      * @param insertedAddresses the inserted rows to discard, if the target has no primary key
+     * @param appendedAddresses the new rows of such a target that an UPDATE or DELETE has yet to visit
      */
-    record StaleChanges(RowBatch primaryKeys, RowBatch sourceKeys, LongList insertedAddresses) {}
+    record StaleChanges(
+            RowBatch primaryKeys, RowBatch sourceKeys, LongList insertedAddresses, LongList appendedAddresses) {
+        StaleChanges(RowBatch primaryKeys, RowBatch sourceKeys) {
+            this(primaryKeys, sourceKeys, LongList.of(), LongList.of());
+        }
+    }
 
     private final Write write;
     private final Plan plan;
@@ -69,17 +76,7 @@ final class StaleChangeFinder {
     StaleChanges findStaleChanges(StatementChanges changes, Workspace before) {
         RowBatch changedKeys = changes.findChangedKeys(before);
         if (analysis == null) {
-            boolean readsChangedTarget = Plans.containsNode(
-                    plan,
-                    node -> KeyPath.isTargetScan(node)
-                            && !change.getDifference((Plan.TableScan) node).isEmpty());
-            if (readsChangedTarget
-                    || change.affectsPlan(plan)
-                    || !writtenKeyFinder.apply(changedKeys).isEmpty()) {
-                throw new RerunRequiredException(describeMissingKey());
-            }
-            return new StaleChanges(
-                    KeySets.unionKeys(keyTypes, List.of(changedKeys)), new RowBatch(List.of(), 0), LongList.of());
+            return findWithoutKey(changedKeys);
         }
         Plan.Join join = analysis.join();
         if (join != null
@@ -92,9 +89,32 @@ final class StaleChangeFinder {
         return analysis.isByPrimaryKey()
                 ? new StaleChanges(
                         KeySets.unionKeys(keyTypes, List.of(changedKeys, KeySets.removeNulls(sourceKeys))),
-                        KeySets.unionKeys(analysis.changes().getKeyTypes(), List.of(changedKeys, sourceKeys)),
-                        LongList.of())
+                        KeySets.unionKeys(analysis.changes().getKeyTypes(), List.of(changedKeys, sourceKeys)))
                 : findByOtherKey(analysis, changes, before, changedKeys, sourceKeys);
+    }
+
+    private StaleChanges findWithoutKey(RowBatch changedKeys) {
+        List<RowDifference> targetChanges = new ArrayList<>();
+        Plans.forEachNode(plan, node -> {
+            if (KeyPath.isTargetScan(node)) {
+                targetChanges.add(change.getDifference((Plan.TableScan) node));
+            }
+        });
+        boolean visitsAppendedRows =
+                keyTypes.isEmpty() && write.kind() != Write.Kind.MERGE && Determinism.isDeterministic(plan);
+        if (targetChanges.stream()
+                        .anyMatch(rows -> visitsAppendedRows ? rows.getRemovedAddresses().length > 0 : !rows.isEmpty())
+                || change.affectsPlan(plan)
+                || !writtenKeyFinder.apply(changedKeys).isEmpty()) {
+            throw new RerunRequiredException(describeMissingKey());
+        }
+        return new StaleChanges(
+                KeySets.unionKeys(keyTypes, List.of(changedKeys)),
+                new RowBatch(List.of(), 0),
+                LongList.of(),
+                targetChanges.isEmpty()
+                        ? LongList.of()
+                        : LongList.of(targetChanges.getFirst().getAddedAddresses()));
     }
 
     private StaleChanges findByOtherKey(
@@ -113,7 +133,7 @@ final class StaleChangeFinder {
                     && (changes.hasEarlierRows() || !write.returning().isEmpty())) {
                 throw new RerunRequiredException(describeMissingKey());
             }
-            return new StaleChanges(changedKeys, sourceKeys, LongList.of(stagedAddresses));
+            return new StaleChanges(changedKeys, sourceKeys, LongList.of(stagedAddresses), LongList.of());
         }
         List<RowBatch> primaryKeys =
                 new ArrayList<>(List.of(changedKeys, readPrimaryKeys(keys, stagedRows, stagedAddresses)));
@@ -123,7 +143,7 @@ final class StaleChangeFinder {
             primaryKeys.add(readPrimaryKeys(
                     keys, before.getSnapshot(), lookup.findAddresses(keys.target(), probes, before.getSnapshot())));
         }
-        return new StaleChanges(KeySets.unionKeys(keyTypes, primaryKeys), sourceKeys, LongList.of());
+        return new StaleChanges(KeySets.unionKeys(keyTypes, primaryKeys), sourceKeys);
     }
 
     /** Returns the keys of the statement's inserts whose primary keys are among {@code changedKeys}. */
