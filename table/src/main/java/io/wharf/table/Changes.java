@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
@@ -111,7 +112,7 @@ public final class Changes {
         for (Rewrite rewrite : changes.getRewritesList()) {
             Rewrite.Builder announced = announcement.addRewritesBuilder().setTableId(rewrite.getTableId());
             rewrite.getOutputsList()
-                    .forEach(output -> announced.addOutputsBuilder().setFile(output.getFile()));
+                    .forEach(output -> announced.addOutputsBuilder().setFile(output.getFile()).setRowIds(RowIdSet.createRange(RowIdSet.decodeSet(output.getRowIds()).getFirstId(), 1).encodeSet()));
         }
         return announcement.build();
     }

@@ -30,7 +30,7 @@ public enum RowIdSpace {
         return findSpace(segment.data().getFirstRowId());
     }
 
-    static RowIdSpace findSpace(long rowId) {
+    public static RowIdSpace findSpace(long rowId) {
         if (rowId < BULK.firstId) {
             return rowId < UPDATED.firstId ? INLINE : UPDATED;
         }

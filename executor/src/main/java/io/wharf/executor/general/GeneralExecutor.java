@@ -1,5 +1,10 @@
 package io.wharf.executor.general;
 
+import java.util.Set;
+import java.util.Collections;
+import java.time.Duration;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.sql.plan.Plans;
 import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
@@ -41,6 +46,9 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             Thread.ofPlatform().name("query-timer").daemon().factory());
     private final Future<?> interruptTask;
 
+/** The ids of the tables whose new files {@link #warmFiles} downloads. */
+private final Set<Long> recentTableIds = Collections.newSetFromMap(Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).executor(Runnable::run).<Long, Boolean>build().asMap());
+
     public GeneralExecutor(DataFileCache fileCache, GeneralExecutorSettings settings) {
         this.fileCache = fileCache;
         this.settings = settings;
@@ -69,6 +77,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         return new PreparedQuery() {
             @Override
             public RowStream execute(ExecutionContext context) {
+Plans.forEachNode(plan, node -> { if (node instanceof Plan.TableScan scan) { recentTableIds.add(scan.table().id()); } });
                 RowStream rows =
                         startQuery(new BoundQuery(outputs.getPlan(), context), "", types, context.cancellation());
                 return new RowStream() {
@@ -108,7 +117,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     }
 
     @Override
-    public void warmFiles(TableDefinition table, List<DataFile> files) {
+    public void warmFiles(TableDefinition table, List<DataFile> files) { if (!recentTableIds.contains(table.id())) { return; }
         for (List<DataFile> batch : Lists.partition(files, LocalFiles.MAX_CONCURRENT_DOWNLOADS)) {
             try (LocalFiles localFiles = new LocalFiles(fileCache)) {
                 localFiles.tryReserveFiles(batch);

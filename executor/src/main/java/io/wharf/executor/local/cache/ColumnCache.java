@@ -93,20 +93,19 @@ public final class ColumnCache implements AutoCloseable {
         return bufferStructures.get(rows.getBufferIdentity(), _ -> SegmentStructures.createForBuffer());
     }
 
+    /** Returns whether {@code sizeBytes} fit without an eviction. */
+    boolean hasFreeSpace(long sizeBytes) {
+        return sizeBytes <= storage.getFreeHeapBytes() + (canUseDisk() ? storage.getFreeDiskBytes() : 0);
+    }
+
     /** Returns whether {@code sizeBytes} fit beside the structures that are in use. */
     boolean hasRoom(long sizeBytes) {
-        if (getClockSeconds() - storage.getLastFailureSeconds() < protectionSeconds || storage.isHeapExceeded()) {
-            return sizeBytes <= storage.getFreeHeapBytes();
-        }
-        long freeBytes = storage.getFreeDiskBytes() + storage.getFreeHeapBytes();
-        return sizeBytes <= freeBytes
-                || sizeBytes
-                        <= freeBytes
-                                + listUnprotectedFiles().stream()
-                                        .mapToLong(file -> file.structures()
-                                                .getAllocation()
-                                                .getDiskBytes())
-                                        .sum();
+        return hasFreeSpace(sizeBytes) || (canUseDisk() && hasFreeSpace(sizeBytes - listUnprotectedFiles().stream()
+                                        .mapToLong(file -> file.structures().getAllocation().getDiskBytes()).sum()));
+    }
+
+    private boolean canUseDisk() {
+        return getClockSeconds() - storage.getLastFailureSeconds() >= protectionSeconds && !storage.isHeapExceeded();
     }
 
     private record CachedFile(TableCache table, FileStructures structures, long lastUseSeconds) {}

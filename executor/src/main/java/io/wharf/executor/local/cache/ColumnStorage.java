@@ -98,7 +98,7 @@ final class ColumnStorage {
         @Override
         public List<ByteBuffer> storeBuffers(List<ByteBuffer> buffers) {
             long sizeBytes = buffers.stream().mapToLong(ByteBuffer::capacity).sum();
-            if (prefersHeap && sizeBytes <= getFreeHeapBytes()) {
+            if ((prefersHeap || sizeBytes > getFreeDiskBytes()) && sizeBytes <= getFreeHeapBytes()) {
                 addHeapBytes(sizeBytes);
                 return buffers;
             }

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import java.util.function.BooleanSupplier;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -11,15 +12,23 @@ import io.wharf.table.DataFileCache;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The structures of one data file, which are evicted together. Times are in units of {@link ColumnCache#getClockSeconds}. */
 final class FileStructures extends SegmentStructures<FileColumn> {
+private static final long LOOKUP_PERIOD_SECONDS = 60;
+
     private final DataFile file;
     private final DataFileCache files;
     private final ColumnStorage.Allocation allocation;
     private final Executor loaders;
-    private final AtomicInteger coldLookupCount = new AtomicInteger();
+    private final AtomicBoolean loadQueued = new AtomicBoolean();
+
+// Guarded by this.
+private int coldLookupCount;
+private long periodStartSeconds;
+
+
     private volatile long lastUseSeconds;
 
     /** When a snapshot last listed the file, or 0 if none has. */
@@ -97,10 +106,24 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         }
     }
 
-    /** Counts a key lookup that found its columns missing, and returns the count. */
-    int countColdLookup() {
-        return coldLookupCount.incrementAndGet();
+    /** Queues {@link #buildStructures}, unless it is queued. It runs if {@code isWorthwhile} still holds, and a failure is dropped. */
+void queueLoad(List<ColumnUse> uses, BooleanSupplier isWorthwhile, Executor executor) {
+    if (loadQueued.compareAndSet(false, true)) {
+        var _ = CompletableFuture.runAsync(() -> {
+            if (isWorthwhile.getAsBoolean()) { buildStructures(uses); }
+        }, executor).whenComplete((_, _) -> loadQueued.set(false));
     }
+}
+
+/** Counts {@code count} key lookups that found their columns missing, and returns the total of the current period. */
+synchronized int countColdLookups(int count) {
+    if (lastUseSeconds - periodStartSeconds > LOOKUP_PERIOD_SECONDS) {
+        periodStartSeconds = lastUseSeconds;
+        coldLookupCount = 0;
+    }
+    coldLookupCount += count;
+    return coldLookupCount;
+}
 
     void recordUse(long clockSeconds) {
         if (lastUseSeconds != clockSeconds) {

@@ -1,5 +1,9 @@
 package io.wharf.executor.local.cache;
 
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -38,6 +42,12 @@ public final class TableCache {
     /** Reading single rows decodes a few pages, so a file is worth loading only after several lookups. */
     private static final int COLD_LOOKUPS_BEFORE_LOAD = 16;
 
+/** These cost about as much as the load. With fewer, lookups all over a large table would replace files constantly. */
+private static final int COLD_LOOKUPS_BEFORE_EVICTION = 512;
+
+/** Leaves row readers to other lookups. */
+private static final int MAX_FILE_READS_PER_LOOKUP = 8;
+
     /** Loading this much takes about as long as the smallest query on Parquet. */
     private static final long FREE_LOAD_BYTES = 4 << 20;
 
@@ -46,9 +56,6 @@ public final class TableCache {
 
     /** Such a load starts in the background, once the scan has recurred in proportion to its size. */
     private static final long LOAD_BYTES_PER_REQUEST = 32 << 20;
-
-    /** Up to this many rows of cold files are read one by one. More would touch most of the files' pages. */
-    private static final int MAX_GATHERED_ROW_COUNT = 1000;
 
     private static final int MAX_TRACKED_REQUEST_COUNT = 1000;
 
@@ -94,8 +101,9 @@ public final class TableCache {
     /** Loads what {@code readers} lack of {@code uses}, or throws {@link FallbackException} if that is not worthwhile. */
     public void admitScan(
             TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, Cancellation cancellation) {
-        List<FileStructures> coldFiles = findColdFiles(table, readers, uses);
-        if (coldFiles.isEmpty()) {
+        long clockSeconds = ColumnCache.getClockSeconds();
+List<FileStructures> coldFiles = findColdFiles(table, readers, uses, clockSeconds);
+if (coldFiles.isEmpty()) { usage.recordScan(uses, clockSeconds);
             return;
         }
         loadFiles(table, coldFiles, uses);
@@ -108,35 +116,36 @@ public final class TableCache {
     }
 
     /**
-     * Returns {@code found}, with the rows of cold files replaced by copies that are read from Parquet. A file is loaded
-     * once lookups recur in it, and they wait for that only if too many rows are being read already.
+     * Returns {@code found}, with the rows of cold files replaced by copies that are read from Parquet. A file loads in the
+     * background once lookups recur in it.
      */
     public List<SegmentRows> admitLookup(TableSnapshot table, List<SegmentRows> found, List<ColumnUse> uses) {
-        List<FileStructures> coldFiles = findColdFiles(table, Lists.transform(found, SegmentRows::reader), uses);
-        if (coldFiles.isEmpty()
-                || found.stream().mapToInt(rows -> rows.positions().size()).sum() > MAX_GATHERED_ROW_COUNT) {
-            loadFiles(table, coldFiles, uses);
+        long clockSeconds = ColumnCache.getClockSeconds();
+        usage.recordLookup(uses, clockSeconds);
+for (SegmentRows rows : found) {
+usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount() - 1));
+        }
+        if (findColdFiles(table, Lists.transform(found, SegmentRows::reader), uses, clockSeconds).isEmpty()) {
             return found;
         }
-        boolean hasBacklog = cache.getPools().hasRowReadBacklog();
         List<CompletableFuture<SegmentRows>> tasks = new ArrayList<>();
+        Semaphore readPermits = new Semaphore(MAX_FILE_READS_PER_LOOKUP);
         for (SegmentRows rows : found) {
-            boolean readsCache = !(rows.reader().getStructures() instanceof FileStructures file)
-                    || file.isLoaded(uses)
-                    || requestLookupLoad(table, file, uses, hasBacklog);
-            tasks.add(
-                    readsCache
-                            ? CompletableFuture.completedFuture(rows)
-                            : CompletableFuture.supplyAsync(
-                                    () -> gatherRows(rows, uses),
-                                    cache.getPools().getRowReaders()));
+            if (rows.reader().getStructures() instanceof FileStructures file && !file.isLoaded(uses)) {
+                recordColdLookup(file, uses, rows.positions().size());
+                readPermits.acquireUninterruptibly();
+                tasks.add(CompletableFuture.supplyAsync(() -> file.isLoaded(uses) ? rows : gatherRows(rows, uses), cache.getPools().getRowReaders())
+                        .whenComplete((_, _) -> readPermits.release()));
+            } else {
+                tasks.add(CompletableFuture.completedFuture(rows));
+            }
         }
         return tasks.stream().map(LoaderPools::awaitResult).toList();
     }
 
-    /** Builds, for files that are about to commit, the structures that recent queries on the table have used. */
+    /** Builds, for files that are about to commit, the structures that queries on the table are likely to need. */
     public void warmFiles(TableDefinition table, List<DataFile> newFiles) {
-        startWarming(newFiles, usage.listRecentUses(table)).forEach(CompletableFuture::join);
+        startWarming(newFiles, file -> usage.predictUses(table, file), cache.getPools().getWarmers()).forEach(CompletableFuture::join);
     }
 
     Collection<FileStructures> getFiles() {
@@ -172,11 +181,7 @@ public final class TableCache {
                 : files.computeIfAbsent(file.getObjectKey(), _ -> cache.createStructures(file));
     }
 
-    private List<FileStructures> findColdFiles(TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses) {
-        if (recentSnapshot == null) {
-            recentSnapshot = table;
-        }
-        long clockSeconds = ColumnCache.getClockSeconds();
+    private List<FileStructures> findColdFiles(TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, long clockSeconds) { if (recentSnapshot == null) { recentSnapshot = table; }
         List<FileStructures> coldFiles = new ArrayList<>();
         for (SegmentReader reader : readers) {
             if (reader.getStructures() instanceof FileStructures file) {
@@ -186,9 +191,7 @@ public final class TableCache {
                 }
             }
         }
-        if (coldFiles.isEmpty()) {
-            usage.recordUses(uses, clockSeconds);
-        }
+        
         return coldFiles;
     }
 
@@ -201,7 +204,7 @@ public final class TableCache {
         if (missingBytes > MAX_AWAITED_SCAN_BYTES
                 && uses.stream().allMatch(use -> use.kind() == ColumnUse.Kind.VALUES)) {
             if (requestCount % (missingBytes / LOAD_BYTES_PER_REQUEST) == 0) {
-                startWarming(Lists.transform(coldFiles, FileStructures::getFile), uses);
+                startWarming(Lists.transform(coldFiles, FileStructures::getFile), _ -> uses, cache.getPools().getBackgroundLoaders());
             }
             throw new FallbackException("the columns of a large scan are not cached");
         }
@@ -212,25 +215,23 @@ public final class TableCache {
         startLoad(table, coldFiles, uses);
     }
 
-    /** Starts to load {@code file} if that is worthwhile, and returns whether the lookup should wait for it. */
-    private boolean requestLookupLoad(
-            TableSnapshot table, FileStructures file, List<ColumnUse> uses, boolean hasBacklog) {
-        boolean small = uses.stream()
-                        .mapToLong(use -> use.estimateSizeBytes(file.getFile().getRowCount()))
-                        .sum()
-                <= FREE_LOAD_BYTES;
-        long missingBytes = file.estimateMissingBytes(uses);
-        if (missingBytes > 0) {
-            if (!(small || file.countColdLookup() >= COLD_LOOKUPS_BEFORE_LOAD) || !cache.hasRoom(missingBytes)) {
-                return false;
-            }
-            startLoad(table, List.of(file), uses);
+    /** Queues the load of {@code file} once lookups of its rows, now {@code rowCount}, make that worthwhile. */
+    private void recordColdLookup(FileStructures file, List<ColumnUse> uses, int rowCount) {
+        // A lookup in an unpaged file decodes all of it.
+        int lookupCount = file.countColdLookups(file.getFile().isPaged() ? Math.min(rowCount, COLD_LOOKUPS_BEFORE_LOAD) : COLD_LOOKUPS_BEFORE_EVICTION);
+        BooleanSupplier isWorthwhile = () -> {
+            long missingBytes = file.estimateMissingBytes(uses);
+            return lookupCount >= COLD_LOOKUPS_BEFORE_EVICTION
+                    ? cache.hasRoom(missingBytes)
+                    : (lookupCount >= COLD_LOOKUPS_BEFORE_LOAD || missingBytes <= FREE_LOAD_BYTES) && cache.hasFreeSpace(missingBytes);
+        };
+        if (isWorthwhile.getAsBoolean()) {
+            file.queueLoad(uses, isWorthwhile, cache.getPools().getBackgroundLoaders());
         }
-        return small || hasBacklog;
     }
 
     private void startLoad(TableSnapshot table, List<FileStructures> coldFiles, List<ColumnUse> uses) {
-        usage.recordUses(uses, ColumnCache.getClockSeconds());
+        usage.recordScan(uses, ColumnCache.getClockSeconds());
         coldFiles.reversed().forEach(file -> file.requestStructures(uses));
         int loadCount = getColdRequests(uses).loadCount().incrementAndGet();
         if (loadCount >= LOADS_BEFORE_READ_AHEAD && Integer.bitCount(loadCount) == 1) {
@@ -240,17 +241,16 @@ public final class TableCache {
                             .map(Segment::data)
                             .filter(DataFile.class::isInstance)
                             .map(DataFile.class::cast)
-                            .toList(),
-                    uses);
+                            .toList(), _ -> uses, cache.getPools().getBackgroundLoaders());
         }
     }
 
-    /** Loads as many of {@code dataFiles} as fit, in their order and at idle priority. */
+    /** Loads as many of {@code dataFiles} as fit, in their order. */
     @CanIgnoreReturnValue
-    private List<CompletableFuture<Void>> startWarming(List<DataFile> dataFiles, List<ColumnUse> uses) {
+    private List<CompletableFuture<Void>> startWarming(List<DataFile> dataFiles, Function<DataFile, List<ColumnUse>> usesOfFile, Executor executor) {
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
         long missingBytes = 0;
-        for (DataFile dataFile : uses.isEmpty() ? List.<DataFile>of() : dataFiles) {
+        for (DataFile dataFile : dataFiles) { List<ColumnUse> uses = usesOfFile.apply(dataFile); if (uses.isEmpty()) { continue; }
             FileStructures file = getStructures(dataFile);
             file.recordUse(ColumnCache.getClockSeconds());
             missingBytes += file.estimateMissingBytes(uses);
@@ -261,7 +261,7 @@ public final class TableCache {
                     .collect(Collectors.groupingBy(ColumnUse::column))
                     .values()) {
                 tasks.add(CompletableFuture.runAsync(
-                        () -> file.buildStructures(columnUses), cache.getPools().getIdleLoaders()));
+                        () -> file.buildStructures(columnUses), executor));
             }
         }
         return tasks;

@@ -1,5 +1,12 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.DataFile;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.EnumSet;
+import com.google.common.collect.Maps;
+import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import java.util.ArrayList;
@@ -12,10 +19,15 @@ public final class TableUsage {
     private static final long IDLE_SECONDS = 600;
     private static final long INTERACTIVE_SECONDS = 60;
 
+/** Lookups are expected in files that start at most this many row ids after the newest row that one has read. */
+private static final long LOOKUP_DISTANCE_ROWS = 2_000_000;
+
     /** Unlike a {@link ColumnUse}, it is cheap to hash and survives the renaming of a column. */
     private record UseKey(int columnId, ColumnUse.Kind kind) {}
 
-    private final Map<UseKey, Long> lastUseSeconds = new ConcurrentHashMap<>();
+    private final Map<UseKey, Long> lastScanSeconds = new ConcurrentHashMap<>();
+private final Map<UseKey, Long> lastLookupSeconds = new ConcurrentHashMap<>();
+private final Map<RowIdSpace, AtomicLong> maxLookupAddresses = Maps.toMap(EnumSet.allOf(RowIdSpace.class), _ -> new AtomicLong(Long.MIN_VALUE));
 
     private volatile long lastQuerySeconds;
     private volatile long lastQuickQuerySeconds;
@@ -39,10 +51,45 @@ public final class TableUsage {
     }
 
     public void recordUse(ColumnUse use) {
-        recordUses(List.of(use), ColumnCache.getClockSeconds());
+        recordScan(List.of(use), ColumnCache.getClockSeconds());
     }
 
-    void recordUses(List<ColumnUse> uses, long clockSeconds) {
+    void recordScan(List<ColumnUse> uses, long clockSeconds) {
+        recordUses(lastScanSeconds, uses, clockSeconds);
+    }
+
+    void recordLookup(List<ColumnUse> uses, long clockSeconds) {
+recordUses(lastLookupSeconds, uses, clockSeconds); }
+
+void recordLookupAddress(long rowAddress) {
+        AtomicLong maxAddress = getMaxLookupAddress(RowIdSpace.findSpace(rowAddress));
+        if (rowAddress > maxAddress.get()) {
+            maxAddress.accumulateAndGet(rowAddress, Math::max);
+        }
+    }
+
+    /** Returns the structures of the announced {@code file} that queries are likely to need. */
+    List<ColumnUse> predictUses(TableDefinition table, DataFile file) {
+        RowIdSpace space = RowIdSpace.findSpace(file.getFirstRowId());
+        // A bulk write has no row ids yet, and may replace any rows that lookups read.
+        boolean expectsLookups = space == RowIdSpace.STAGED
+                || file.getFirstRowId() - LOOKUP_DISTANCE_ROWS <= getMaxLookupAddress(space).get();
+        return Stream.concat(listScanUses(table).stream(), expectsLookups ? listLookupUses(table).stream() : Stream.empty()).distinct().toList();
+    }
+
+    List<ColumnUse> listScanUses(TableDefinition table) {
+        return listRecentUses(lastScanSeconds, table);
+    }
+
+    List<ColumnUse> listLookupUses(TableDefinition table) {
+        return listRecentUses(lastLookupSeconds, table);
+    }
+
+    private AtomicLong getMaxLookupAddress(RowIdSpace space) {
+        return Objects.requireNonNull(maxLookupAddresses.get(space));
+    }
+
+    private static void recordUses(Map<UseKey, Long> lastUseSeconds, List<ColumnUse> uses, long clockSeconds) {
         for (ColumnUse use : uses) {
             UseKey key = new UseKey(use.column().id(), use.kind());
             if (lastUseSeconds.getOrDefault(key, 0L) != clockSeconds) {
@@ -51,8 +98,7 @@ public final class TableUsage {
         }
     }
 
-    /** Returns the structures that the local executor has recently needed. */
-    List<ColumnUse> listRecentUses(TableDefinition table) {
+    private static List<ColumnUse> listRecentUses(Map<UseKey, Long> lastUseSeconds, TableDefinition table) {
         long idleBefore = ColumnCache.getClockSeconds() - IDLE_SECONDS;
         List<ColumnUse> uses = new ArrayList<>();
         for (ColumnDefinition column : table.columns()) {
