@@ -19,6 +19,12 @@ public enum HeapBudget {
     PREPARED_STATEMENTS(8),
     /** Rows that queries have produced and clients have not read. */
     UNREAD_RESULTS(6),
+    /** Pages, footers and parts of key indexes of files that are not on the local disk. */
+    RANGE_CACHE(3),
+    /** Pages that are being fetched and decoded. */
+    PAGE_READS(2),
+    /** Columns that are being decoded for the column cache. */
+    COLUMN_LOADS(3),
     /** The deleted row ids of bulk commits. */
     DELETE_FILE_CACHE(2);
 

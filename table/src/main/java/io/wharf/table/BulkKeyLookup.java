@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import io.wharf.data.vector.BatchList;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.table.KeySearchSources.UncheckedKeys;
 import io.wharf.table.key.DuplicateKeySearch;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndex;
@@ -18,8 +19,6 @@ public final class BulkKeyLookup {
     /** Fewer keys are probed one by one, which reads less of each index and sorts no tail chunk. */
     private static final int MIN_MERGED_KEY_COUNT = 4096;
 
-    private record IndexedKeys(DuplicateKeySearch.Source source, KeyRange range) {}
-
     private BulkKeyLookup() {}
 
     /** Like {@link TableSnapshot#findKeys} for all rows of {@code keyList}, but on all cores. */
@@ -32,16 +31,14 @@ public final class BulkKeyLookup {
             return table.findKeys(RowBatch.concatenate(ColumnLists.listColumnTypes(table.getKeyColumns()), keys));
         }
         TableStorage storage = state.getStorage();
-        List<IndexedKeys> batches = storage.getComputeWorkers()
+        List<UncheckedKeys> batches = storage.getComputeWorkers()
                 .mapInParallel(
                         IntStream.range(0, keys.size()).boxed().toList(),
                         index -> indexKeys(keys.get(index), keyList.getFirstRowNumber(index)));
-        List<KeyRange> ranges = batches.stream().map(IndexedKeys::range).toList();
+        List<KeyRange> ranges = batches.stream().map(UncheckedKeys::range).toList();
         List<TableSegment> segments = table.getTree()
                 .listSegments(0, Long.MAX_VALUE, ranges.stream().reduce(KeyRange.EMPTY, KeyRange::union));
-        DuplicateKeySearch search = new DuplicateKeySearch(
-                batches.stream().map(IndexedKeys::source).toList(),
-                ConstraintChecks.loadSources(storage, ConstraintChecks.selectOverlapping(segments, ranges)));
+        DuplicateKeySearch search = KeySearchSources.createSearch(storage, batches, segments);
         long[] addresses = new long[keyCount];
         Arrays.fill(addresses, TableSnapshot.ABSENT);
         var _ = storage.getComputeWorkers()
@@ -52,10 +49,11 @@ public final class BulkKeyLookup {
     }
 
     /** The address of a key is its number. */
-    private static IndexedKeys indexKeys(RowBatch keyColumns, int firstKeyNumber) {
+    private static UncheckedKeys indexKeys(RowBatch keyColumns, int firstKeyNumber) {
         KeyBatch keys = KeyBatch.encodeKeys(keyColumns);
         KeyIndex index = new KeyIndex(ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(keys)));
-        return new IndexedKeys(new DuplicateKeySearch.Source(index, keys::isNull, firstKeyNumber), keys.computeRange());
+        return new UncheckedKeys(
+                new DuplicateKeySearch.Source(index, keys::isNull, firstKeyNumber), keys.computeRange());
     }
 
     private static boolean findInPartition(DuplicateKeySearch search, int partition, long[] addresses) {

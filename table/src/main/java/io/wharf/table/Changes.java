@@ -1,7 +1,7 @@
 package io.wharf.table;
 
-import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -112,7 +112,14 @@ public final class Changes {
         for (Rewrite rewrite : changes.getRewritesList()) {
             Rewrite.Builder announced = announcement.addRewritesBuilder().setTableId(rewrite.getTableId());
             rewrite.getOutputsList()
-                    .forEach(output -> announced.addOutputsBuilder().setFile(output.getFile()).setRowIds(RowIdSet.createRange(RowIdSet.decodeSet(output.getRowIds()).getFirstId(), 1).encodeSet()));
+                    .forEach(output -> announced
+                            .addOutputsBuilder()
+                            .setFile(output.getFile())
+                            .setRowIds(RowIdSet.createRange(
+                                            RowIdSet.decodeSet(output.getRowIds())
+                                                    .getFirstId(),
+                                            1)
+                                    .encodeSet()));
         }
         return announcement.build();
     }

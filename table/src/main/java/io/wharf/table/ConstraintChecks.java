@@ -79,13 +79,8 @@ final class ConstraintChecks {
     /** Searches for a live row of {@code unchecked} whose key another live row of either list has. */
     static Optional<Duplicate> findDuplicateKey(
             TableStorage storage, List<TableSegment> unchecked, List<TableSegment> others) {
-        List<TableSegment> overlapping = selectOverlapping(
-                others,
-                unchecked.stream()
-                        .map(segment -> segment.getRows().getKeyRange())
-                        .toList());
         DuplicateKeySearch search =
-                new DuplicateKeySearch(loadSources(storage, unchecked), loadSources(storage, overlapping));
+                KeySearchSources.createSearch(storage, KeySearchSources.loadKeys(storage, unchecked), others);
         return storage
                 .getComputeWorkers()
                 .mapInParallel(
@@ -93,24 +88,6 @@ final class ConstraintChecks {
                 .stream()
                 .flatMap(Optional::stream)
                 .findFirst();
-    }
-
-    static List<TableSegment> selectOverlapping(List<TableSegment> segments, List<KeyRange> ranges) {
-        return segments.stream()
-                .filter(segment -> ranges.stream().anyMatch(segment.getRows().getKeyRange()::overlaps))
-                .toList();
-    }
-
-    static List<DuplicateKeySearch.Source> loadSources(TableStorage storage, List<TableSegment> segments) {
-        return storage.getTransferWorkers()
-                .mapInParallel(
-                        segments.stream()
-                                .filter(segment -> segment.getLiveRowCount() > 0)
-                                .toList(),
-                        segment -> new DuplicateKeySearch.Source(
-                                segment.getRows().loadKeyIndex(),
-                                segment.getMask()::isDeleted,
-                                segment.getFirstRowId()));
     }
 
     private static boolean addsPrimaryKey(TableDefinition previous, TableDefinition altered) {

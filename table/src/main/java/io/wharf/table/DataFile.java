@@ -15,6 +15,9 @@ public non-sealed interface DataFile extends SegmentData, StatisticsSource {
     /** Returns whether {@link DataFileCache#readRows} decodes only the pages of the chosen rows, instead of the whole file. */
     boolean isPaged();
 
+    /** Returns the estimated mean size of a value of a variable-length column if that is large, and otherwise 0. */
+    int estimateLargeValueBytes(int columnId);
+
     /** Returns null if the file was written before the column was added. */
     @Override
     @Nullable

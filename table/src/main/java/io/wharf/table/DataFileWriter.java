@@ -17,7 +17,9 @@ import io.wharf.table.proto.KeyIndexDescriptor;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -156,6 +158,7 @@ final class DataFileWriter implements AutoCloseable {
                                     .mapToInt(RowBatch::rowCount)
                                     .sum())
                             .setPaged(true)
+                            .putAllLargeValueBytes(measureLargeValues(batches))
                             .setStatistics(FileStatisticsEncoding.computeStatistics(
                                     table.columns(),
                                     batches,
@@ -166,6 +169,21 @@ final class DataFileWriter implements AutoCloseable {
                 }));
     }
 
+    private Map<Integer, Integer> measureLargeValues(List<RowBatch> batches) {
+        Map<Integer, Integer> meanBytesById = new TreeMap<>();
+        int rowCount = batches.stream().mapToInt(RowBatch::rowCount).sum();
+        for (int index = 0; index < table.columns().size(); index++) {
+            long sizeBytes = 0;
+            for (RowBatch batch : batches) {
+                sizeBytes += batch.getColumn(index).getSizeBytes();
+            }
+            if (sizeBytes / rowCount >= StoredFile.MIN_LARGE_VALUE_BYTES) {
+                meanBytesById.put(table.columns().get(index).id(), (int) (sizeBytes / rowCount));
+            }
+        }
+        return meanBytesById;
+    }
+
     private Optional<KeyIndexDescriptor> writeKeyIndex(List<RowBatch> batches) {
         if (table.primaryKey().isEmpty()) {
             return Optional.empty();
@@ -174,8 +192,10 @@ final class DataFileWriter implements AutoCloseable {
         KeyBatch keys = KeyBatch.encodeKeys(ColumnLists.concatenateKeys(table, batches));
         KeyRange range = keys.computeRange();
         return Optional.of(KeyIndexDescriptor.newBuilder()
-                .setObject(storage.createObject(
-                        scope.createDataKey("keys"), path -> Files.write(path, KeyIndexEncoder.encodeIndex(keys))))
+                .setObject(storage.createObject(scope.createDataKey("keys"), path -> {
+                    Files.write(path, KeyIndexEncoder.encodeIndex(keys));
+                    return 0;
+                }))
                 .addAllColumnIds(ColumnLists.listColumnIds(keyColumns))
                 .setLowerHigh(range.lowerHigh())
                 .setLowerLow(range.lowerLow())

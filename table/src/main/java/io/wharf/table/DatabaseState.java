@@ -152,8 +152,11 @@ public final class DatabaseState implements DatabaseSnapshot {
                         .allMatch(segment -> StoredFile.isReadableAs(segment.getFile(), table.getDefinition()))) {
             List<DataFile> files = new ArrayList<>();
             for (SegmentRecord segment : records) {
-                long firstRowId = segment.getRowIds().isEmpty() ? RowIdSpace.STAGED.firstId : RowIdSet.decodeSet(segment.getRowIds()).getFirstId();
-RowIdSet rowIds = RowIdSet.createRange(firstRowId, segment.getFile().getRowCount());
+                long firstRowId = segment.getRowIds().isEmpty()
+                        ? RowIdSpace.STAGED.firstId
+                        : RowIdSet.decodeSet(segment.getRowIds()).getFirstId();
+                RowIdSet rowIds =
+                        RowIdSet.createRange(firstRowId, segment.getFile().getRowCount());
                 files.add(new StoredFile(getStorage(), segment.getFile(), rowIds, table.getKeyColumns()));
             }
             newFiles.add(new NewFiles(table.getDefinition(), files));

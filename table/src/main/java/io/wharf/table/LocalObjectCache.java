@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import com.google.common.io.BaseEncoding;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.WriteBack;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Immutable objects on local disk, by key. Above its capacity the cache evicts unpinned objects in CLOCK order, so that
  * using a mapped key index takes no lock. A download counts from before it starts. Only pinned objects can exceed
- * the capacity. It starts empty.
+ * the capacity. The files of an earlier process are never synced, so each is verified at its first use.
  */
 final class LocalObjectCache {
     /** Keeps the number of memory mappings well below Linux's default limit of 65,530 for a process. */
@@ -41,11 +45,20 @@ final class LocalObjectCache {
 
     private static final Duration INDEX_PROTECTION_TIME = Duration.ofMinutes(1);
 
+    private static final Pattern FILE_NAME_PATTERN = Pattern.compile("[-0-9a-f]{36}\\.(.+)");
+    private static final BaseEncoding KEY_ENCODING = BaseEncoding.base64Url().omitPadding();
+    private static final int MAX_ENCODED_KEY_LENGTH = 200;
+    private static final long USE_TIME_RESOLUTION_NANOS = Duration.ofSeconds(1).toNanos();
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalObjectCache.class);
 
     /** Creates the file of an object that is not cached. */
     interface Loader {
         void writeFile(Path path) throws IOException;
+
+        /** Returns whether the file that an earlier process left at {@code path} is known to be the object. */
+        default boolean verifyFile(Path path) {
+            return false;
+        }
     }
 
     private final Path directory;
@@ -64,11 +77,34 @@ final class LocalObjectCache {
     LocalObjectCache(Path directory, long capacityBytes) {
         this.directory = directory;
         this.capacityBytes = capacityBytes;
-        try (Stream<Path> staleFiles = Files.list(Files.createDirectories(directory))) {
-            staleFiles.forEach(LocalObjectCache::deleteFile);
+        try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
+            files.forEach(this::restoreEntry);
         } catch (IOException exception) {
             throw createIoError(directory, exception);
         }
+        evictObjects(capacityBytes);
+    }
+
+    private synchronized void restoreEntry(Path path) {
+        Matcher name = FILE_NAME_PATTERN.matcher(path.getFileName().toString());
+        Entry entry = name.matches() && KEY_ENCODING.canDecode(name.group(1))
+                ? new Entry(new String(KEY_ENCODING.decode(name.group(1)), StandardCharsets.UTF_8), path)
+                : null;
+        if (entry == null || entries.putIfAbsent(entry.key, entry) != null) {
+            deleteFile(path);
+            return;
+        }
+        entry.sizeBytes = path.toFile().length();
+        entry.loaded = true;
+        sizeBytes += entry.sizeBytes;
+        evictionQueue.addLast(entry);
+    }
+
+    /** A new name for each load: an evicted copy is deleted outside the lock, perhaps after the next load. */
+    private Path createPath(String key) {
+        String encodedKey = KEY_ENCODING.encode(key.getBytes(StandardCharsets.UTF_8));
+        return directory.resolve(
+                UUID.randomUUID() + (encodedKey.length() > MAX_ENCODED_KEY_LENGTH ? "" : "." + encodedKey));
     }
 
     /**
@@ -140,6 +176,16 @@ final class LocalObjectCache {
         return entries.get(key);
     }
 
+    /** Returns the size of the objects, or only of the key indexes, that are pinned or were used within {@code period}. */
+    synchronized long measureUsedBytes(Duration period, boolean onlyIndexes) {
+        long startNanos = System.nanoTime() - period.toNanos();
+        return entries.values().stream()
+                .filter(entry ->
+                        (entry.isIndex || !onlyIndexes) && (entry.pinCount > 0 || entry.lastUseNanos - startNanos > 0))
+                .mapToLong(entry -> entry.sizeBytes)
+                .sum();
+    }
+
     /** Returns the size of the loaded objects. */
     synchronized long getSizeBytes() {
         return sizeBytes - pendingBytes;
@@ -148,8 +194,7 @@ final class LocalObjectCache {
     private synchronized Pin pinObject(String key, long expectedSizeBytes) {
         Entry entry = entries.get(key);
         if (entry == null) {
-            // A new name for each load: an evicted copy is deleted outside the lock, perhaps after the next load.
-            entry = new Entry(key, directory.resolve(UUID.randomUUID().toString()));
+            entry = new Entry(key, createPath(key));
             entries.put(key, entry);
             entry.sizeBytes = expectedSizeBytes;
             sizeBytes += expectedSizeBytes;
@@ -159,7 +204,7 @@ final class LocalObjectCache {
             pinnedBytes += entry.sizeBytes;
             pinnedCount++;
         }
-        entry.referenced = true;
+        entry.recordUse();
         return new Pin(entry);
     }
 
@@ -177,17 +222,22 @@ final class LocalObjectCache {
     }
 
     private void loadEntry(Entry entry, Loader loader) {
-        if (entry.loaded) {
+        if (entry.verified) {
             return;
         }
         entry.lock.lock();
         try {
+            if (entry.loaded && !entry.verified && !(Files.exists(entry.path) && loader.verifyFile(entry.path))) {
+                markUnloaded(entry);
+                deleteFile(entry.path);
+            }
             if (!entry.loaded) {
                 evictObjects(capacityBytes);
                 loader.writeFile(entry.path);
                 markLoaded(entry, Files.size(entry.path));
                 WriteBack.scheduleFile(entry.path);
             }
+            entry.verified = true;
         } catch (IOException exception) {
             throw createIoError(entry.path, exception);
         } catch (UncheckedIOException exception) {
@@ -199,6 +249,12 @@ final class LocalObjectCache {
             entry.lock.unlock();
         }
         evictObjects(capacityBytes);
+    }
+
+    private synchronized void markUnloaded(Entry entry) {
+        pendingBytes += entry.sizeBytes;
+        entry.loaded = false;
+        evictionQueue.remove(entry);
     }
 
     private synchronized void markLoaded(Entry entry, long fileSizeBytes) {
@@ -224,9 +280,7 @@ final class LocalObjectCache {
                         && (sizeBytes > maxSizeBytes || entries.size() > MAX_ENTRY_COUNT);
                 stepsLeft--) {
             Entry entry = evictionQueue.removeFirst();
-            if (entry.referenced) {
-                entry.lastUseNanos = nowNanos;
-            }
+
             boolean isProtected = entry.isIndex
                     && indexBytes <= capacityBytes / PROTECTED_INDEX_DIVISOR
                     && nowNanos - entry.lastUseNanos < INDEX_PROTECTION_TIME.toNanos();
@@ -273,8 +327,8 @@ final class LocalObjectCache {
         private int pinCount;
         private long sizeBytes;
         private boolean isIndex;
-        /** When eviction last found the entry referenced. */
-        private long lastUseNanos;
+        private volatile long lastUseNanos = System.nanoTime() - Long.MAX_VALUE / 2;
+        private volatile boolean verified;
 
         private volatile boolean loaded;
         private volatile boolean referenced;
@@ -288,10 +342,17 @@ final class LocalObjectCache {
         /** Returns the result of {@link #mapIndex}, or null after eviction. */
         @Nullable
         KeyIndex findMappedIndex() {
-            if (!referenced) {
-                referenced = true;
-            }
+            recordUse();
             return mappedIndex;
+        }
+
+        /** It seldom writes, since all cores read an index's entry. */
+        private void recordUse() {
+            long nowNanos = System.nanoTime();
+            if (!referenced || nowNanos - lastUseNanos > USE_TIME_RESOLUTION_NANOS) {
+                referenced = true;
+                lastUseNanos = nowNanos;
+            }
         }
 
         /** Maps the pinned object as a key index. The mapping outlives eviction for as long as it is reachable. */

@@ -6,6 +6,7 @@ import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,6 +46,26 @@ final class ObjectTransfers {
         return content;
     }
 
+    /** The caller verifies the content. */
+    ByteBuffer downloadRange(ObjectReference object, ByteRange range) {
+        String key = object.getKey();
+        ByteString content = callStore(key, () -> store.getRange(key, range.offset(), range.length()))
+                .orElseThrow(() -> createAbsentError(key));
+        if (content.size() != range.length()) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED, "object %s ends before offset %d".formatted(key, range.getEndOffset()));
+        }
+        return content.asReadOnlyByteBuffer().slice();
+    }
+
+    static boolean isCopy(ObjectReference object, Path path) {
+        return hasSameContent(object, describeFile(object.getKey(), path));
+    }
+
+    private static boolean hasSameContent(ObjectReference expected, ObjectReference actual) {
+        return expected.getSizeBytes() == actual.getSizeBytes() && expected.getCrc32C() == actual.getCrc32C();
+    }
+
     void downloadFile(ObjectReference object, Path path) {
         String key = object.getKey();
         if (!callStore(key, () -> store.getFile(key, path))) {
@@ -81,7 +102,7 @@ final class ObjectTransfers {
     }
 
     private static void verifyObject(ObjectReference expected, ObjectReference actual) {
-        if (expected.getSizeBytes() != actual.getSizeBytes() || expected.getCrc32C() != actual.getCrc32C()) {
+        if (!hasSameContent(expected, actual)) {
             throw new WharfException(
                     SqlState.DATA_CORRUPTED,
                     "object %s has %d bytes and checksum %08x, but %d bytes and checksum %08x were expected"

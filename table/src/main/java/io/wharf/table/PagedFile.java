@@ -1,50 +1,61 @@
 package io.wharf.table;
 
-import io.wharf.data.ColumnDefinition;
-import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.RowBatch;
+import io.wharf.common.WharfException;
+import io.wharf.table.encoding.ByteRange;
+import io.wharf.table.encoding.RangeReader;
+import io.wharf.table.parquet.FileRangeReader;
 import io.wharf.table.parquet.ParquetReader;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.Objects;
 
 /** A cached data file in the paged layout, which stays pinned and open until it is closed. One thread uses it. */
-final class PagedFile implements AutoCloseable {
+final class PagedFile implements RangeReader, ParquetReader.PageSource, AutoCloseable {
     private final DataFileCache.LocalFile localFile;
-    private final ParquetReader reader;
+    private final FileChannel channel;
 
     /** A failure closes {@code localFile}. */
     PagedFile(DataFileCache.LocalFile localFile) {
         this.localFile = localFile;
         try {
-            reader = new ParquetReader(localFile.getPath());
+            channel = FileChannel.open(localFile.getPath());
         } catch (IOException exception) {
             localFile.close();
             throw LocalObjectCache.createIoError(localFile.getPath(), exception);
         }
     }
 
-    /** Reads {@code columns}, all of which the file has, at {@code positions}, which ascend and may repeat. */
-    RowBatch readRows(List<ColumnDefinition> columns, int[] positions) {
-        List<String> names = ParquetFileCache.listColumnNames(columns);
-        List<ColumnVector> vectors = new ArrayList<>(columns.size());
+    @Override
+    public List<ByteBuffer> readRanges(List<ByteRange> ranges) {
         try {
-            for (int index = 0; index < columns.size(); index++) {
-                vectors.add(
-                        reader.readColumn(names.get(index), columns.get(index).type(), positions));
-            }
-        } catch (IOException exception) {
-            throw LocalObjectCache.createIoError(localFile.getPath(), exception);
+            return new FileRangeReader(channel).readRanges(ranges);
+        } catch (UncheckedIOException exception) {
+            throw convertError(exception);
         }
-        return new RowBatch(vectors, positions.length);
+    }
+
+    @Override
+    public void copyRange(ByteRange range, byte[] target) {
+        try {
+            new FileRangeReader(channel).copyRange(range, target);
+        } catch (UncheckedIOException exception) {
+            throw convertError(exception);
+        }
     }
 
     @Override
     public void close() {
         try (localFile) {
-            reader.close();
+            channel.close();
         } catch (IOException exception) {
             throw LocalObjectCache.createIoError(localFile.getPath(), exception);
         }
+    }
+
+    private WharfException convertError(UncheckedIOException exception) {
+        return LocalObjectCache.createIoError(localFile.getPath(), Objects.requireNonNull(exception.getCause()));
     }
 }

@@ -3,10 +3,8 @@ package io.wharf.table;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TypeWidening;
 import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
-import io.wharf.table.parquet.ParquetWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** Reads data files from a node's object cache. */
 final class ParquetFileCache implements DataFileCache {
     private final TableStorage storage;
+    private final PagedRowReader pagedRows;
 
     ParquetFileCache(TableStorage storage) {
         this.storage = storage;
+        pagedRows = new PagedRowReader(storage);
     }
 
     static List<String> listColumnNames(List<ColumnDefinition> columns) {
@@ -59,7 +59,8 @@ final class ParquetFileCache implements DataFileCache {
                     List.of(convertStoredRows(new RowBatch(List.of(), file.getRowCount()), storedColumns, columns)));
         }
         if (file.isPaged()) {
-            return streamPages(file, columns);
+            return convertStream(
+                    pagedRows.streamRows((StoredFile) file, storedColumns), storedColumns, columns, () -> {});
         }
         LocalFile localFile = openFile(file);
         RowStream source;
@@ -73,6 +74,14 @@ final class ParquetFileCache implements DataFileCache {
             localFile.close();
             throw exception;
         }
+        return convertStream(source, storedColumns, columns, localFile::close);
+    }
+
+    private static RowStream convertStream(
+            RowStream source,
+            List<ColumnDefinition> storedColumns,
+            List<ColumnDefinition> columns,
+            Reservation reservation) {
         return new RowStream() {
             @Override
             public @Nullable RowBatch readBatch() {
@@ -82,7 +91,7 @@ final class ParquetFileCache implements DataFileCache {
 
             @Override
             public void close() {
-                try (localFile) {
+                try (reservation) {
                     source.close();
                 }
             }
@@ -92,9 +101,9 @@ final class ParquetFileCache implements DataFileCache {
     @Override
     public RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
         if (file.isPaged()) {
-            try (PagedFile pages = new PagedFile(openFile(file))) {
-                return readPages(file, pages, columns, positions);
-            }
+            List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
+            return convertStoredRows(
+                    pagedRows.readRows((StoredFile) file, storedColumns, positions), storedColumns, columns);
         }
         List<RowBatch> parts = new ArrayList<>();
         try (RowStream rows = readColumns(file, columns)) {
@@ -109,30 +118,6 @@ final class ParquetFileCache implements DataFileCache {
             }
         }
         return RowBatch.concatenate(ColumnLists.listColumnTypes(columns), parts);
-    }
-
-    private RowStream streamPages(DataFile file, List<ColumnDefinition> columns) {
-        PagedFile pages = new PagedFile(openFile(file));
-        return new RowStream() {
-            private int position;
-
-            @Override
-            public @Nullable RowBatch readBatch() {
-                int start = position;
-                position = Math.min(file.getRowCount(), start + ParquetWriter.PAGE_ROW_COUNT);
-                return start == position ? null : readPages(file, pages, columns, Indexes.createRange(start, position));
-            }
-
-            @Override
-            public void close() {
-                pages.close();
-            }
-        };
-    }
-
-    private static RowBatch readPages(DataFile file, PagedFile pages, List<ColumnDefinition> columns, int[] positions) {
-        List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
-        return convertStoredRows(pages.readRows(storedColumns, positions), storedColumns, columns);
     }
 
     /** Returns those of {@code columns} that {@code file} has, with the types with which it stores them. */

@@ -3,11 +3,14 @@ package io.wharf.table;
 import com.google.common.collect.Lists;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyLookup;
+import io.wharf.table.key.ProbeKeys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
- * Searches segments for the keys of one lookup. A file whose key index is not cached is deferred: it is downloaded only if
+ * Searches segments for the keys of one lookup. A file whose key index is not cached is deferred: it is read only if
  * the cached segments leave a key in its range unfound, and then in parallel with the next ones.
  */
 final class SegmentKeySearch {
@@ -33,33 +36,40 @@ final class SegmentKeySearch {
             return;
         }
         if (rows instanceof StoredFile file && file.findMappedKeyIndex() == null) {
-            deferredFiles.add(new DeferredFile(segment, file, firstRank, endRank));
+            if (!file.excludesKeys(lookup.selectKeys(firstRank, endRank))) {
+                deferredFiles.add(new DeferredFile(segment, file, firstRank, endRank));
+            }
         } else {
             rows.findKeys(lookup, firstRank, endRank, segment.getMask()::isDeleted);
         }
     }
 
     void searchDeferredFiles() {
-        for (List<DeferredFile> candidates : Lists.partition(deferredFiles, TableStorage.TRANSFER_THREAD_COUNT)) {
+        for (List<DeferredFile> candidates : Lists.partition(deferredFiles, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
             List<DeferredFile> group = candidates.stream()
                     .filter(deferred -> lookup.hasPendingKey(deferred.firstRank, deferred.endRank))
                     .toList();
-            List<KeyIndex> indexes = deferredFiles
+            List<Optional<KeyIndex>> indexes = candidates
                     .getFirst()
                     .file
                     .getStorage()
-                    .getTransferWorkers()
-                    .mapInParallel(group, deferred -> deferred.file.loadKeyIndex());
+                    .getIndexReaders()
+                    .mapInParallel(group.stream().map(this::prepareRead).toList(), Supplier::get);
             for (int index = 0; index < group.size(); index++) {
                 DeferredFile deferred = group.get(index);
                 indexes.get(index)
-                        .findKeys(
+                        .ifPresent(keyIndex -> keyIndex.findKeys(
                                 lookup,
                                 deferred.firstRank,
                                 deferred.endRank,
                                 deferred.segment.getMask()::isDeleted,
-                                deferred.segment.getFirstRowId());
+                                deferred.segment.getFirstRowId()));
             }
         }
+    }
+
+    private Supplier<Optional<KeyIndex>> prepareRead(DeferredFile deferred) {
+        ProbeKeys keys = lookup.selectKeys(deferred.firstRank, deferred.endRank);
+        return () -> deferred.file.loadKeyIndex(keys, deferred.segment.getMask()::isDeleted);
     }
 }

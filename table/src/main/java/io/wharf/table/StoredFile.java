@@ -12,17 +12,21 @@ import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
+import io.wharf.table.key.ProbeKeys;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A data file with its row ids, as part of a table that has the given key columns. */
 final class StoredFile implements DataFile, SegmentRows {
+    static final int MIN_LARGE_VALUE_BYTES = 128;
+
     private final TableStorage storage;
     private final DataFileDescriptor descriptor;
     private final RowIdSet rowIds;
@@ -31,6 +35,7 @@ final class StoredFile implements DataFile, SegmentRows {
     private final KeyRange keyRange;
     private volatile @Nullable Map<Integer, ColumnStatistics> statistics;
     private volatile LocalObjectCache.@Nullable Entry keyIndexEntry;
+    private volatile @Nullable RemoteKeyIndex remoteKeyIndex;
 
     StoredFile(
             TableStorage storage, DataFileDescriptor descriptor, RowIdSet rowIds, List<ColumnDefinition> keyColumns) {
@@ -152,6 +157,14 @@ final class StoredFile implements DataFile, SegmentRows {
     }
 
     @Override
+    public int estimateLargeValueBytes(int columnId) {
+        // A large file without a trailer is older than the record of value sizes.
+        long rowBytes = ObjectTrailer.hasTrailer(descriptor.getObject()) ? 0 : getSizeBytes() / getRowCount();
+        return descriptor.getLargeValueBytesOrDefault(
+                columnId, rowBytes < 2 * MIN_LARGE_VALUE_BYTES ? 0 : (int) rowBytes);
+    }
+
+    @Override
     public long getSizeBytes() {
         return descriptor.getObject().getSizeBytes();
     }
@@ -207,6 +220,43 @@ final class StoredFile implements DataFile, SegmentRows {
 
             return pin.mapIndex();
         }
+    }
+
+    /** Returns an index that has at least the live rows with one of {@code keys}. It may be absent if there are none. */
+    Optional<KeyIndex> loadKeyIndex(ProbeKeys keys, IntPredicate isDeleted) {
+        return readsKeyIndexByRange() ? getRemoteKeyIndex().loadEntries(keys, isDeleted) : Optional.of(loadKeyIndex());
+    }
+
+    /** Returns whether a cached Bloom filter shows that the file has none of {@code keys}. */
+    boolean excludesKeys(ProbeKeys keys) {
+        RemoteKeyIndex index = remoteKeyIndex;
+        return index != null && index.excludesKeys(keys);
+    }
+
+    /** Loads the key index if it fits beside those in use, and otherwise its Bloom filter if that does. Returns whether either did. */
+    boolean warmKeyIndex() {
+        long sizeBytes = descriptor.getKeyIndex().getObject().getSizeBytes();
+        if (storage.getDownloadPolicy()
+                .admitDownload(DownloadPolicy.ObjectKind.KEY_INDEX, getKeyIndexCacheKey(), sizeBytes, sizeBytes)) {
+            var _ = loadKeyIndex();
+            return true;
+        }
+        return readsKeyIndexByRange() && getRemoteKeyIndex().tryLoadFilter() != null;
+    }
+
+    private boolean readsKeyIndexByRange() {
+        return ObjectTrailer.hasTrailer(descriptor.getKeyIndex().getObject())
+                && hasStoredKeyIndex(descriptor, keyColumns)
+                && !storage.getObjectCache().isLoaded(getKeyIndexCacheKey());
+    }
+
+    private RemoteKeyIndex getRemoteKeyIndex() {
+        RemoteKeyIndex index = remoteKeyIndex;
+        if (index == null) {
+            index = new RemoteKeyIndex(this);
+            remoteKeyIndex = index;
+        }
+        return index;
     }
 
     private LocalObjectCache.Pin openLocalKeyIndex() {

@@ -9,6 +9,7 @@ import io.wharf.duckdb.ParquetFiles;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.ObjectReference;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,12 +20,21 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class TableStorage implements AutoCloseable {
     private static final int BYTES_PER_DELETE_SLOT = 48;
     private static final Duration DELETE_CACHE_EXPIRY = Duration.ofMinutes(5);
-    static final int TRANSFER_THREAD_COUNT = 8;
+    private static final int TRANSFER_THREAD_COUNT = 8;
+
+    /** The most uncached key indexes that one search reads at a time. */
+    static final int MAX_CONCURRENT_INDEX_READS = 32;
+
+    /** Writes a new object. */
+    interface ContentWriter {
+        /** Returns the length of the footer, which must remain at the end of the object. */
+        int writeContent(Path path) throws IOException;
+    }
 
     /**
      * The limits of one node.
      *
-     * @param directory holds the cached files, in a subdirectory that is emptied at start
+     * @param directory holds the cached files in a subdirectory, where those of an earlier process are verified and reused
      * @param writeBufferBytes bounds the rows, of all writers together, that wait for or are being encoded to files.
      *     Writers end their files early while they hold more than half as much again
      * @param inlineRowLimit the most new rows of one table that a commit carries inline
@@ -55,6 +65,9 @@ public final class TableStorage implements AutoCloseable {
     private final ObjectTransfers transfers;
     private final ParquetFiles parquetFiles;
     private final LocalObjectCache objectCache;
+    private final RangeCache rangeCache;
+    private final DownloadPolicy downloadPolicy;
+    private final WorkerPool indexReaders = new WorkerPool("index-reader", 2 * MAX_CONCURRENT_INDEX_READS);
     private final DataFileCache fileCache = new ParquetFileCache(this);
     private final WorkerPool computeWorkers;
     private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
@@ -76,9 +89,17 @@ public final class TableStorage implements AutoCloseable {
         this.options = options;
         transfers = new ObjectTransfers(store);
         parquetFiles = new ParquetFiles(duckDb);
-        objectCache = new LocalObjectCache(options.directory.resolve("objects"), options.cacheCapacityBytes);
+        objectCache = new LocalObjectCache(getObjectDirectory(options.directory), options.cacheCapacityBytes);
+        rangeCache =
+                new RangeCache(transfers, Math.min(options.cacheCapacityBytes, HeapBudget.RANGE_CACHE.getSizeBytes()));
+        downloadPolicy = new DownloadPolicy(objectCache, options.cacheCapacityBytes, transferWorkers);
         computeWorkers = new WorkerPool("table-worker", options.workerThreadCount);
         writeBufferMebibytes = new Semaphore(convertToPermits(options.writeBufferBytes), true);
+    }
+
+    /** Returns the part of the {@link Options#directory} that is worth keeping for the next process. */
+    public static Path getObjectDirectory(Path directory) {
+        return directory.resolve("objects");
     }
 
     public void setUploadListener(UploadListener listener) {
@@ -98,20 +119,21 @@ public final class TableStorage implements AutoCloseable {
         return objectCache.getSizeBytes();
     }
 
-    /** Downloads and maps the key indexes of {@code files}, so that lookups in them do not wait. */
+    /** Downloads and maps as much of the key indexes of {@code files} as fits, so that lookups in them do not wait. */
     public void prefetchKeyIndexes(List<DataFile> files) {
         transferWorkers.mapInParallel(
                 files.stream()
                         .map(StoredFile.class::cast)
                         .filter(StoredFile::hasKeyColumns)
                         .toList(),
-                StoredFile::loadKeyIndex);
+                StoredFile::warmKeyIndex);
     }
 
     @Override
     public void close() {
         computeWorkers.close();
         transferWorkers.close();
+        indexReaders.close();
     }
 
     public Options getOptions() {
@@ -138,15 +160,38 @@ public final class TableStorage implements AutoCloseable {
         return transferWorkers;
     }
 
-    LocalObjectCache.Pin openObject(ObjectReference object) {
-        return objectCache.downloadObject(
-                object.getKey(), object.getSizeBytes(), path -> transfers.downloadFile(object, path));
+    WorkerPool getIndexReaders() {
+        return indexReaders;
     }
 
-    /** Creates an object in the cache with {@code loader}, and uploads it. */
-    ObjectReference createObject(String key, LocalObjectCache.Loader loader) {
-        try (LocalObjectCache.Pin pin = objectCache.openObject(key, loader)) {
-            return transfers.uploadFile(key, pin.getPath());
+    RangeCache getRangeCache() {
+        return rangeCache;
+    }
+
+    DownloadPolicy getDownloadPolicy() {
+        return downloadPolicy;
+    }
+
+    LocalObjectCache.Pin openObject(ObjectReference object) {
+        return objectCache.downloadObject(object.getKey(), object.getSizeBytes(), new LocalObjectCache.Loader() {
+            @Override
+            public void writeFile(Path path) {
+                transfers.downloadFile(object, path);
+            }
+
+            @Override
+            public boolean verifyFile(Path path) {
+                return ObjectTransfers.isCopy(object, path);
+            }
+        });
+    }
+
+    /** Creates an object in the cache with {@code writer}, and uploads it. */
+    ObjectReference createObject(String key, ContentWriter writer) {
+        ObjectReference.Builder object = ObjectReference.newBuilder();
+        try (LocalObjectCache.Pin pin = objectCache.openObject(
+                key, path -> object.mergeFrom(ObjectTrailer.insertTrailer(path, writer.writeContent(path))))) {
+            return object.mergeFrom(transfers.uploadFile(key, pin.getPath())).build();
         }
     }
 

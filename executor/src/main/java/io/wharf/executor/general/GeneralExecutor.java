@@ -1,10 +1,6 @@
 package io.wharf.executor.general;
 
-import java.util.Set;
-import java.util.Collections;
-import java.time.Duration;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.wharf.sql.plan.Plans;
 import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
@@ -18,10 +14,14 @@ import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.printer.ExactOutputs;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -46,8 +46,12 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             Thread.ofPlatform().name("query-timer").daemon().factory());
     private final Future<?> interruptTask;
 
-/** The ids of the tables whose new files {@link #warmFiles} downloads. */
-private final Set<Long> recentTableIds = Collections.newSetFromMap(Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).executor(Runnable::run).<Long, Boolean>build().asMap());
+    /** The ids of the tables whose new files {@link #warmFiles} downloads. */
+    private final Set<Long> recentTableIds = Collections.newSetFromMap(Caffeine.newBuilder()
+            .expireAfterWrite(Duration.ofMinutes(10))
+            .executor(Runnable::run)
+            .<Long, Boolean>build()
+            .asMap());
 
     public GeneralExecutor(DataFileCache fileCache, GeneralExecutorSettings settings) {
         this.fileCache = fileCache;
@@ -77,7 +81,11 @@ private final Set<Long> recentTableIds = Collections.newSetFromMap(Caffeine.newB
         return new PreparedQuery() {
             @Override
             public RowStream execute(ExecutionContext context) {
-Plans.forEachNode(plan, node -> { if (node instanceof Plan.TableScan scan) { recentTableIds.add(scan.table().id()); } });
+                Plans.forEachNode(plan, node -> {
+                    if (node instanceof Plan.TableScan scan) {
+                        recentTableIds.add(scan.table().id());
+                    }
+                });
                 RowStream rows =
                         startQuery(new BoundQuery(outputs.getPlan(), context), "", types, context.cancellation());
                 return new RowStream() {
@@ -117,7 +125,10 @@ Plans.forEachNode(plan, node -> { if (node instanceof Plan.TableScan scan) { rec
     }
 
     @Override
-    public void warmFiles(TableDefinition table, List<DataFile> files) { if (!recentTableIds.contains(table.id())) { return; }
+    public void warmFiles(TableDefinition table, List<DataFile> files) {
+        if (!recentTableIds.contains(table.id())) {
+            return;
+        }
         for (List<DataFile> batch : Lists.partition(files, LocalFiles.MAX_CONCURRENT_DOWNLOADS)) {
             try (LocalFiles localFiles = new LocalFiles(fileCache)) {
                 localFiles.tryReserveFiles(batch);

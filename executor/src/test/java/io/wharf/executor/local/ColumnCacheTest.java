@@ -1,25 +1,25 @@
 package io.wharf.executor.local;
 
-import io.wharf.executor.local.cache.TableCache;
-import io.wharf.executor.local.cache.ColumnUse;
-import io.wharf.data.TableDefinition;
-import io.wharf.table.TableSnapshot;
-import io.wharf.table.Segment;
-import io.wharf.table.DataFile;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.Cancellation;
 import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.FixedSession;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.executor.local.cache.ColumnUse;
+import io.wharf.executor.local.cache.TableCache;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,14 +116,17 @@ class ColumnCacheTest {
     void warmsForLookupsOnlyFilesNearTheRowsThatTheyRead() throws IOException {
         Files.createDirectories(directory.resolve("columns"));
         database.insertFacts(3000);
-        try (ColumnCache columns = new ColumnCache(database.getFileCache(), new ColumnCache.Settings(directory.resolve("columns"), 1 << 30, 20_000, Duration.ZERO))) {
+        try (ColumnCache columns = new ColumnCache(
+                database.getFileCache(),
+                new ColumnCache.Settings(directory.resolve("columns"), 1 << 30, 20_000, Duration.ZERO))) {
             TableCache cache = columns.getTable(1);
             TableDefinition facts = database.getSnapshot().getTable(1).getDefinition();
             List<ColumnUse> uses = List.of(new ColumnUse(facts.columns().get(9), ColumnUse.Kind.VALUES));
             TableSnapshot uncommitted = database.createUncommittedSnapshot().getTable(1);
             Segment inlineRows = uncommitted.getSegments().getFirst();
             database.flushTail();
-            List<DataFile> flushed = List.of((DataFile) database.getSnapshot().getTable(1).getSegments().getFirst().data());
+            List<DataFile> flushed = List.of((DataFile)
+                    database.getSnapshot().getTable(1).getSegments().getFirst().data());
 
             lookUpFirstRow(cache, uncommitted, uncommitted.getSegments().getLast(), uses);
             cache.warmFiles(facts, flushed);
@@ -136,7 +139,11 @@ class ColumnCacheTest {
     }
 
     private static void lookUpFirstRow(TableCache cache, TableSnapshot table, Segment segment, List<ColumnUse> uses) {
-        assertThat(cache.admitLookup(table, List.of(new TableCache.SegmentRows(cache.openSegment(segment), IntArrayList.of(0))), uses)).hasSize(1);
+        assertThat(cache.admitLookup(
+                        table,
+                        List.of(new TableCache.SegmentRows(cache.openSegment(segment), IntArrayList.of(0))),
+                        uses))
+                .hasSize(1);
     }
 
     private void assertSameAddress(LocalExecutor local, DatabaseSnapshot snapshot, long id) {

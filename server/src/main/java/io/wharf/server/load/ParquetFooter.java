@@ -3,7 +3,8 @@ package io.wharf.server.load;
 import com.google.common.base.Ascii;
 import com.google.common.io.LittleEndianDataOutputStream;
 import io.wharf.server.UsageException;
-import io.wharf.table.parquet.ParquetReader;
+import io.wharf.table.parquet.FileRangeReader;
+import io.wharf.table.parquet.PageIndex;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,7 +68,7 @@ final class ParquetFooter {
 
     ParquetFooter(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
-            metadata = ParquetReader.readFooter(channel);
+            metadata = PageIndex.readFooter(new FileRangeReader(channel), channel.size());
             Iterator<SchemaElement> elements = metadata.getSchema().listIterator(1);
             while (elements.hasNext()) {
                 SchemaElement column = elements.next();

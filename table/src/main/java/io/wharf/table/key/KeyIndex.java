@@ -3,7 +3,11 @@ package io.wharf.table.key;
 import io.wharf.data.vector.BytesVector;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The primary keys of one file: entries sorted by code, each with the position of its row. Equal codes are adjacent, and
@@ -17,8 +21,19 @@ public final class KeyIndex {
     private final int codesOffset;
     private final int positionsOffset;
 
-    /** Reads {@code content}, typically a memory-mapped file, in place. */
+    /** For an index of some rows of a file: the ascending positions in the file of the content's rows. */
+    private final int @Nullable [] filePositions;
+
+    /**
+     * Reads {@code content}, typically a memory-mapped file, in place. If it ends with the Bloom filter, the index serves
+     * only as the argument of {@link ProbeKeys#visitCodes}.
+     */
     public KeyIndex(ByteBuffer content) {
+        this(content, null);
+    }
+
+    KeyIndex(ByteBuffer content, int @Nullable [] filePositions) {
+        this.filePositions = filePositions;
         buffer = content.duplicate().order(ByteOrder.LITTLE_ENDIAN);
         layout = KeyIndexLayout.readHeader(buffer);
         bloomBlockCount = BloomFilter.computeBlockCount(layout.keyCount());
@@ -29,6 +44,40 @@ public final class KeyIndex {
 
     /** Gives each pending key in {@code [fromRank, toRank)} that has a live row the address of that row. */
     public void findKeys(KeyLookup lookup, int fromRank, int toRank, IntPredicate isDeleted, long firstAddress) {
+        visitCandidates(lookup, fromRank, toRank, rank -> {
+            int position = findPosition(lookup.getKeys(), lookup.getKeyIndex(rank), isDeleted);
+            if (position >= 0) {
+                lookup.setAddress(rank, firstAddress + position);
+            }
+        });
+    }
+
+    /** Returns those keys of this index that may be in {@code range}. */
+    public ProbeKeys selectKeys(KeyRange range) {
+        int startEntry = layout.hasStrings() ? 0 : findFirstEntry(range.lowerHigh());
+        int endEntry = layout.hasStrings() || range.upperHigh() == Long.MAX_VALUE
+                ? size()
+                : findFirstEntry(range.upperHigh() + 1);
+        return new ProbeKeys() {
+            @Override
+            public long countKeys() {
+                return (long) endEntry - startEntry;
+            }
+
+            @Override
+            public void visitCodes(@Nullable KeyIndex filter, LongConsumer consumer) {
+                for (int entry = startEntry; entry < endEntry; entry++) {
+                    long code = getCode(entry);
+                    if (filter == null || filter.mightContain(code)) {
+                        consumer.accept(code);
+                    }
+                }
+            }
+        };
+    }
+
+    /** Passes to {@code consumer} each pending rank in {@code [fromRank, toRank)} that the Bloom filter does not exclude. */
+    void visitCandidates(KeyLookup lookup, int fromRank, int toRank, IntConsumer consumer) {
         long[] probes = lookup.getBloomProbes();
         // The filter is probed for 64 keys without a branch, so that the cache misses overlap.
         for (int groupRank = fromRank; groupRank < toRank; groupRank += Long.SIZE) {
@@ -39,11 +88,8 @@ public final class KeyIndex {
             }
             for (; candidates != 0; candidates &= candidates - 1) {
                 int rank = groupRank + Long.numberOfTrailingZeros(candidates);
-                int position = lookup.isPending(rank)
-                        ? findPosition(lookup.getKeys(), lookup.getKeyIndex(rank), isDeleted)
-                        : -1;
-                if (position >= 0) {
-                    lookup.setAddress(rank, firstAddress + position);
+                if (lookup.isPending(rank)) {
+                    consumer.accept(rank);
                 }
             }
         }
@@ -66,13 +112,12 @@ public final class KeyIndex {
     }
 
     long getCode(int entry) {
-        return layout.narrowCodes()
-                ? layout.minimumCode() + Integer.toUnsignedLong(buffer.getInt(codesOffset + entry * Integer.BYTES))
-                : buffer.getLong(codesOffset + entry * Long.BYTES);
+        return layout.readCode(buffer, codesOffset, entry);
     }
 
     int getPosition(int entry) {
-        return layout.hasPositions() ? buffer.getInt(positionsOffset + entry * Integer.BYTES) : entry;
+        int position = layout.hasPositions() ? buffer.getInt(positionsOffset + entry * Integer.BYTES) : entry;
+        return filePositions == null ? position : filePositions[position];
     }
 
     boolean mightContain(long code) {
@@ -149,7 +194,8 @@ public final class KeyIndex {
     }
 
     private ByteBuffer sliceString(int position) {
-        int entryOffset = layout.getStringOffsetsOffset() + position * Integer.BYTES;
+        int stringIndex = filePositions == null ? position : Arrays.binarySearch(filePositions, position);
+        int entryOffset = layout.getStringOffsetsOffset() + stringIndex * Integer.BYTES;
         int start = buffer.getInt(entryOffset);
         return buffer.slice(layout.getStringsOffset() + start, buffer.getInt(entryOffset + Integer.BYTES) - start);
     }

@@ -53,6 +53,17 @@ record KeyIndexLayout(int keyCount, long minimumCode, boolean narrowCodes, boole
     }
 
     int getFencesOffset() {
+        return computeFencesOffset(keyCount);
+    }
+
+    /** Returns code {@code index} of those that start at {@code offset} of {@code buffer}. */
+    long readCode(ByteBuffer buffer, int offset, int index) {
+        return narrowCodes
+                ? minimumCode + Integer.toUnsignedLong(buffer.getInt(offset + index * Integer.BYTES))
+                : buffer.getLong(offset + index * Long.BYTES);
+    }
+
+    static int computeFencesOffset(int keyCount) {
         return HEADER_BYTES + BloomFilter.computeBlockCount(keyCount) * BloomFilter.BLOCK_BYTES;
     }
 

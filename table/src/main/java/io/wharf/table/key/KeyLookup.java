@@ -1,6 +1,9 @@
 package io.wharf.table.key;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,6 +128,31 @@ public final class KeyLookup {
             }
         }
         return false;
+    }
+
+    /** Returns the pending keys in {@code [fromRank, toRank)}. Several threads may use the results while no key is found. */
+    public ProbeKeys selectKeys(int fromRank, int toRank) {
+        var _ = getBloomProbes();
+        return new ProbeKeys() {
+            @Override
+            public long countKeys() {
+                return listPendingRanks().count();
+            }
+
+            @Override
+            public void visitCodes(@Nullable KeyIndex filter, LongConsumer consumer) {
+                IntConsumer rankConsumer = rank -> consumer.accept(keys.getCodes()[keyIndexes[rank]]);
+                if (filter == null) {
+                    listPendingRanks().forEach(rankConsumer);
+                } else {
+                    filter.visitCandidates(KeyLookup.this, fromRank, toRank, rankConsumer);
+                }
+            }
+
+            private IntStream listPendingRanks() {
+                return IntStream.range(fromRank, toRank).filter(KeyLookup.this::isPending);
+            }
+        };
     }
 
     KeyBatch getKeys() {

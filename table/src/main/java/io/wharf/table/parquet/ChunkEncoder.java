@@ -20,11 +20,15 @@ import org.jspecify.annotations.Nullable;
 /** Encodes one leaf column of one row group as uncompressed pages, in the smallest encoding that suits its values. */
 final class ChunkEncoder {
     /** The header lacks the sizes. */
-    record Page(PageHeader header, ByteWriter content) {}
+    record Page(PageHeader header, ByteWriter content, int firstRow) {}
 
     /** Dictionary indexes allow random access and differences do not, so the latter must save this many bits a value. */
     private static final int MIN_DELTA_SAVED_BITS = 2;
 
+    /** A read of one row fetches a whole data page and dictionary. A full page of 8-byte values fits. */
+    private static final int MAX_MEAN_PAGE_BYTES = 160 << 10;
+
+    private static final int MAX_DICTIONARY_BYTES = 2 << 20;
     private static final int PAGE_HEADROOM_BYTES = 1024;
 
     private final ColumnVector column;
@@ -92,11 +96,13 @@ final class ChunkEncoder {
                     new PageHeader()
                             .setType(PageType.DICTIONARY_PAGE)
                             .setDictionary_page_header(new DictionaryPageHeader(entries.size(), Encoding.PLAIN)),
-                    content));
+                    content,
+                    0));
         }
         int valueStart = 0;
-        for (int start = 0; start < column.size(); start += ParquetWriter.PAGE_ROW_COUNT) {
-            int rowCount = Math.min(ParquetWriter.PAGE_ROW_COUNT, column.size() - start);
+        int pageRowCount = choosePageRowCount();
+        for (int start = 0; start < column.size(); start += pageRowCount) {
+            int rowCount = Math.min(pageRowCount, column.size() - start);
             ByteWriter content = new ByteWriter(PAGE_HEADROOM_BYTES
                     + (start == 0 ? 0 : pages.getLast().content.getSize()));
             Levels.Counts counts = encodeLevels(start, rowCount, content);
@@ -107,9 +113,19 @@ final class ChunkEncoder {
                             .setType(PageType.DATA_PAGE)
                             .setData_page_header(
                                     new DataPageHeader(counts.levelCount(), encoding, Encoding.RLE, Encoding.RLE)),
-                    content));
+                    content,
+                    start));
         }
         return pages;
+    }
+
+    private int choosePageRowCount() {
+        int rowCount = ParquetWriter.PAGE_ROW_COUNT;
+        long bytesPerRow = dictionary == null ? values.getSizeBytes() / column.size() : 0;
+        while (rowCount > 1 && rowCount * bytesPerRow > MAX_MEAN_PAGE_BYTES) {
+            rowCount /= 2;
+        }
+        return rowCount;
     }
 
     private static ColumnVector removeNulls(ColumnVector column) {
@@ -140,7 +156,7 @@ final class ChunkEncoder {
                 return Encoding.DELTA_BINARY_PACKED;
             }
         }
-        if (candidate != null) {
+        if (candidate != null && candidate.gatherEntries(values).getSizeBytes() <= MAX_DICTIONARY_BYTES) {
             return Encoding.RLE_DICTIONARY;
         }
         return type == Type.BYTE_ARRAY ? Encoding.DELTA_LENGTH_BYTE_ARRAY : Encoding.PLAIN;

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.IntFunction;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -29,7 +30,7 @@ public final class EncodedRowGroup {
     /** A compressed page must be decompressed whole to read one row, so compression must reach this ratio. */
     private static final double MIN_COMPRESSION_RATIO = 1.5;
 
-    private record StoredPage(PageHeader header, ByteBuffer content) {}
+    private record StoredPage(PageHeader header, ByteBuffer content, int firstRow) {}
 
     private record Chunk(
             FileSchema.Leaf leaf,
@@ -66,11 +67,11 @@ public final class EncodedRowGroup {
         return new RowBatch(bounds, 2);
     }
 
-    /** Writes the column chunks, and returns their part of the footer. */
-    RowGroup writeChunks(CountingOutputStream output) throws IOException {
+    /** Writes the column chunks, adds their {@code offsetIndexes}, and returns their part of the footer. */
+    RowGroup writeChunks(CountingOutputStream output, Queue<OffsetIndex> offsetIndexes) throws IOException {
         List<ColumnChunk> columns = new ArrayList<>();
         for (Chunk chunk : chunks) {
-            columns.add(writeChunk(chunk, output));
+            columns.add(writeChunk(chunk, output, offsetIndexes));
         }
         return new RowGroup(
                 columns,
@@ -103,7 +104,8 @@ public final class EncodedRowGroup {
                     page.header()
                             .setUncompressed_page_size(page.content().getSize())
                             .setCompressed_page_size(content.remaining()),
-                    content));
+                    content,
+                    page.firstRow()));
         }
         return new Chunk(
                 leaf,
@@ -123,8 +125,8 @@ public final class EncodedRowGroup {
                         compressed, 0, compressed.length, content.array(), content.arrayOffset(), content.remaining()));
     }
 
-    /** Writes the pages, and then their offset index. */
-    private ColumnChunk writeChunk(Chunk chunk, CountingOutputStream output) throws IOException {
+    private ColumnChunk writeChunk(Chunk chunk, CountingOutputStream output, Queue<OffsetIndex> offsetIndexes)
+            throws IOException {
         long startOffset = output.getCount();
         long savedBytes = 0;
         long levelCount = 0;
@@ -137,10 +139,7 @@ public final class EncodedRowGroup {
             savedBytes += page.header.getUncompressed_page_size() - page.content.remaining();
             if (page.header.isSetData_page_header()) {
                 levelCount += page.header.getData_page_header().getNum_values();
-                locations.add(new PageLocation(
-                        offset,
-                        (int) (output.getCount() - offset),
-                        (long) locations.size() * ParquetWriter.PAGE_ROW_COUNT));
+                locations.add(new PageLocation(offset, (int) (output.getCount() - offset), page.firstRow));
             }
         }
         long endOffset = output.getCount();
@@ -160,10 +159,7 @@ public final class EncodedRowGroup {
         if (hasDictionary) {
             metadata.setDictionary_page_offset(startOffset);
         }
-        Util.writeOffsetIndex(new OffsetIndex(locations), output);
-        return new ColumnChunk(0)
-                .setMeta_data(metadata)
-                .setOffset_index_offset(endOffset)
-                .setOffset_index_length((int) (output.getCount() - endOffset));
+        offsetIndexes.add(new OffsetIndex(locations));
+        return new ColumnChunk(0).setMeta_data(metadata);
     }
 }

@@ -1,6 +1,7 @@
 package io.wharf.table.parquet;
 
 import com.google.common.io.CountingOutputStream;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -12,12 +13,16 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
@@ -25,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a Parquet file in the paged layout, from which {@link ParquetReader} reads single rows cheaply. See docs/formats.md. */
 public final class ParquetWriter {
-    /** Every page but the last of a file has this many rows. It is a multiple of DuckDB's vector size. */
+    /** The most rows of a page. It is a multiple of DuckDB's vector size. */
     public static final int PAGE_ROW_COUNT = 20_480;
 
-    static final int PAGES_PER_ROW_GROUP = 6;
-    private static final int ROW_GROUP_ROW_COUNT = PAGES_PER_ROW_GROUP * PAGE_ROW_COUNT;
+    private static final int PAGES_PER_ROW_GROUP = 6;
+    static final int ROW_GROUP_ROW_COUNT = PAGES_PER_ROW_GROUP * PAGE_ROW_COUNT;
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
     private static final int OUTPUT_BUFFER_BYTES = 1 << 18;
 
@@ -63,14 +68,23 @@ public final class ParquetWriter {
         return new EncodedRowGroup(schema, layouts, count, index -> sliceColumn(index, start, count));
     }
 
-    /** {@code rowGroups} are all results of {@link #encodeRowGroup}, in order. */
-    public void writeFile(Path path, List<EncodedRowGroup> rowGroups) throws IOException {
+    /** {@code rowGroups} are all results of {@link #encodeRowGroup}, in order. Returns the length of the footer, to the end of the file. */
+    @CanIgnoreReturnValue
+    public int writeFile(Path path, List<EncodedRowGroup> rowGroups) throws IOException {
         try (CountingOutputStream output =
                 new CountingOutputStream(new BufferedOutputStream(Files.newOutputStream(path), OUTPUT_BUFFER_BYTES))) {
             output.write(MAGIC);
             List<RowGroup> descriptions = new ArrayList<>();
+            Queue<OffsetIndex> offsetIndexes = new ArrayDeque<>();
             for (EncodedRowGroup rowGroup : rowGroups) {
-                descriptions.add(rowGroup.writeChunks(output));
+                descriptions.add(rowGroup.writeChunks(output, offsetIndexes));
+            }
+            for (RowGroup rowGroup : descriptions) {
+                for (ColumnChunk chunk : rowGroup.getColumns()) {
+                    long offset = output.getCount();
+                    Util.writeOffsetIndex(offsetIndexes.remove(), output);
+                    chunk.setOffset_index_offset(offset).setOffset_index_length((int) (output.getCount() - offset));
+                }
             }
 
             long footerOffset = output.getCount();
@@ -85,6 +99,7 @@ public final class ParquetWriter {
                     .putInt((int) (output.getCount() - footerOffset))
                     .array());
             output.write(MAGIC);
+            return (int) (output.getCount() - footerOffset);
         }
     }
 

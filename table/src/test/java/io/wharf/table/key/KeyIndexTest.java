@@ -8,6 +8,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,21 @@ class KeyIndexTest {
                 .appendKeys(indexedKeys)
                 .findKeys(memoryLookup, 0, memoryLookup.getRankCount(), _ -> false, 0);
         assertThat(memoryLookup.getAddresses()).isEqualTo(fileLookup.getAddresses());
+        ByteBuffer content = ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(indexedKeys));
+        KeyLookup rangeLookup = new KeyLookup(searchedKeys);
+        new KeyIndexReader(
+                        ranges -> ranges.stream()
+                                .map(range -> content.slice((int) range.offset(), range.length())
+                                        .order(ByteOrder.LITTLE_ENDIAN))
+                                .toList(),
+                        indexedKeys.size())
+                .readSubset(
+                        Arrays.stream(searchedKeys.getCodes(), 0, searchedKeys.size())
+                                .sorted()
+                                .toArray(),
+                        _ -> false)
+                .ifPresent(subset -> subset.findKeys(rangeLookup, 0, rangeLookup.getRankCount(), _ -> false, 0));
+        assertThat(rangeLookup.getAddresses()).isEqualTo(fileLookup.getAddresses());
         return fileLookup.getAddresses();
     }
 

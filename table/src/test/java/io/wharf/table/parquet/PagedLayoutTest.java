@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -138,7 +139,9 @@ class PagedLayoutTest {
         RowBatch scanned = RowBatch.concatenate(
                 types, new ParquetFiles(duckDb).readColumns(file, names, types).readAllBatches());
         int[] sample = new Random(1).ints(300, 0, rowCount).sorted().toArray();
-        try (ParquetReader reader = new ParquetReader(file)) {
+        try (FileChannel channel = FileChannel.open(file);
+                ParquetReader reader = new ParquetReader(
+                        new PageIndex(new FileRangeReader(channel), channel.size()), new FileRangeReader(channel))) {
             for (int index = 0; index < names.size(); index++) {
                 ColumnVector expected = rows.getColumn(index);
                 assertSameValues(scanned.getColumn(index), expected);

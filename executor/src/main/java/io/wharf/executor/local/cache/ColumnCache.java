@@ -100,8 +100,14 @@ public final class ColumnCache implements AutoCloseable {
 
     /** Returns whether {@code sizeBytes} fit beside the structures that are in use. */
     boolean hasRoom(long sizeBytes) {
-        return hasFreeSpace(sizeBytes) || (canUseDisk() && hasFreeSpace(sizeBytes - listUnprotectedFiles().stream()
-                                        .mapToLong(file -> file.structures().getAllocation().getDiskBytes()).sum()));
+        return hasFreeSpace(sizeBytes)
+                || (canUseDisk()
+                        && hasFreeSpace(sizeBytes
+                                - listUnprotectedFiles().stream()
+                                        .mapToLong(file -> file.structures()
+                                                .getAllocation()
+                                                .getDiskBytes())
+                                        .sum()));
     }
 
     private boolean canUseDisk() {

@@ -2,6 +2,7 @@ package io.wharf.executor.local.cache;
 
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.VectorKind;
+import io.wharf.table.DataFile;
 
 /** A structure of a column that a query needs. */
 public record ColumnUse(ColumnDefinition column, Kind kind) {
@@ -15,11 +16,11 @@ public record ColumnUse(ColumnDefinition column, Kind kind) {
     private static final int BYTES_PER_NUMBER = 3;
     private static final int BYTES_PER_STRING = 8;
 
-    /** Returns a typical size of the structure for {@code rowCount} rows. */
-    long estimateSizeBytes(long rowCount) {
-        return rowCount
+    /** Returns a typical size of the structure in {@code file}. */
+    long estimateSizeBytes(DataFile file) {
+        return (long) file.getRowCount()
                 * (kind == Kind.VALUES && column.type().getVectorKind() != VectorKind.LONG
-                        ? BYTES_PER_STRING
+                        ? Math.max(BYTES_PER_STRING, file.estimateLargeValueBytes(column.id()))
                         : BYTES_PER_NUMBER);
     }
 }

@@ -1,5 +1,7 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.common.HeapBudget;
+import io.wharf.common.MemoryLimiter;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.column.EqualityIndex;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The structures of one column of a data file. */
 final class FileColumn implements ColumnStructures {
+    private static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(HeapBudget.COLUMN_LOADS.getSizeBytes());
+
     private record Decoded(StoredColumn values, ZoneMap zoneMap) {}
 
     private final LazyStructure<Decoded> decoded;
@@ -21,8 +25,9 @@ final class FileColumn implements ColumnStructures {
     private final LazyStructure<RangeIndex> rangeIndex;
     private final LazyStructure<PrefixIndex> prefixIndex;
 
-    FileColumn(Supplier<ColumnVector> reader, ColumnStorage.Allocation allocation, Executor loaders) {
-        decoded = new LazyStructure<>(() -> decodeColumn(reader.get(), allocation), loaders);
+    FileColumn(Supplier<ColumnVector> reader, long vectorBytes, ColumnStorage.Allocation allocation, Executor loaders) {
+        decoded = new LazyStructure<>(
+                () -> LOAD_MEMORY.runTask(2 * vectorBytes, () -> decodeColumn(reader.get(), allocation)), loaders);
         index = new LazyStructure<>(
                 () -> EqualityIndex.buildIndex(
                         decoded.getStructure().values(), decoded.getStructure().zoneMap(), allocation),

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.cache;
 
-import java.util.function.BooleanSupplier;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -13,10 +12,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** The structures of one data file, which are evicted together. Times are in units of {@link ColumnCache#getClockSeconds}. */
 final class FileStructures extends SegmentStructures<FileColumn> {
-private static final long LOOKUP_PERIOD_SECONDS = 60;
+    private static final long LOOKUP_PERIOD_SECONDS = 60;
 
     private final DataFile file;
     private final DataFileCache files;
@@ -24,10 +24,9 @@ private static final long LOOKUP_PERIOD_SECONDS = 60;
     private final Executor loaders;
     private final AtomicBoolean loadQueued = new AtomicBoolean();
 
-// Guarded by this.
-private int coldLookupCount;
-private long periodStartSeconds;
-
+    // Guarded by this.
+    private int coldLookupCount;
+    private long periodStartSeconds;
 
     private volatile long lastUseSeconds;
 
@@ -44,7 +43,11 @@ private long periodStartSeconds;
 
     @Override
     FileColumn createColumn(ColumnDefinition column) {
-        return new FileColumn(() -> readColumn(column), allocation, loaders);
+        return new FileColumn(
+                () -> readColumn(column),
+                (long) file.getRowCount() * Math.max(Long.BYTES, file.estimateLargeValueBytes(column.id())),
+                allocation,
+                loaders);
     }
 
     private ColumnVector readColumn(ColumnDefinition column) {
@@ -74,7 +77,7 @@ private long periodStartSeconds;
     long estimateMissingBytes(List<ColumnUse> uses) {
         long sizeBytes = 0;
         for (ColumnUse use : uses) {
-            sizeBytes += getLazyStructure(use).isRequested() ? 0 : use.estimateSizeBytes(file.getRowCount());
+            sizeBytes += getLazyStructure(use).isRequested() ? 0 : use.estimateSizeBytes(file);
         }
         return sizeBytes;
     }
@@ -107,23 +110,28 @@ private long periodStartSeconds;
     }
 
     /** Queues {@link #buildStructures}, unless it is queued. It runs if {@code isWorthwhile} still holds, and a failure is dropped. */
-void queueLoad(List<ColumnUse> uses, BooleanSupplier isWorthwhile, Executor executor) {
-    if (loadQueued.compareAndSet(false, true)) {
-        var _ = CompletableFuture.runAsync(() -> {
-            if (isWorthwhile.getAsBoolean()) { buildStructures(uses); }
-        }, executor).whenComplete((_, _) -> loadQueued.set(false));
+    void queueLoad(List<ColumnUse> uses, BooleanSupplier isWorthwhile, Executor executor) {
+        if (loadQueued.compareAndSet(false, true)) {
+            var _ = CompletableFuture.runAsync(
+                            () -> {
+                                if (isWorthwhile.getAsBoolean()) {
+                                    buildStructures(uses);
+                                }
+                            },
+                            executor)
+                    .whenComplete((_, _) -> loadQueued.set(false));
+        }
     }
-}
 
-/** Counts {@code count} key lookups that found their columns missing, and returns the total of the current period. */
-synchronized int countColdLookups(int count) {
-    if (lastUseSeconds - periodStartSeconds > LOOKUP_PERIOD_SECONDS) {
-        periodStartSeconds = lastUseSeconds;
-        coldLookupCount = 0;
+    /** Counts {@code count} key lookups that found their columns missing, and returns the total of the current period. */
+    synchronized int countColdLookups(int count) {
+        if (lastUseSeconds - periodStartSeconds > LOOKUP_PERIOD_SECONDS) {
+            periodStartSeconds = lastUseSeconds;
+            coldLookupCount = 0;
+        }
+        coldLookupCount += count;
+        return coldLookupCount;
     }
-    coldLookupCount += count;
-    return coldLookupCount;
-}
 
     void recordUse(long clockSeconds) {
         if (lastUseSeconds != clockSeconds) {

@@ -14,13 +14,16 @@ import java.util.concurrent.ThreadFactory;
  */
 final class LoaderPools implements AutoCloseable {
     /** They mostly wait for storage. */
-private static final int ROW_READERS_PER_CORE = 8;
+    private static final int ROW_READERS_PER_CORE = 8;
 
     private final int threadCount = Runtime.getRuntime().availableProcessors();
     private final ExecutorService loaders = Executors.newFixedThreadPool(threadCount, createFactory("column-loader-"));
-    private final ExecutorService warmers = Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 2), createFactory("column-warming-"));
-private final ExecutorService backgroundLoaders = Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 3), createFactory("column-read-ahead-"));
-private final ExecutorService rowReaders = Executors.newFixedThreadPool(ROW_READERS_PER_CORE * threadCount, createFactory("row-reader-"));
+    private final ExecutorService warmers =
+            Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 2), createFactory("column-warming-"));
+    private final ExecutorService backgroundLoaders =
+            Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 3), createFactory("column-read-ahead-"));
+    private final ExecutorService rowReaders =
+            Executors.newFixedThreadPool(ROW_READERS_PER_CORE * threadCount, createFactory("row-reader-"));
 
     private static ThreadFactory createFactory(String namePrefix) {
         return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
@@ -32,23 +35,26 @@ private final ExecutorService rowReaders = Executors.newFixedThreadPool(ROW_READ
     }
 
     /** Returns the threads that build the structures of announced files, for which a writer waits. */
-Executor getWarmers() { return warmers; }
+    Executor getWarmers() {
+        return warmers;
+    }
 
-/** Returns the threads that build structures for which nothing waits. */
-Executor getBackgroundLoaders() { return backgroundLoaders; }
+    /** Returns the threads that build structures for which nothing waits. */
+    Executor getBackgroundLoaders() {
+        return backgroundLoaders;
+    }
 
     /** Returns the threads that read single rows, which must not queue behind whole columns. */
     Executor getRowReaders() {
         return rowReaders;
     }
 
-    
-
     /** Queued tasks for which threads may be waiting still run. */
     @Override
     public void close() {
         loaders.shutdown();
-        warmers.shutdown(); backgroundLoaders.shutdownNow();
+        warmers.shutdown();
+        backgroundLoaders.shutdownNow();
         rowReaders.shutdown();
     }
 

@@ -1,9 +1,5 @@
 package io.wharf.executor.local.cache;
 
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.util.function.BooleanSupplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -24,7 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +42,11 @@ public final class TableCache {
     /** Reading single rows decodes a few pages, so a file is worth loading only after several lookups. */
     private static final int COLD_LOOKUPS_BEFORE_LOAD = 16;
 
-/** These cost about as much as the load. With fewer, lookups all over a large table would replace files constantly. */
-private static final int COLD_LOOKUPS_BEFORE_EVICTION = 512;
+    /** These cost about as much as the load. With fewer, lookups all over a large table would replace files constantly. */
+    private static final int COLD_LOOKUPS_BEFORE_EVICTION = 512;
 
-/** Leaves row readers to other lookups. */
-private static final int MAX_FILE_READS_PER_LOOKUP = 8;
+    /** Leaves row readers to other lookups. */
+    private static final int MAX_FILE_READS_PER_LOOKUP = 8;
 
     /** Loading this much takes about as long as the smallest query on Parquet. */
     private static final long FREE_LOAD_BYTES = 4 << 20;
@@ -102,8 +102,9 @@ private static final int MAX_FILE_READS_PER_LOOKUP = 8;
     public void admitScan(
             TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, Cancellation cancellation) {
         long clockSeconds = ColumnCache.getClockSeconds();
-List<FileStructures> coldFiles = findColdFiles(table, readers, uses, clockSeconds);
-if (coldFiles.isEmpty()) { usage.recordScan(uses, clockSeconds);
+        List<FileStructures> coldFiles = findColdFiles(table, readers, uses, clockSeconds);
+        if (coldFiles.isEmpty()) {
+            usage.recordScan(uses, clockSeconds);
             return;
         }
         loadFiles(table, coldFiles, uses);
@@ -122,10 +123,11 @@ if (coldFiles.isEmpty()) { usage.recordScan(uses, clockSeconds);
     public List<SegmentRows> admitLookup(TableSnapshot table, List<SegmentRows> found, List<ColumnUse> uses) {
         long clockSeconds = ColumnCache.getClockSeconds();
         usage.recordLookup(uses, clockSeconds);
-for (SegmentRows rows : found) {
-usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount() - 1));
+        for (SegmentRows rows : found) {
+            usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount() - 1));
         }
-        if (findColdFiles(table, Lists.transform(found, SegmentRows::reader), uses, clockSeconds).isEmpty()) {
+        if (findColdFiles(table, Lists.transform(found, SegmentRows::reader), uses, clockSeconds)
+                .isEmpty()) {
             return found;
         }
         List<CompletableFuture<SegmentRows>> tasks = new ArrayList<>();
@@ -134,7 +136,9 @@ usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount(
             if (rows.reader().getStructures() instanceof FileStructures file && !file.isLoaded(uses)) {
                 recordColdLookup(file, uses, rows.positions().size());
                 readPermits.acquireUninterruptibly();
-                tasks.add(CompletableFuture.supplyAsync(() -> file.isLoaded(uses) ? rows : gatherRows(rows, uses), cache.getPools().getRowReaders())
+                tasks.add(CompletableFuture.supplyAsync(
+                                () -> file.isLoaded(uses) ? rows : gatherRows(rows, uses),
+                                cache.getPools().getRowReaders())
                         .whenComplete((_, _) -> readPermits.release()));
             } else {
                 tasks.add(CompletableFuture.completedFuture(rows));
@@ -145,7 +149,11 @@ usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount(
 
     /** Builds, for files that are about to commit, the structures that queries on the table are likely to need. */
     public void warmFiles(TableDefinition table, List<DataFile> newFiles) {
-        startWarming(newFiles, file -> usage.predictUses(table, file), cache.getPools().getWarmers()).forEach(CompletableFuture::join);
+        startWarming(
+                        newFiles,
+                        file -> usage.predictUses(table, file),
+                        cache.getPools().getWarmers())
+                .forEach(CompletableFuture::join);
     }
 
     Collection<FileStructures> getFiles() {
@@ -181,7 +189,11 @@ usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount(
                 : files.computeIfAbsent(file.getObjectKey(), _ -> cache.createStructures(file));
     }
 
-    private List<FileStructures> findColdFiles(TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, long clockSeconds) { if (recentSnapshot == null) { recentSnapshot = table; }
+    private List<FileStructures> findColdFiles(
+            TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, long clockSeconds) {
+        if (recentSnapshot == null) {
+            recentSnapshot = table;
+        }
         List<FileStructures> coldFiles = new ArrayList<>();
         for (SegmentReader reader : readers) {
             if (reader.getStructures() instanceof FileStructures file) {
@@ -191,7 +203,7 @@ usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount(
                 }
             }
         }
-        
+
         return coldFiles;
     }
 
@@ -204,7 +216,10 @@ usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount(
         if (missingBytes > MAX_AWAITED_SCAN_BYTES
                 && uses.stream().allMatch(use -> use.kind() == ColumnUse.Kind.VALUES)) {
             if (requestCount % (missingBytes / LOAD_BYTES_PER_REQUEST) == 0) {
-                startWarming(Lists.transform(coldFiles, FileStructures::getFile), _ -> uses, cache.getPools().getBackgroundLoaders());
+                startWarming(
+                        Lists.transform(coldFiles, FileStructures::getFile),
+                        _ -> uses,
+                        cache.getPools().getBackgroundLoaders());
             }
             throw new FallbackException("the columns of a large scan are not cached");
         }
@@ -218,12 +233,14 @@ usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount(
     /** Queues the load of {@code file} once lookups of its rows, now {@code rowCount}, make that worthwhile. */
     private void recordColdLookup(FileStructures file, List<ColumnUse> uses, int rowCount) {
         // A lookup in an unpaged file decodes all of it.
-        int lookupCount = file.countColdLookups(file.getFile().isPaged() ? Math.min(rowCount, COLD_LOOKUPS_BEFORE_LOAD) : COLD_LOOKUPS_BEFORE_EVICTION);
+        int lookupCount = file.countColdLookups(
+                file.getFile().isPaged() ? Math.min(rowCount, COLD_LOOKUPS_BEFORE_LOAD) : COLD_LOOKUPS_BEFORE_EVICTION);
         BooleanSupplier isWorthwhile = () -> {
             long missingBytes = file.estimateMissingBytes(uses);
             return lookupCount >= COLD_LOOKUPS_BEFORE_EVICTION
                     ? cache.hasRoom(missingBytes)
-                    : (lookupCount >= COLD_LOOKUPS_BEFORE_LOAD || missingBytes <= FREE_LOAD_BYTES) && cache.hasFreeSpace(missingBytes);
+                    : (lookupCount >= COLD_LOOKUPS_BEFORE_LOAD || missingBytes <= FREE_LOAD_BYTES)
+                            && cache.hasFreeSpace(missingBytes);
         };
         if (isWorthwhile.getAsBoolean()) {
             file.queueLoad(uses, isWorthwhile, cache.getPools().getBackgroundLoaders());
@@ -241,16 +258,23 @@ usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount(
                             .map(Segment::data)
                             .filter(DataFile.class::isInstance)
                             .map(DataFile.class::cast)
-                            .toList(), _ -> uses, cache.getPools().getBackgroundLoaders());
+                            .toList(),
+                    _ -> uses,
+                    cache.getPools().getBackgroundLoaders());
         }
     }
 
     /** Loads as many of {@code dataFiles} as fit, in their order. */
     @CanIgnoreReturnValue
-    private List<CompletableFuture<Void>> startWarming(List<DataFile> dataFiles, Function<DataFile, List<ColumnUse>> usesOfFile, Executor executor) {
+    private List<CompletableFuture<Void>> startWarming(
+            List<DataFile> dataFiles, Function<DataFile, List<ColumnUse>> usesOfFile, Executor executor) {
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
         long missingBytes = 0;
-        for (DataFile dataFile : dataFiles) { List<ColumnUse> uses = usesOfFile.apply(dataFile); if (uses.isEmpty()) { continue; }
+        for (DataFile dataFile : dataFiles) {
+            List<ColumnUse> uses = usesOfFile.apply(dataFile);
+            if (uses.isEmpty()) {
+                continue;
+            }
             FileStructures file = getStructures(dataFile);
             file.recordUse(ColumnCache.getClockSeconds());
             missingBytes += file.estimateMissingBytes(uses);
@@ -260,8 +284,7 @@ usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount(
             for (List<ColumnUse> columnUses : uses.stream()
                     .collect(Collectors.groupingBy(ColumnUse::column))
                     .values()) {
-                tasks.add(CompletableFuture.runAsync(
-                        () -> file.buildStructures(columnUses), executor));
+                tasks.add(CompletableFuture.runAsync(() -> file.buildStructures(columnUses), executor));
             }
         }
         return tasks;

@@ -1,33 +1,34 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.table.RowIdSpace;
-import io.wharf.table.DataFile;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.EnumSet;
 import com.google.common.collect.Maps;
-import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.table.DataFile;
+import io.wharf.table.RowIdSpace;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** What this node's queries have recently done with one table. It alone decides what is warmed. Thread-safe. */
 public final class TableUsage {
     private static final long IDLE_SECONDS = 600;
     private static final long INTERACTIVE_SECONDS = 60;
 
-/** Lookups are expected in files that start at most this many row ids after the newest row that one has read. */
-private static final long LOOKUP_DISTANCE_ROWS = 2_000_000;
+    /** Lookups are expected in files that start at most this many row ids after the newest row that one has read. */
+    private static final long LOOKUP_DISTANCE_ROWS = 2_000_000;
 
     /** Unlike a {@link ColumnUse}, it is cheap to hash and survives the renaming of a column. */
     private record UseKey(int columnId, ColumnUse.Kind kind) {}
 
     private final Map<UseKey, Long> lastScanSeconds = new ConcurrentHashMap<>();
-private final Map<UseKey, Long> lastLookupSeconds = new ConcurrentHashMap<>();
-private final Map<RowIdSpace, AtomicLong> maxLookupAddresses = Maps.toMap(EnumSet.allOf(RowIdSpace.class), _ -> new AtomicLong(Long.MIN_VALUE));
+    private final Map<UseKey, Long> lastLookupSeconds = new ConcurrentHashMap<>();
+    private final Map<RowIdSpace, AtomicLong> maxLookupAddresses =
+            Maps.toMap(EnumSet.allOf(RowIdSpace.class), _ -> new AtomicLong(Long.MIN_VALUE));
 
     private volatile long lastQuerySeconds;
     private volatile long lastQuickQuerySeconds;
@@ -59,9 +60,10 @@ private final Map<RowIdSpace, AtomicLong> maxLookupAddresses = Maps.toMap(EnumSe
     }
 
     void recordLookup(List<ColumnUse> uses, long clockSeconds) {
-recordUses(lastLookupSeconds, uses, clockSeconds); }
+        recordUses(lastLookupSeconds, uses, clockSeconds);
+    }
 
-void recordLookupAddress(long rowAddress) {
+    void recordLookupAddress(long rowAddress) {
         AtomicLong maxAddress = getMaxLookupAddress(RowIdSpace.findSpace(rowAddress));
         if (rowAddress > maxAddress.get()) {
             maxAddress.accumulateAndGet(rowAddress, Math::max);
@@ -73,8 +75,12 @@ void recordLookupAddress(long rowAddress) {
         RowIdSpace space = RowIdSpace.findSpace(file.getFirstRowId());
         // A bulk write has no row ids yet, and may replace any rows that lookups read.
         boolean expectsLookups = space == RowIdSpace.STAGED
-                || file.getFirstRowId() - LOOKUP_DISTANCE_ROWS <= getMaxLookupAddress(space).get();
-        return Stream.concat(listScanUses(table).stream(), expectsLookups ? listLookupUses(table).stream() : Stream.empty()).distinct().toList();
+                || file.getFirstRowId() - LOOKUP_DISTANCE_ROWS
+                        <= getMaxLookupAddress(space).get();
+        return Stream.concat(
+                        listScanUses(table).stream(), expectsLookups ? listLookupUses(table).stream() : Stream.empty())
+                .distinct()
+                .toList();
     }
 
     List<ColumnUse> listScanUses(TableDefinition table) {

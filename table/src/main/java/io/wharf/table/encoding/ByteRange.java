@@ -1,0 +1,12 @@
+package io.wharf.table.encoding;
+
+/** Consecutive bytes of an object. */
+public record ByteRange(long offset, int length) {
+    public static ByteRange createRange(long offset, long endOffset) {
+        return new ByteRange(offset, Math.toIntExact(endOffset - offset));
+    }
+
+    public long getEndOffset() {
+        return offset + length;
+    }
+}
