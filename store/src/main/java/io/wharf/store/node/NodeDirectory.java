@@ -18,9 +18,9 @@ import java.util.regex.Pattern;
 
 /** A storage node's directory: its identity file, its subdirectories and its free space. */
 final class NodeDirectory {
-    private static final String FORMAT_VERSION = "2";
+    private static final String FORMAT_VERSION = "3";
     private static final Pattern IDENTITY_PATTERN = Pattern.compile(
-            "wharf storage format (?<format>[12]), node (?<index>\\d{1,9})(?<suffix>| of (?<count>\\d{1,9}))");
+            "wharf storage format (?<format>[123]), node (?<index>\\d{1,9})(?<suffix>| of (?<count>\\d{1,9}))");
 
     private final StorageNodeConfig config;
     private final Supplier<Long> usableBytes;
@@ -36,14 +36,14 @@ final class NodeDirectory {
         }
         Matcher identity = readIdentity();
         if (!identity.group("format").equals(FORMAT_VERSION)) {
-            // Format 1 must no longer open the records, which are converted next.
+            // Earlier releases must no longer open the records, because they do not maintain the disk versions.
             writeIdentity(identity.group("suffix"));
         }
     }
 
     /** Records that this node is one of those with which a new cluster is formatted. */
     void markFormatted() throws IOException {
-        writeIdentity(" of " + config.nodeAddresses().size());
+        writeIdentity(" of " + config.listStorageNodes().size());
     }
 
     /** Returns the node count of the new cluster for which the directory was formatted, or empty if it began empty. */

@@ -55,8 +55,8 @@ public final class StorageNode implements AutoCloseable {
      */
     public static void formatDirectory(StorageNodeConfig config) {
         try {
-            if (Collections.max(config.nodeAddresses().keySet())
-                    >= config.nodeAddresses().size()) {
+            int nodeCount = config.listStorageNodes().size();
+if (Collections.max(config.listStorageNodes()) >= nodeCount) {
                 throw new IllegalStateException("cannot format " + config.directory()
                         + ": a new cluster needs an address for every node index");
             }
@@ -66,7 +66,7 @@ public final class StorageNode implements AutoCloseable {
                         "cannot format " + config.directory() + ": it already holds storage records");
             }
             ShardLayout layout =
-                    ShardLayout.createInitial(config.nodeAddresses().size());
+                    ShardLayout.createInitial(nodeCount);
             directory.markFormatted();
             try (RocksRowStore rows = new RocksRowStore(directory)) {
                 NodeRows.formatRows(layout, config.nodeIndex(), rows);

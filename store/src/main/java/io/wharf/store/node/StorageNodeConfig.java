@@ -1,5 +1,7 @@
 package io.wharf.store.node;
 
+import java.util.List;
+import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.replica.ReplicaTasks.Settings;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -10,7 +12,7 @@ import java.util.Map;
  * The configuration of one storage node.
  *
  * @param nodeIndex the node's key in {@code nodeAddresses}; it listens on that address
- * @param nodeAddresses storage nodes by index; formatting needs all nodes of the new cluster
+ * @param nodeAddresses storage nodes and {@link Witnesses} by node index; formatting needs all nodes of the new cluster
  * @param reservedBytes blobs are refused while less disk space is free, log entries below a quarter of it, and
  *     all writes below a sixteenth
  * @param scrubInterval the pause between passes that verify all data, and the age at which an unused blob is removed
@@ -34,7 +36,12 @@ public record StorageNodeConfig(
         this(directory, nodeIndex, nodeAddresses, 1L << 30, Duration.ofMinutes(30), Settings.DEFAULT);
     }
 
-    /** Lets the node vote with only one peer, on the operator's word that its disk has lost no write. */
+    /** Returns the indexes of the configured nodes that are not witnesses. */
+List<Integer> listStorageNodes() {
+return nodeAddresses.keySet().stream().filter(node -> !Witnesses.isWitness(node)).toList();
+}
+
+/** Lets the node vote with only one peer, on the operator's word that its disk has lost no write. */
     public StorageNodeConfig withTrustDisk(boolean trustDisk) {
         Settings settings = new Settings(
                 taskSettings.exclusionTimeout(),

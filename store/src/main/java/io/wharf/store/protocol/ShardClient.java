@@ -1,5 +1,7 @@
 package io.wharf.store.protocol;
 
+import java.util.Map;
+import io.wharf.store.proto.WitnessRequest;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
@@ -21,6 +23,9 @@ public final class ShardClient {
     /** How long a round waits for the third replica when the first two disagree. It may be paused. */
     private static final long THIRD_REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
+/** How often a round that depends on a silent replica asks whether the other two have paired meanwhile. */
+private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     /** The replies of one round. {@code quorum} holds two that agree, in order of arrival, or is empty. */
     record Round(List<Response> quorum, List<Response> responses) {
         boolean hasQuorum() {
@@ -34,7 +39,10 @@ public final class ShardClient {
         }
     }
 
-    private final ShardRouter router;
+    /** A round whose requests were sent after {@code witnessIncarnations} was read. */
+record PendingRound(ShardClient shard, Exchange exchange, Map<Integer, Long> witnessIncarnations) {}
+
+private final ShardRouter router;
     private final Environment environment;
     private final MapShard shard;
     private final List<Integer> nodes;
@@ -71,8 +79,12 @@ public final class ShardClient {
     }
 
     public Request.Builder createRequest() {
-        return router.createRequest().setShard(shard.getFirstSlot()).setShardVersion(shard.getVersion());
-    }
+        return router.createRequest().setShard(shard.getFirstSlot()).setShardVersion(shard.getVersion()).setWitnessCount(shard.getWitnessCount());
+}
+
+public Request createWitnessRequest(WitnessRequest.Builder request) {
+return createRequest().setWitness(request.setSlotCount(shard.getSlotCount())).build();
+}
 
     public Exchange openExchange() {
         return router.openExchange();
@@ -116,32 +128,42 @@ public final class ShardClient {
         return runRound(request, timer, (first, second) -> true);
     }
 
-    /** Sends the request to all replicas and returns as soon as two OK replies satisfy {@code agreement}. */
+    /** Sends the request to all replicas and returns as soon as two OK replies satisfy {@code agreement} and are confirmed. */
     Round runRound(Request.Builder request, RetryTimer timer, BiPredicate<Reply, Reply> agreement) {
         return finishRound(startRound(request), timer, agreement);
     }
 
-    Exchange startRound(Request.Builder request) {
-        Exchange exchange = openExchange();
-        exchange.sendRequest(nodes, request.build());
-        return exchange;
+    PendingRound startRound(Request.Builder request) {
+PendingRound pending = new PendingRound(this, openExchange(), router.getWitnessIncarnations());
+pending.exchange().sendRequest(nodes, request.build());
+return pending;
     }
 
-    Round finishRound(Exchange exchange, RetryTimer timer, BiPredicate<Reply, Reply> agreement) {
+    Round finishRound(PendingRound pending, RetryTimer timer, BiPredicate<Reply, Reply> agreement) {
         long startNanos = environment.getTimeNanos();
         long deadlineNanos = startNanos + Math.min(ROUND_TIMEOUT_NANOS, timer.getDeadlineNanos() - startNanos);
-        List<Response> responses = new ArrayList<>(nodes.size());
+        Round round = awaitQuorum(pending.exchange(), deadlineNanos, agreement);
+return !round.hasQuorum() || new QuorumConfirmation(router, pending, round).awaitConfirmation(deadlineNanos) ? round : new Round(List.of(), round.responses());
+}
+
+private Round awaitQuorum(Exchange exchange, long deadlineNanos, BiPredicate<Reply, Reply> agreement) {
+List<Response> responses = new ArrayList<>(nodes.size());
         int voteCount = 0;
         while (responses.size() < nodes.size()) {
-            Response response = exchange.takeResponse(deadlineNanos);
-            if (response == null) {
-                break;
-            }
+            long nowNanos = environment.getTimeNanos();
+Response response = exchange.takeResponse(nowNanos + Math.min(PROBE_INTERVAL_NANOS, deadlineNanos - nowNanos));
+if (response == null) {
+if (deadlineNanos - nowNanos <= PROBE_INTERVAL_NANOS || (responses.size() == 2 && !areVotingPair(responses) && areVotingPair(fetchStatuses(responses)))) {
+break;
+}
+continue;
+}
             for (Response earlier : responses) {
                 if (supportsQuorum(earlier, response)
                         && supportsQuorum(response, earlier)
                         && agreement.test(earlier.reply(), response.reply())) {
-                    return new Round(List.of(earlier, response), responses);
+                    responses.add(response);
+return new Round(List.of(earlier, response), responses);
                 }
             }
             responses.add(response);
@@ -152,7 +174,16 @@ public final class ShardClient {
         return new Round(List.of(), responses);
     }
 
-    private static boolean supportsQuorum(Response voter, Response partner) {
+    private List<Response> fetchStatuses(List<Response> responses) {
+return responses.stream().map(response -> new Response(response.node(), 0, callNode(response.node(), createRequest().setGetStatus(true), PROBE_INTERVAL_NANOS))).toList();
+}
+
+private static boolean areVotingPair(List<Response> pair) {
+return pair.stream().map(response -> response.reply().getStatus())
+.allMatch(status -> status.getVoting() && pair.stream().noneMatch(partner -> Records.excludesNode(status.getState(), partner.node())));
+}
+
+private static boolean supportsQuorum(Response voter, Response partner) {
         return voter.isOk() && !Records.excludesNode(voter.reply().getStatus().getState(), partner.node());
     }
 

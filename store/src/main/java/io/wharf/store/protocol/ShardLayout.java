@@ -59,7 +59,12 @@ public final class ShardLayout {
         return map.getVersion();
     }
 
-    public int getSlotCount() {
+    /** Returns the cluster id for the next version of the map. */
+public long getOrDrawClusterId(Environment environment) {
+return map.getClusterId() != 0 ? map.getClusterId() : environment.drawRandomLong() | 1;
+}
+
+public int getSlotCount() {
         return shardsBySlot.size();
     }
 

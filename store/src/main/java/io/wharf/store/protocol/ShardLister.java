@@ -1,5 +1,6 @@
 package io.wharf.store.protocol;
 
+import io.wharf.store.protocol.ShardClient.PendingRound;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.ListKeys;
@@ -21,7 +22,7 @@ final class ShardLister {
     /** A quorum's pages of the keys of {@code shard}. */
     private record Pages(MapShard shard, List<Response> responses) {}
 
-    private record PendingRound(ShardClient shard, Exchange exchange) {}
+    
 
     private final ShardRouter router;
     private final Proposer proposer;
@@ -79,7 +80,7 @@ final class ShardLister {
         RetryTimer timer = new RetryTimer(router, request.getPrefix());
         PendingRound pending = startedRound == null ? startRound(router.getShardOfSlot(slot), request) : startedRound;
         while (true) {
-            Round round = pending.shard().finishRound(pending.exchange(), timer, (first, second) -> true);
+            Round round = pending.shard().finishRound(pending, timer, (first, second) -> true);
             if (round.hasQuorum()) {
                 return new Pages(pending.shard().getShard(), round.quorum());
             }
@@ -89,7 +90,7 @@ final class ShardLister {
     }
 
     private static PendingRound startRound(ShardClient shard, ListKeys request) {
-        return new PendingRound(shard, shard.startRound(shard.createRequest().setListKeys(request)));
+        return shard.startRound(shard.createRequest().setListKeys(request));
     }
 
     /** Appends the live records that both pages cover, and returns the last covered key, or null at the end. */

@@ -1,5 +1,7 @@
 package io.wharf.store.protocol;
 
+import com.google.common.collect.ImmutableMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.MapShard;
@@ -35,6 +37,7 @@ public final class ShardRouter {
     private final Duration timeout;
     private final OptionalInt localNode;
     private volatile @Nullable Routes routes;
+private volatile Map<Integer, Long> witnessIncarnations = Map.of();
     private @Nullable Exchange refreshExchange;
     private long refreshTimeNanos;
 
@@ -48,7 +51,7 @@ public final class ShardRouter {
             Environment environment, Collection<Integer> seedNodes, Duration timeout, OptionalInt localNode) {
         this.localNode = localNode;
         this.environment = environment;
-        this.seedNodes = seedNodes.stream().sorted().toList();
+        this.seedNodes = seedNodes.stream().filter(node -> !Witnesses.isWitness(node)).sorted().toList();
         this.timeout = timeout;
     }
 
@@ -60,7 +63,16 @@ public final class ShardRouter {
         return timeout;
     }
 
-    /** Returns the latest known map, and waits for the first one if necessary. */
+    /** Returns an immutable snapshot of the incarnations that the witnesses last reported, by node index. */
+Map<Integer, Long> getWitnessIncarnations() {
+return witnessIncarnations;
+}
+
+synchronized void setWitnessIncarnation(int node, long incarnation) {
+witnessIncarnations = ImmutableMap.<Integer, Long>builder().putAll(witnessIncarnations).put(node, incarnation).buildKeepingLast();
+}
+
+/** Returns the latest known map, and waits for the first one if necessary. */
     public ShardLayout getLayout() {
         return awaitRoutes().layout();
     }

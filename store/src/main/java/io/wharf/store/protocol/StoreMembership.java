@@ -102,10 +102,10 @@ public final class StoreMembership {
                                 .orElse(other.getAddress()))
                         .build());
             }
-            long clusterId = layout.getMap().getClusterId();
+            
             if (register.tryWriteMap(layout.getMap().toBuilder()
                     .setClusterId(
-                            clusterId != 0 ? clusterId : router.getEnvironment().drawRandomLong() | 1)
+                            layout.getOrDrawClusterId(router.getEnvironment()))
                     .setVersion(layout.getVersion() + 1)
                     .clearNodes()
                     .addAllNodes(nodes.values())

@@ -1,5 +1,6 @@
 package io.wharf.store.replica;
 
+import io.wharf.store.proto.DiskVersion;
 import static io.wharf.store.protocol.Messages.createReply;
 import static io.wharf.store.protocol.Records.excludesNode;
 
@@ -78,7 +79,10 @@ final class Acceptor {
             }
             case ADVANCE_EPOCH -> raiseEpoch(request.getAdvanceEpoch());
             case FENCE -> applyFence(request.getFence());
-            case DISCARD_RECORDS -> removeRecords(request.getDiscardRecords().getRecordsList());
+            case DISCARD_RECORDS -> {
+removeRecords(request.getDiscardRecords().getRecordsList());
+setState(status.getState().toBuilder().setDamaged(true));
+}
             case ADOPT_PURGED_EPOCH ->
                 setState(mergePurgeEpochs(request.getAdoptPurgedEpoch(), request.getAdoptPurgedEpoch())
                         .setDamaged(true));
@@ -89,7 +93,10 @@ final class Acceptor {
                         .setGeneration(status.getGeneration() + 1)
                         .build();
             }
-            case MARK_COMPLETE -> setState(status.getState().toBuilder().setComplete(true));
+            case MARK_COMPLETE -> {
+setState(mergeEpochs(request.getPairState()).setComplete(true));
+status = status.toBuilder().setVerified(true).build();
+}
             case PURGE -> {
                 removeRecords(request.getPurge().getTombstonesList());
                 setState(mergePurgeEpochs(0, request.getPurge().getEpoch()));
@@ -191,6 +198,7 @@ final class Acceptor {
 
     private void replaceRecord(KeyRecord current, KeyRecord record) {
         table.replaceRecord(current, record);
+incrementVersion();
         promises.computeIfPresent(
                 record.getKey(), (_, promised) -> Records.isHigher(promised, record.getBallot()) ? promised : null);
         ByteString previousBlobId = current.getValue().getBlobId();
@@ -244,27 +252,39 @@ final class Acceptor {
             state.clearExcludedNode().clearComplete();
         } else if (!excludesNode(state.build(), fence.getExcludedNode())) {
             state.setExcludedNode(fence.getExcludedNode()).clearComplete();
-        }
-        setState(state);
+}
+if (fence.getPairing()) {
+state.clearComplete().setPairingEpoch(fence.getEpoch());
+}
+// An unverified replica may lack values that its partner holds, so it must not vote with the third.
+boolean losesPartner = status.getVoting() && !status.getVerified() && !(fence.hasExcludedNode() && excludesNode(status.getState(), fence.getExcludedNode()));
+setState(state);
         ReplicaStatus.Builder builder = status.toBuilder().setFenceCount(status.getFenceCount() + 1);
-        if (fence.getStopVoting()) {
+        if (fence.getStopVoting() || losesPartner) {
             builder.setVoting(false).setGeneration(status.getGeneration() + 1);
         }
         status = builder.build();
     }
 
-    /** Ends a rejoin. {@code sources} is the merged state of the peers that the records were copied from. */
+    /** Ends a rejoin. {@code sources} is the merged state of the peers, without a synced epoch after a pairing. */
     private void startVoting(ShardState sources) {
-        ShardState.Builder state = mergePurgeEpochs(sources.getPurgePreparedEpoch(), sources.getPurgedEpoch());
+        ShardState.Builder state = mergeEpochs(sources).setVersion(sources.getVersion());
         // A fence of the excluded node during the copy has cleared the exclusion, and with it the completeness.
         setState(state.setDamaged(false).setComplete(sources.getComplete() && state.hasExcludedNode()));
         status = status.toBuilder()
-                .setVoting(true)
+                .setVoting(true).setVerified(status.getVerified() || sources.hasSyncedEpoch())
                 .setGeneration(status.getGeneration() + 1)
                 .build();
     }
 
-    private ShardState.Builder mergePurgeEpochs(long preparedEpoch, long purgedEpoch) {
+    private ShardState.Builder mergeEpochs(ShardState other) {
+ShardState state = status.getState();
+return mergePurgeEpochs(other.getPurgePreparedEpoch(), other.getPurgedEpoch())
+.setSyncedEpoch(Math.max(state.getSyncedEpoch(), other.getSyncedEpoch()))
+.setPairingEpoch(Math.max(state.getPairingEpoch(), other.getPairingEpoch()));
+}
+
+private ShardState.Builder mergePurgeEpochs(long preparedEpoch, long purgedEpoch) {
         ShardState state = status.getState();
         return state.toBuilder()
                 .setPurgePreparedEpoch(Math.max(state.getPurgePreparedEpoch(), preparedEpoch))
@@ -275,8 +295,16 @@ final class Acceptor {
         if (epoch > status.getState().getEpoch()) {
             promises.clear();
             setState(status.getState().toBuilder().setEpoch(epoch));
-        }
-    }
+incrementVersion();
+}
+}
+
+private void incrementVersion() {
+if (status.getVoting()) {
+DiskVersion version = status.getState().getVersion();
+setState(status.getState().toBuilder().setVersion(version.toBuilder().setChangeCount(version.getChangeCount() + 1)));
+}
+}
 
     void setState(ShardState.Builder state) {
         status = status.toBuilder().setState(state).build();

@@ -33,7 +33,7 @@ final class BlobReconciler {
     }
 
     void reconcileBlobs() {
-        if (!replica.getStatus().getVoting()) {
+        if (!replica.getStatus().getVoting() || !replica.getStatus().getVerified()) {
             replica.setRestored(false);
             return;
         }

@@ -1,5 +1,6 @@
 package io.wharf.store.replica;
 
+import java.util.List;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.ShardState;
@@ -31,7 +32,7 @@ final class Handover {
         if (!replica.isRestored()) {
             Peer source = Peer.fetchReplica(
                     shard, Shards.findMoveSource(shard.getShard()).orElseThrow());
-            RecordCopy.copyHigherRecords(Peer.fetchReplica(shard, nodeIndex), source);
+            RecordCopy.copyHigherRecords(Peer.fetchReplica(shard, nodeIndex), List.of(source));
             replica.setRestored(true);
         }
     }
@@ -55,7 +56,7 @@ final class Handover {
             Peer source =
                     Peer.fetchReplica(shard, shard.getShard().getDeparting().getNode());
             RecordCopy.discardDifferingRecords(self, source);
-            RecordCopy.copyHigherRecords(self, source);
+            RecordCopy.copyHigherRecords(self, List.of(source));
             state = source.getState();
         }
         // Once both have this version, a predecessor that is unaware of it finds no partner for a quorum.

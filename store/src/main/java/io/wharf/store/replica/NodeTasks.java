@@ -1,5 +1,6 @@
 package io.wharf.store.replica;
 
+import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.ShardLayout;
@@ -28,12 +29,17 @@ public final class NodeTasks {
     private final int nodeIndex;
     private final Settings settings;
     private final TaskRunner runner;
+private final int witnessCount;
+private final WitnessRestore witnessRestore;
     private Set<Replica> startedReplicas = Set.of();
 
     /** The version that the first read of the map register returned, or 0. An old disk may have an older one. */
     private volatile long confirmedMapVersion;
 
-    /** {@code threadStarter} runs a named task on a thread of its own. Interrupting the thread ends the task. */
+    /**
+ * {@code seedNodes} are the configured storage nodes and witnesses. {@code threadStarter} runs a named task on a thread
+ * of its own. Interrupting the thread ends the task.
+ */
     public NodeTasks(
             Environment environment,
             Collection<Integer> seedNodes,
@@ -46,10 +52,15 @@ public final class NodeTasks {
         this.nodeIndex = replicas.getNodeIndex();
         this.settings = settings;
         this.runner = new TaskRunner(environment, threadStarter);
+this.witnessCount = (int) seedNodes.stream().filter(Witnesses::isWitness).count();
+this.witnessRestore = new WitnessRestore(router, nodeIndex);
     }
 
     public void startTasks() {
         startReplicaTasks(settings.trustDisk());
+if (Witnesses.isWitness(nodeIndex)) {
+runner.startTask("witness", witnessRestore::restoreRecords, () -> ReplicaTasks.RECOVERY_INTERVAL, witnessRestore::isFinished);
+}
         runner.startTask("map", this::followMap, () -> ReplicaTasks.RECOVERY_INTERVAL, () -> false);
         runner.startTask("gossip", router::refreshMap, settings::repairInterval, () -> false);
         runner.startTask("rebalance", this::advanceMap, this::getPlanInterval, () -> false);
@@ -61,7 +72,7 @@ public final class NodeTasks {
     public boolean isUp() {
         long confirmedVersion = confirmedMapVersion;
         Assignment assignment = replicas.getAssignment();
-        return confirmedVersion > 0
+        return confirmedVersion > 0 && (!Witnesses.isWitness(nodeIndex) || witnessRestore.isFinished())
                 && assignment.getMapVersion() >= confirmedVersion
                 && assignment.replicas().values().stream().allMatch(replica -> isReplicaUp(replica, confirmedVersion));
     }
@@ -101,7 +112,7 @@ public final class NodeTasks {
             confirmedMapVersion = register.readLayout().getVersion();
         }
         if (router.getShard(MapRegister.KEY).getNodes().contains(nodeIndex)) {
-            RebalancePlanner.planNextMap(register.readLayout(), router)
+            RebalancePlanner.planNextMap(register.readLayout(), router, witnessCount)
                     .filter(register::tryWriteMap)
                     .ifPresent(map -> LOG.info(
                             "version {} of the shard map has {} shards, of which {} are moving",

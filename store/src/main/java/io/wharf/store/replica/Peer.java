@@ -25,7 +25,7 @@ record Peer(ShardClient shard, int node, ReplicaStatus status) {
     /** The group whose share of bulk bandwidth the traffic between storage nodes uses. */
     static final String BULK_GROUP = "";
 
-    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+    static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
     /** Returns the members that answer promptly and do not await a handover, by node index. */
     static Map<Integer, Peer> pollReplicas(ShardClient shard) {
@@ -65,7 +65,12 @@ record Peer(ShardClient shard, int node, ReplicaStatus status) {
                         .orElseThrow();
     }
 
-    ShardState getState() {
+    /** Returns the member of the shard that is neither this one nor {@code partner}. */
+int getThirdNode(Peer partner) {
+return shard.getNodes().stream().filter(member -> member != node && member != partner.node).findFirst().orElseThrow();
+}
+
+ShardState getState() {
         return status.getState();
     }
 

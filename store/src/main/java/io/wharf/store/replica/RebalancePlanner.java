@@ -25,8 +25,10 @@ public final class RebalancePlanner {
     private final ShardRouter router;
     private final ShardPlacement placement;
     private final long nextVersion;
+private final int witnessCount;
 
-    private RebalancePlanner(ShardLayout layout, ShardRouter router) {
+    private RebalancePlanner(ShardLayout layout, ShardRouter router, int witnessCount) {
+this.witnessCount = witnessCount;
         this.layout = layout;
         this.router = router;
         this.placement = new ShardPlacement(layout);
@@ -42,9 +44,9 @@ public final class RebalancePlanner {
                 && placement.reserveMove().isEmpty();
     }
 
-    /** Returns the successor of {@code layout}, or empty if no step is possible now. */
-    static Optional<ShardMap> planNextMap(ShardLayout layout, ShardRouter router) {
-        RebalancePlanner planner = new RebalancePlanner(layout, router);
+    /** Returns the successor of {@code layout}, or empty if no step is possible now. {@code witnessCount} is the configured one. */
+    static Optional<ShardMap> planNextMap(ShardLayout layout, ShardRouter router, int witnessCount) {
+        RebalancePlanner planner = new RebalancePlanner(layout, router, witnessCount);
         ShardMap.Builder map = layout.getMap().toBuilder().clearShards();
         layout.getMap().getShardsList().forEach(shard -> map.addAllShards(planner.advanceShard(shard)));
         if (map.getShardsList().equals(layout.getMap().getShardsList())) {
@@ -53,7 +55,7 @@ public final class RebalancePlanner {
         planner.removeEmptyNodes(map);
         return map.build().equals(layout.getMap())
                 ? Optional.empty()
-                : Optional.of(map.setVersion(planner.nextVersion).build());
+                : Optional.of(map.setVersion(planner.nextVersion).setClusterId(layout.getOrDrawClusterId(router.getEnvironment())).build());
     }
 
     private List<MapShard> advanceShard(MapShard shard) {
@@ -70,7 +72,9 @@ public final class RebalancePlanner {
             swapMember(shard, next);
         } else if (placement.isOversized(shard)) {
             return splitShard(shard);
-        }
+} else if (shard.getWitnessCount() < witnessCount) {
+next.setWitnessCount(witnessCount);
+}
         return List.of(
                 next.build().equals(shard)
                         ? shard

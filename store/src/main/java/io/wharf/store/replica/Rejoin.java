@@ -1,70 +1,96 @@
 package io.wharf.store.replica;
 
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes a replica vote again. After a restart it cannot know whether its disk lost votes, so it first fences every
- * ballot that it may have voted on, and then copies from peers that together hold every chosen value.
+ * ballot that it may have voted on. Then it copies from peers that together hold every chosen value, or it pairs with one
+ * peer if the witnesses show that the two of them do.
  */
 final class Rejoin {
     private static final Logger LOG = LoggerFactory.getLogger(Rejoin.class);
 
     private final ShardClient shard;
+    private final WitnessView witnesses;
     private Peer self;
     private List<Peer> sources;
+    private long fenceEpoch;
 
-    private Rejoin(Peer self, List<Peer> sources) {
+    /** {@code peers} are the other replicas that answer. */
+    Rejoin(Peer self, List<Peer> peers, WitnessView witnesses) {
         this.shard = self.shard();
+        this.witnesses = witnesses;
         this.self = self;
-        this.sources = sources;
+        this.sources = peers;
     }
 
-    /**
-     * Rejoins through {@code peers}, the other replicas that answer. Throws {@link StoreUnavailableException} with the
-     * reason if that is not safe or not possible now.
-     */
-    static void rejoinShard(Peer self, List<Peer> peers, boolean trustDisk) {
-        Optional<Peer> completePeer =
-                peers.stream().filter(peer -> isCompleteSource(self, peer)).findFirst();
+    /** Throws {@link StoreUnavailableException} with the reason if a rejoin is not safe or not possible now. */
+    void rejoinShard(boolean trustDisk) {
+        Optional<Peer> completePeer = sources.stream().filter(this::isCompleteSource).findFirst();
         if (completePeer.isPresent()) {
-            Rejoin rejoin = new Rejoin(self, List.of(completePeer.get()));
-            rejoin.fenceReplicas(Fence.newBuilder()
-                    .setExcludedNode(completePeer.get().getState().getExcludedNode()));
-            rejoin.catchUpAndVote(true);
-        } else if (peers.size() == 2) {
-            Rejoin rejoin = new Rejoin(self, peers);
-            rejoin.fenceReplicas(Fence.newBuilder());
-            rejoin.catchUpAndVote(false);
-        } else if (peers.size() == 1 && trustDisk) {
-            new Rejoin(self, peers).voteWithoutCatchUp();
+            sources = List.of(completePeer.get());
+            fenceReplicas(Fence.newBuilder().setExcludedNode(completePeer.get().getState().getExcludedNode()));
+            witnesses.recordExclusion(listParticipants(), fenceEpoch, false);
+            catchUpAndVote(true);
+        } else if (sources.size() == 2) {
+            copyWhileExcluded();
+            fenceReplicas(Fence.newBuilder());
+            catchUpAndVote(false);
+        } else if (sources.size() == 1 && trustDisk) {
+            voteOnTrustedDisk();
+        } else if (sources.size() == 1 && witnesses.allowsPairing()) {
+            pairWithPeer();
         } else {
             throw new StoreUnavailableException(
-                    "only " + peers.size() + " of 2 peers answer, and none is known to hold every acknowledged write",
+                    "only " + sources.size() + " of 2 peers answer, and none is known to hold every acknowledged write"
+                            + (witnesses.allowsPairing() ? "" : "; witnesses are not configured, not all running, or empty"),
                     null);
         }
     }
 
     /** A peer that is itself recovering may have an old disk, so its claim counts only if the local disk repeats it. */
-    private static boolean isCompleteSource(Peer self, Peer peer) {
+    private boolean isCompleteSource(Peer peer) {
         int excludedNode = peer.getState().getExcludedNode();
-        return peer.getState().getComplete()
+        return isComplete(peer)
                 && excludedNode != self.node()
-                && (peer.status().getVoting()
-                        || (self.getState().getComplete() && Records.excludesNode(self.getState(), excludedNode)));
+                && (peer.status().getVoting() || (isComplete(self) && Records.excludesNode(self.getState(), excludedNode)));
+    }
+
+    /** A later pairing of the other two voids the claim. Both the witnesses and the local disk know of it. */
+    private boolean isComplete(Peer replica) {
+        return replica.getState().getComplete()
+                && witnesses.allowsExclusion()
+                && !witnesses.isStale(replica)
+                && replica.getState().getSyncedEpoch() >= self.getState().getPairingEpoch();
+    }
+
+    /** Copies before the fence ends the peer's completeness, so that little is left to do if a replica fails after it. */
+    private void copyWhileExcluded() {
+        checkDisks();
+        for (Peer source : sources) {
+            if (source.status().getVoting() && isComplete(source) && Records.excludesNode(source.getState(), self.node())) {
+                self = self.applyFence(Fence.newBuilder().setStopVoting(true));
+                RecordCopy.copyHigherRecords(self, List.of(source));
+                return;
+            }
+        }
     }
 
     private void fenceReplicas(Fence.Builder fence) {
         checkDisks();
-        fence.setEpoch(Peer.getNextEpoch(listParticipants()));
+        fenceEpoch = witnesses.getNextEpoch(listParticipants());
+        fence.setEpoch(fenceEpoch);
         self = self.applyFence(fence.clone().setStopVoting(true));
         sources = sources.stream().map(source -> source.applyFence(fence)).toList();
         checkDisks();
@@ -83,37 +109,71 @@ final class Rejoin {
         }
     }
 
-    private void voteWithoutCatchUp() {
-        if (isDamaged(self)) {
+    /**
+     * Excludes the third replica and votes with the one peer. Copying from a peer that is not complete could make an
+     * unchosen value look chosen, so the two then synchronise by reading, as after any exclusion.
+     */
+    private void pairWithPeer() {
+        Peer peer = sources.getFirst();
+        int thirdNode = self.getThirdNode(peer);
+        if (!peer.status().getUnresponsiveNodesList().contains(thirdNode)) {
+            throw new StoreUnavailableException("node " + thirdNode + " does not answer, but node " + peer.node() + " still reaches it", null);
+        }
+        checkPair(witnesses);
+        copyWhileExcluded();
+        fenceReplicas(Fence.newBuilder().setExcludedNode(thirdNode).setPairing(true));
+        // The record ends the attestation of the third replica's votes, so only this second check is conclusive.
+        checkPair(witnesses.recordExclusion(listParticipants(), fenceEpoch, true));
+        self.callIfUnchanged(shard.createRequest().setStartVoting(createVotingState()));
+        LOG.warn("shard {} votes with node {} and without node {} in epoch {}", shard.getShard().getFirstSlot(), peer.node(), thirdNode, fenceEpoch);
+    }
+
+    private void checkPair(WitnessView view) {
+        checkMember(view, self, sources.getFirst());
+        checkMember(view, sources.getFirst(), self);
+    }
+
+    /** Checks that {@code member} holds every value that it chose with the third replica and without {@code partner}. */
+    private void checkMember(WitnessView view, Peer member, Peer partner) {
+        if (member.status().getVerified()) {
+            return;
+        }
+        if (isDamaged(member) || !view.holdsAttestedVotes(member)) {
+            throw new StoreUnavailableException("node " + member.node() + " has an empty or old disk, and needs both peers to catch up", null);
+        }
+        if (view.isStale(partner)) {
+            throw new StoreUnavailableException(
+                    "node " + member.node() + " restarted while node " + partner.node() + " was excluded, so only the third node can show that its disk is current", null);
+        }
+    }
+
+    private void voteOnTrustedDisk() {
+        if (isDamaged(self) || !witnesses.holdsAttestedVotes(self)) {
             throw new StoreUnavailableException(
                     "--trust-disk does not apply to an empty, partly copied or provably old disk", null);
         }
         // The fence replaces the promises, which did not survive the restart.
         fenceReplicas(Fence.newBuilder());
-        self.callInGeneration(shard.createRequest().setStartVoting(ShardState.getDefaultInstance()));
+        self.callInGeneration(shard.createRequest().setStartVoting(createVotingState().setSyncedEpoch(self.getState().getSyncedEpoch())));
         LOG.warn(
                 "shard {} votes on a trusted disk; writes that the disk has lost may be lost",
                 shard.getShard().getFirstSlot());
     }
 
     private void catchUpAndVote(boolean isComplete) {
+        long purgedEpoch = getMaxEpoch(ShardState::getPurgedEpoch);
         if (isOutdated(self)) {
             // The disk may hold values whose tombstones are purged, so it keeps only what its peers confirm.
             sources.forEach(source -> RecordCopy.discardDifferingRecords(self, source));
-            self.callInGeneration(shard.createRequest().setAdoptPurgedEpoch(getPurgedEpoch()));
+            self.callInGeneration(shard.createRequest().setAdoptPurgedEpoch(purgedEpoch));
         }
-        for (Peer source : sources) {
-            RecordCopy.copyHigherRecords(self, source);
-        }
-        long preparedEpoch = sources.stream()
-                .mapToLong(source -> source.getState().getPurgePreparedEpoch())
-                .max()
-                .orElseThrow();
+        RecordCopy.copyHigherRecords(self, sources);
         self.callInGeneration(shard.createRequest()
-                .setStartVoting(ShardState.newBuilder()
+                .setStartVoting(createVotingState()
                         .setComplete(isComplete)
-                        .setPurgePreparedEpoch(preparedEpoch)
-                        .setPurgedEpoch(getPurgedEpoch())));
+                        .setSyncedEpoch(fenceEpoch)
+                        .setPurgePreparedEpoch(getMaxEpoch(ShardState::getPurgePreparedEpoch))
+                        .setPurgedEpoch(purgedEpoch)));
         LOG.info(
                 "shard {} caught up from {} peers and votes in epoch {}",
                 shard.getShard().getFirstSlot(),
@@ -121,20 +181,23 @@ final class Rejoin {
                 self.getState().getEpoch());
     }
 
+    private ShardState.Builder createVotingState() {
+        return ShardState.newBuilder()
+                .setVersion(DiskVersion.newBuilder().setJoinEpoch(fenceEpoch))
+                .setPairingEpoch(getMaxEpoch(ShardState::getPairingEpoch));
+    }
+
     /** Returns whether the replica's disk predates a purge for which all three replicas were prepared. */
     private boolean isOutdated(Peer replica) {
-        return replica.getState().getPurgePreparedEpoch() < getPurgedEpoch();
+        return replica.getState().getPurgePreparedEpoch() < getMaxEpoch(ShardState::getPurgedEpoch);
     }
 
     private boolean isDamaged(Peer replica) {
         return replica.getState().getDamaged() || isOutdated(replica);
     }
 
-    private long getPurgedEpoch() {
-        return listParticipants().stream()
-                .mapToLong(peer -> peer.getState().getPurgedEpoch())
-                .max()
-                .orElseThrow();
+    private long getMaxEpoch(ToLongFunction<ShardState> field) {
+        return listParticipants().stream().map(Peer::getState).mapToLong(field).max().orElseThrow();
     }
 
     private List<Peer> listParticipants() {

@@ -13,7 +13,8 @@ final class Replica {
     private final ReplicaQueries queries;
     private volatile ReplicaStatus durableStatus;
     private volatile List<Integer> silentNodes = List.of();
-    private volatile boolean restored;
+    private volatile List<Integer> unresponsiveNodes = List.of();
+private volatile boolean restored;
     private volatile boolean superseded;
 
     Replica(MapShard shard, Acceptor acceptor, ReplicaQueries queries) {
@@ -66,7 +67,7 @@ final class Replica {
     /** Returns the durable status with the observations of the replica's tasks. */
     ReplicaStatus getFullStatus() {
         return durableStatus.toBuilder()
-                .addAllSilentNodes(silentNodes)
+                .addAllSilentNodes(silentNodes).addAllUnresponsiveNodes(unresponsiveNodes)
                 .setRestored(restored)
                 .build();
     }
@@ -76,7 +77,8 @@ final class Replica {
         durableStatus = acceptor.getStatus();
     }
 
-    void setSilentNodes(List<Integer> silentNodes) {
+    void setSilentNodes(List<Integer> silentNodes, List<Integer> unresponsiveNodes) {
+this.unresponsiveNodes = unresponsiveNodes;
         this.silentNodes = silentNodes;
     }
 

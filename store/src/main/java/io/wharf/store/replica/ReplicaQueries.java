@@ -1,5 +1,6 @@
 package io.wharf.store.replica;
 
+import io.wharf.store.proto.DiskVersion;
 import static io.wharf.store.protocol.Messages.createReply;
 
 import com.google.protobuf.ByteString;
@@ -43,7 +44,7 @@ final class ReplicaQueries {
                         .forEach(bucket -> reply.addAllRecords(table.listBucket(bucket)));
                 yield reply;
             }
-            case FETCH_RECORDS -> fetchRecords(request.getFetchRecords().getRecordsList());
+            case FETCH_RECORDS -> fetchRecords(request.getFetchRecords().getRecordsList(), request.getOmitContent() ? 0 : Long.MAX_VALUE);
             case LIST_TOMBSTONES_BEFORE_EPOCH ->
                 reply.addAllRecords(table.listTombstones(request.getListTombstonesBeforeEpoch(), MAX_TOMBSTONE_COUNT));
             case LIST_PENDING_BLOBS_AFTER ->
@@ -60,7 +61,11 @@ final class ReplicaQueries {
         };
     }
 
-    private KeyRecord readKey(ByteString key, int prefixBytes) {
+    DiskVersion readVersion() {
+return table.getState().getVersion();
+}
+
+private KeyRecord readKey(ByteString key, int prefixBytes) {
         if (prefixBytes <= 0 || prefixBytes > MAX_VOTE_CONTENT_BYTES) {
             return table.getRecordWithContent(key, MAX_VOTE_CONTENT_BYTES);
         }
@@ -87,12 +92,12 @@ final class ReplicaQueries {
         return reply;
     }
 
-    /** Returns the current records of a prefix of the requested keys, with content. */
-    private Reply.Builder fetchRecords(List<KeyRecord> requested) {
+    /** Returns the current records of a prefix of the requested keys, with content up to {@code maxContentBytes}. */
+    private Reply.Builder fetchRecords(List<KeyRecord> requested, long maxContentBytes) {
         Reply.Builder reply = createReply(Code.OK);
         int byteCount = 0;
         for (int i = 0; i < requested.size() && byteCount < MAX_FETCH_BYTES; i++) {
-            KeyRecord record = table.getRecordWithContent(requested.get(i).getKey(), Long.MAX_VALUE);
+            KeyRecord record = table.getRecordWithContent(requested.get(i).getKey(), maxContentBytes);
             reply.addRecords(record);
             byteCount += record.getSerializedSize();
         }

@@ -27,7 +27,7 @@ public final class RequestRules {
                     PREPARE_PURGE_EPOCH,
                     PURGE,
                     FINISH_HANDOVER,
-                    ADOPT_MAP,
+                    ADOPT_MAP, WITNESS,
                     DROP_RECORDS -> true;
             default -> false;
         };

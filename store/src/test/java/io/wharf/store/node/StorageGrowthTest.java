@@ -130,7 +130,7 @@ class StorageGrowthTest extends StorageClusterFixture {
             cluster.startNode(cluster.getConfig(node));
         }
         IntStream.range(0, 3).forEach(cluster::awaitUp);
-        assertThat(getNodePath(0).resolve("IDENTITY")).hasContent("wharf storage format 2, node 0 of 3");
+        assertThat(getNodePath(0).resolve("IDENTITY")).hasContent("wharf storage format 3, node 0 of 3");
 
         // A move finds the records through the rebuilt buckets.
         cluster.addNode(3);

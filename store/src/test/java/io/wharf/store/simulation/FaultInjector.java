@@ -21,6 +21,7 @@ final class FaultInjector {
     private SimulatedNode damagedNode;
     private boolean isLossPending;
     private boolean isStopped;
+private boolean hasMovingOutage;
     private int diskFaultCount;
     private int restartsUnderExclusion;
 
@@ -63,7 +64,8 @@ final class FaultInjector {
         int index = nodes.get(firstChoice).isComplete() ? firstChoice : random.nextInt(nodes.size());
         SimulatedNode node = nodes.get(index);
         long durationNanos = random.nextLong(random.nextInt(3) == 0 ? 6_000_000_000L : 200_000_000L);
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(nodes.getLast().isWitness() ? 15 : 12)) {
+case 12, 13, 14 -> startMovingOutage();
             case 0, 1, 2 -> restartNode(index, durationNanos);
             case 3, 4, 5 -> damageDisk(index, durationNanos);
             case 6 ->
@@ -118,7 +120,54 @@ final class FaultInjector {
         return true;
     }
 
-    private void damageDisk(int index, long restartDelayNanos) {
+    /** Makes the node unavailable by a crash, a pause or a partition. Its disk stays intact. */
+void startOutage(int index, long durationNanos) {
+switch (random.nextInt(3)) {
+case 0 -> restartNode(index, durationNanos);
+case 1 -> nodes.get(index).pauseNode(durationNanos);
+default -> isolateNode(index, nodes.size() + clients.size(), durationNanos);
+}
+}
+
+/** Cuts the node off from the first {@code hostCount} hosts. */
+void isolateNode(int index, int hostCount, long durationNanos) {
+for (int host = 0; host < hostCount; host++) {
+network.cutLink(host, index, durationNanos);
+network.cutLink(index, host, durationNanos);
+}
+}
+
+int countStorageNodes() {
+return (int) nodes.stream().filter(node -> !node.isWitness()).count();
+}
+
+private void startMovingOutage() {
+if (!hasMovingOutage) {
+moveOutage(random.nextInt(countStorageNodes()), 1 + random.nextInt(5));
+}
+}
+
+/** One storage node fails as the previous one returns, which provokes pairings. Another node may get a bad disk. */
+private void moveOutage(int index, int remainingStepCount) {
+hasMovingOutage = remainingStepCount > 0 && !isStopped;
+if (!hasMovingOutage) {
+return;
+}
+long durationNanos = random.nextLong(1_000_000_000L, 6_000_000_000L);
+if (random.nextInt(3) == 0) {
+isolateNode(index, countStorageNodes(), durationNanos);
+} else {
+startOutage(index, durationNanos);
+}
+if (random.nextBoolean()) {
+damageDisk((index + 1 + random.nextInt(nodes.size() - 1)) % nodes.size(), random.nextLong(100_000_000));
+}
+loop.scheduleAction(random.nextLong(durationNanos), () -> nodes.forEach(SimulatedNode::takeSnapshot));
+int nextIndex = (index + 1 + random.nextInt(2)) % countStorageNodes();
+loop.scheduleAction(durationNanos + random.nextLong(random.nextBoolean() ? 1_000_000 : 700_000_000), () -> moveOutage(nextIndex, remainingStepCount - 1));
+}
+
+private void damageDisk(int index, long restartDelayNanos) {
         if (!isStopped && mayDamage(index)) {
             restartNode(index, restartDelayNanos);
             nodes.get(index).damageDisk();
@@ -144,10 +193,10 @@ final class FaultInjector {
     private void provokeExclusion(int index, long durationNanos) {
         IntStream.range(0, nodes.size()).forEach(peer -> network.cutLink(peer, index, durationNanos));
         int offset = 1 + random.nextInt(2);
-        int unreachablePeer = (index + offset) % nodes.size();
+        int unreachablePeer = (index + offset) % countStorageNodes();
         if (durationNanos > 3_000_000_000L && random.nextBoolean()) {
             // The peer that those clients reach then catches up from the other one alone.
-            int reachablePeer = (index + ShardLayout.REPLICA_COUNT - offset) % nodes.size();
+            int reachablePeer = (index + ShardLayout.REPLICA_COUNT - offset) % countStorageNodes();
             loop.scheduleAction(random.nextLong(2_000_000_000L, durationNanos), () -> damageDisk(reachablePeer, 0));
         }
         for (int client = 0; client < clients.size() / 2; client++) {
@@ -155,7 +204,7 @@ final class FaultInjector {
         }
     }
 
-    private void restartNode(int index, long delayNanos) {
+    void restartNode(int index, long delayNanos) {
         restartsUnderExclusion += nodes.get(index).isComplete() ? 1 : 0;
         nodes.get(index).crashNode();
         if (scheduledStarts.add(index)) {

@@ -1,5 +1,6 @@
 package io.wharf.store.simulation;
 
+import com.google.common.collect.Iterables;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import java.util.HashMap;
@@ -9,7 +10,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
-/** Delivers messages with loss, duplication, long-tailed delays and one-way partitions. Hosts are nodes, then clients. */
+/** Delivers messages with loss, duplication, long-tailed delays and one-way partitions. Hosts are storage nodes, witnesses, then clients. */
 final class SimulatedNetwork {
     private final EventLoop loop;
     private final Random random;
@@ -38,7 +39,8 @@ final class SimulatedNetwork {
         longDelayProbability = 0;
     }
 
-    void callNode(int host, int node, Request request, Consumer<Reply> replyConsumer) {
+    void callNode(int host, int nodeIndex, Request request, Consumer<Reply> replyConsumer) {
+int node = Iterables.indexOf(nodes, candidate -> candidate.getNodeIndex() == nodeIndex);
         AtomicBoolean replied = new AtomicBoolean();
         Runnable delivery = () -> nodes.get(node)
                 .receiveRequest(

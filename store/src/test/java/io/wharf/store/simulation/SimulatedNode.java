@@ -1,5 +1,8 @@
 package io.wharf.store.simulation;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
@@ -39,12 +42,12 @@ final class SimulatedNode {
     private ShardMap map = ShardMap.getDefaultInstance();
 
     /** A node that is not in {@code initialLayout} begins with an empty disk. */
-    SimulatedNode(ShardLayout initialLayout, int nodeIndex, Random random, PlantedBug bug) {
-        this.seedNodes = initialLayout.listNodes(MapNode.State.ACTIVE);
+    SimulatedNode(ShardLayout initialLayout, int witnessCount, int nodeIndex, Random random, PlantedBug bug) {
+        this.seedNodes = Stream.concat(initialLayout.listNodes(MapNode.State.ACTIVE).stream(), IntStream.range(0, witnessCount).mapToObj(Witnesses::getNodeIndex)).toList();
         this.nodeIndex = nodeIndex;
         this.random = random;
         this.bug = bug;
-        if (seedNodes.contains(nodeIndex)) {
+        if (initialLayout.findNode(nodeIndex).isPresent()) {
             NodeRows.formatRows(initialLayout, nodeIndex, disk);
         }
         takeSnapshot();
@@ -94,7 +97,15 @@ final class SimulatedNode {
         return disk;
     }
 
-    boolean isRunning() {
+    int getNodeIndex() {
+return nodeIndex;
+}
+
+boolean isWitness() {
+return Witnesses.isWitness(nodeIndex);
+}
+
+boolean isRunning() {
         return process != null;
     }
 

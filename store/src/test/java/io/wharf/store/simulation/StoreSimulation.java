@@ -1,5 +1,6 @@
 package io.wharf.store.simulation;
 
+import io.wharf.store.protocol.Witnesses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -32,13 +33,16 @@ import java.util.stream.LongStream;
 
 /**
  * One seeded run: clients work while faults strike, with at most one bad disk at a time. In half of the
- * runs an operator adds and removes nodes meanwhile. Then the faults end, and the
+ * runs an operator adds and removes nodes meanwhile, and three quarters have witnesses. Then the faults end, and the
  * cluster must recover, have a linearizable history for every key, and reclaim every deleted record.
  */
 final class StoreSimulation {
     private static final int CLIENT_COUNT = 4;
     private static final Duration FAULT_PHASE = Duration.ofSeconds(30);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+private static final Duration MAX_OUTAGE = Duration.ofSeconds(5);
+private static final Duration OUTAGE_STEP = Duration.ofSeconds(9);
+private static final int OUTAGE_STEP_COUNT = 3;
 
     /** What a run covered. Equal seeds give equal summaries. */
     record Summary(
@@ -46,8 +50,7 @@ final class StoreSimulation {
             int diskFaultCount,
             int restartsUnderExclusion,
             long mapChangeCount,
-            int faultsDuringMoves,
-            long endTimeNanos) {}
+            int faultsDuringMoves, int progressCheckCount, long endTimeNanos) {}
 
     /** A history that no correct store can produce. */
     static final class LinearizabilityError extends AssertionError {
@@ -62,6 +65,7 @@ final class StoreSimulation {
     private final Random random;
     private final ShardLayout initialLayout;
     private final int spareNodeCount;
+private final boolean checksProgress;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
     private final SimulatedNetwork network;
@@ -72,6 +76,7 @@ final class StoreSimulation {
     private boolean faultsEnabled = true;
     private int runningClientCount;
     private int faultsDuringMoves;
+private int progressCheckCount;
 
     StoreSimulation(long seed, PlantedBug bug) {
         random = new Random(new SplittableRandom(seed).nextLong());
@@ -81,14 +86,20 @@ final class StoreSimulation {
         spareNodeCount = changesNodes ? 1 + random.nextInt(3) : 0;
         network = new SimulatedNetwork(loop, random, nodes, bug);
         faults = new FaultInjector(loop, random, network, nodes, clientProcesses);
-        IntStream.range(0, initialLayout.getMap().getNodesCount() + spareNodeCount)
-                .forEach(node -> nodes.add(new SimulatedNode(initialLayout, node, random, bug)));
-    }
+        int witnessCount = bug == PlantedBug.NONE ? (1 + random.nextInt(4)) / 2 : bug.needsWitness() ? 1 : 0;
+IntStream.concat(IntStream.range(0, initialLayout.getMap().getNodesCount() + spareNodeCount), IntStream.range(0, witnessCount).map(Witnesses::getNodeIndex)) .forEach(node -> nodes.add(new SimulatedNode(initialLayout, witnessCount, node, random, bug)));
+checksProgress = bug == PlantedBug.NONE && witnessCount > 0 && faults.countStorageNodes() == ShardLayout.REPLICA_COUNT;
+}
 
     Summary runSimulation() {
         try {
             runFaultPhase();
-            verifyRecovery();
+if (checksProgress) {
+verifyProgressOfUpNodes();
+awaitRecovery();
+verifyProgressDuringOutages();
+}
+verifyRecovery();
             long operationCount = histories.values().stream()
                     .mapToLong(history -> history.getOperations().size())
                     .sum();
@@ -97,8 +108,7 @@ final class StoreSimulation {
                     faults.getDiskFaultCount(),
                     faults.getRestartsUnderExclusion(),
                     getLatestLayout().getVersion() - ShardLayout.INITIAL_VERSION,
-                    faultsDuringMoves,
-                    loop.getTimeNanos());
+                    faultsDuringMoves, progressCheckCount, loop.getTimeNanos());
         } finally {
             nodes.forEach(SimulatedNode::crashNode);
             clientProcesses.forEach(SimulatedProcess::killProcess);
@@ -144,12 +154,65 @@ final class StoreSimulation {
         }
     }
 
-    private void verifyRecovery() {
+    /** Whatever state the faults have left, two nodes and the witnesses that report up must serve without the third. */
+private void verifyProgressOfUpNodes() {
+List<SimulatedNode> recoveringNodes = nodes.stream().filter(node -> !node.isUp()).toList();
+if (recoveringNodes.size() <= 1 && recoveringNodes.stream().noneMatch(SimulatedNode::isWitness)) {
+int absentNode = recoveringNodes.isEmpty() ? random.nextInt(ShardLayout.REPLICA_COUNT) : recoveringNodes.getFirst().getNodeIndex();
+faults.isolateNode(absentNode, nodes.size() + clientProcesses.size() + 1, RECOVERY_TIMEOUT.toNanos());
+startProgressClient();
+awaitCondition("two nodes that were up serve without node " + absentNode, () -> runningClientCount == 0);
+network.healNetwork();
+}
+}
+
+/**
+ * One node after another is unavailable, and each returns as the next one fails. The first failure may coincide with
+ * a restart of any other nodes and witnesses.
+ */
+private void verifyProgressDuringOutages() {
+// Pauses and exclusions from the fault phase end meanwhile.
+loop.runUntil(() -> false, OUTAGE_STEP);
+awaitCondition("no node is excluded", () -> nodes.stream().allMatch(node -> node.isUp() && !node.isComplete()));
+int absentNode = random.nextInt(ShardLayout.REPLICA_COUNT);
+// The last write before the failure reaches only the node that fails and one other.
+network.cutLink(nodes.size() + clientProcesses.size(), (absentNode + 1) % ShardLayout.REPLICA_COUNT, OUTAGE_STEP.toNanos());
+startProgressClient();
+awaitCondition("two replicas and a witness serve", () -> runningClientCount == 0);
+for (int index = 0; index < nodes.size(); index++) {
+if (index != absentNode && random.nextBoolean()) {
+faults.restartNode(index, 0);
+}
+}
+for (int step = 0; step < OUTAGE_STEP_COUNT; step++) {
+long endNanos = loop.getTimeNanos() + OUTAGE_STEP.toNanos();
+startProgressClient();
+faults.startOutage(absentNode, OUTAGE_STEP.toNanos());
+assertThat(loop.runUntil(() -> runningClientCount == 0, MAX_OUTAGE)).as("the store serves within %s in step %d, without node %d", MAX_OUTAGE, step, absentNode).isTrue();
+loop.runUntil(() -> false, Duration.ofNanos(endNanos - loop.getTimeNanos()));
+absentNode = (absentNode + 1 + random.nextInt(2)) % ShardLayout.REPLICA_COUNT;
+}
+}
+
+private void startProgressClient() {
+String key = "progress-" + progressCheckCount++;
+startClient((client, _) -> {
+while (!tryOperation(() -> client.putKey(key, 0))) {
+// The caller bounds the time.
+}
+});
+}
+
+private void awaitRecovery() {
         awaitCondition(
                 "the clients finish, all nodes are up and the shards are balanced",
                 () -> runningClientCount == 0
                         && nodes.stream().allMatch(SimulatedNode::isUp)
                         && RebalancePlanner.isBalanced(getLatestLayout()));
+}
+
+private void verifyRecovery() {
+awaitRecovery();
         runOnEveryKey(RecordingClient::readKey);
         histories.forEach((key, history) -> {
             if (!history.isLinearizable()) {
@@ -163,7 +226,7 @@ final class StoreSimulation {
         }
         awaitCondition(
                 "only the map and the states remain",
-                () -> IntStream.range(0, nodes.size()).allMatch(this::holdsOnlyMetadata));
+                () -> IntStream.range(0, faults.countStorageNodes()).allMatch(this::holdsOnlyMetadata));
     }
 
     private boolean holdsOnlyMetadata(int index) {
@@ -222,8 +285,8 @@ final class StoreSimulation {
     private void runOperator(ShardRouter router) {
         StoreMembership membership = new StoreMembership(router);
         while (faultsEnabled) {
-            int index = random.nextInt(nodes.size());
-            try {
+            int index = random.nextInt(faults.countStorageNodes());
+try {
                 if (membership.readLayout().findNode(index).isEmpty()) {
                     membership.addNode(index, "spare:" + index);
                 } else if (random.nextBoolean()) {

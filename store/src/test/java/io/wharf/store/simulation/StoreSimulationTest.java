@@ -51,13 +51,13 @@ class StoreSimulationTest {
                 .mapToObj(seed -> runSeed(seed, PlantedBug.NONE))
                 .toList();
         System.out.printf(
-                "%d seeds: %d operations, %d disk faults, %d restarts under exclusion, %d map changes, %d faults during moves%n",
+                "%d seeds: %d operations, %d disk faults, %d restarts under exclusion, %d map changes, %d faults during moves, %d progress checks%n",
                 SEED_COUNT,
                 summaries.stream().mapToLong(Summary::operationCount).sum(),
                 summaries.stream().mapToLong(Summary::diskFaultCount).sum(),
                 summaries.stream().mapToLong(Summary::restartsUnderExclusion).sum(),
                 summaries.stream().mapToLong(Summary::mapChangeCount).sum(),
-                summaries.stream().mapToLong(Summary::faultsDuringMoves).sum());
+                summaries.stream().mapToLong(Summary::faultsDuringMoves).sum(), summaries.stream().mapToLong(Summary::progressCheckCount).sum());
         assertThat(summaries.stream()
                         .mapToLong(Summary::operationCount)
                         .average()

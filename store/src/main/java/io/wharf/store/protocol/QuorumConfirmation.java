@@ -1,0 +1,114 @@
+package io.wharf.store.protocol;
+
+import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.WitnessRecord;
+import io.wharf.store.proto.WitnessRequest;
+import io.wharf.store.protocol.Environment.Response;
+import io.wharf.store.protocol.ShardClient.PendingRound;
+import io.wharf.store.protocol.ShardClient.Round;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Makes the result of a quorum known to a third party, so that any two replicas either hold it or can detect that one of
+ * their disks has lost it. The third replica confirms by its own reply. If that is late or differs, a witness confirms by
+ * storing the quorum's disk versions.
+ */
+final class QuorumConfirmation {
+    /** The third replica usually replies within this time, which saves the witnesses a sync. */
+    private static final long ATTESTATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final ShardRouter router;
+    private final PendingRound pending;
+    private final Round round;
+    private int refusalCount;
+    private int unreachableCount;
+
+    /** The third replica's response is added to {@code round}. */
+    QuorumConfirmation(ShardRouter router, PendingRound pending, Round round) {
+        this.router = router;
+        this.pending = pending;
+        this.round = round;
+    }
+
+    boolean awaitConfirmation(long deadlineNanos) {
+        int witnessCount = pending.shard().getShard().getWitnessCount();
+        if (witnessCount == 0
+                || round.quorum().stream().allMatch(QuorumConfirmation::isComplete)
+                || round.quorum().stream().allMatch(QuorumConfirmation::reportsAbsentKey)
+                || round.responses().stream().anyMatch(this::isConfirmation)) {
+            return true;
+        }
+        if (!hasThirdResponse()) {
+            Response response = pending.exchange().takeResponse(router.getEnvironment().getTimeNanos() + ATTESTATION_DELAY_NANOS);
+            if (response != null && processResponse(response)) {
+                return true;
+            }
+        }
+        sendAttestations();
+        // After a refusal the next round succeeds sooner than a paused replica replies.
+        while (refusalCount + unreachableCount < witnessCount || (refusalCount == 0 && !hasThirdResponse())) {
+            Response response = pending.exchange().takeResponse(refusalCount == 0 ? deadlineNanos : router.getEnvironment().getTimeNanos() + ATTESTATION_DELAY_NANOS);
+            if (response == null) {
+                break;
+            }
+            if (processResponse(response)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void sendAttestations() {
+        ShardClient shard = pending.shard();
+        WitnessRecord.Builder update = Witnesses.EMPTY_RECORD.toBuilder();
+        for (Response vote : round.quorum()) {
+            update.getEntriesBuilder(shard.getNodes().indexOf(vote.node()))
+                    .setVersion(vote.reply().getStatus().getState().getVersion());
+        }
+        for (int witness : Witnesses.listNodes(shard.getShard())) {
+            WitnessRequest.Builder request = WitnessRequest.newBuilder()
+                    .setKind(WitnessRequest.Kind.ATTEST)
+                    .setIncarnation(pending.witnessIncarnations().getOrDefault(witness, 0L))
+                    .setUpdate(update);
+            pending.exchange().sendRequest(List.of(witness), shard.createWitnessRequest(request));
+        }
+    }
+
+    /** Returns whether {@code response} confirms the quorum. */
+    private boolean processResponse(Response response) {
+        if (!Witnesses.isWitness(response.node())) {
+            round.responses().add(response);
+            return isConfirmation(response);
+        }
+        if (!response.reply().hasStatus()) {
+            unreachableCount++;
+        } else if (!response.isOk()) {
+            refusalCount++;
+            router.setWitnessIncarnation(response.node(), response.reply().getStatus().getIncarnation());
+        }
+        return response.isOk();
+    }
+
+    private boolean isConfirmation(Response response) {
+        return response.isOk()
+                && round.quorum().stream().noneMatch(vote -> vote.node() == response.node())
+                && round.quorum().stream()
+                        .anyMatch(vote -> vote.reply().getRecordsList().equals(response.reply().getRecordsList()));
+    }
+
+    private boolean hasThirdResponse() {
+        return round.responses().size() == ShardLayout.REPLICA_COUNT;
+    }
+
+    /** A witness has recorded the exclusion by which the replica is complete. */
+    private static boolean isComplete(Response vote) {
+        return vote.reply().getStatus().getState().getComplete();
+    }
+
+    private static boolean reportsAbsentKey(Response vote) {
+        List<KeyRecord> records = vote.reply().getRecordsList();
+        return records.size() == 1 && !records.getFirst().hasBallot();
+    }
+}

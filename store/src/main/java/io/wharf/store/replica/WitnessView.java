@@ -1,0 +1,127 @@
+package io.wharf.store.replica;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.WitnessEntry;
+import io.wharf.store.proto.WitnessRecord;
+import io.wharf.store.proto.WitnessRequest;
+import io.wharf.store.protocol.Environment.Exchange;
+import io.wharf.store.protocol.Environment.Response;
+import io.wharf.store.protocol.ShardClient;
+import io.wharf.store.protocol.Witnesses;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * The merged records of the witnesses that answered one poll. Attestations and ordinary exclusions reach at least one
+ * witness, and a pairing reads and writes all, so a pairing has a witness in common with every other step.
+ */
+final class WitnessView {
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final ShardClient shard;
+    private final Map<Integer, Reply> replies;
+    private final WitnessRecord record;
+
+    private WitnessView(ShardClient shard, Map<Integer, Reply> replies) {
+        this.shard = shard;
+        this.replies = replies;
+        this.record = replies.values().stream().map(Reply::getWitnessRecord).reduce(Witnesses.EMPTY_RECORD, Witnesses::mergeEntries);
+    }
+
+    /** Sends the requests. The result waits for the replies. */
+    static Supplier<WitnessView> startPoll(ShardClient shard) {
+        List<Integer> witnesses = Witnesses.listNodes(shard.getShard());
+        Exchange exchange = shard.openExchange();
+        exchange.sendRequest(witnesses, shard.createWitnessRequest(WitnessRequest.newBuilder()));
+        long deadlineNanos = shard.getEnvironment().getTimeNanos() + Peer.STATUS_TIMEOUT.toNanos();
+        return () -> collectReplies(shard, exchange, witnesses.size(), witnesses.size(), deadlineNanos);
+    }
+
+    /** Returns an update with the disk versions of {@code members}. */
+    static WitnessRecord.Builder createUpdate(Collection<Peer> members) {
+        WitnessRecord.Builder update = Witnesses.EMPTY_RECORD.toBuilder();
+        members.forEach(member -> update.getEntriesBuilder(member.shard().getNodes().indexOf(member.node()))
+                .setVersion(member.getState().getVersion()));
+        return update;
+    }
+
+    /** Returns whether a witness answered, or the shard has none. */
+    boolean allowsExclusion() {
+        return !replies.isEmpty() || shard.getShard().getWitnessCount() == 0;
+    }
+
+    /** Returns whether the shard has witnesses, and each answered from a disk that is not empty. */
+    boolean allowsPairing() {
+        return !replies.isEmpty()
+                && replies.size() == shard.getShard().getWitnessCount()
+                && replies.values().stream().allMatch(reply -> reply.getWitnessRecord().getInitialized());
+    }
+
+    /** Returns whether the other two replicas may have written without an attestation since {@code replica} caught up. */
+    boolean isStale(Peer replica) {
+        return replica.getState().getSyncedEpoch() < getEntry(replica).getExcludedEpoch();
+    }
+
+    /** Returns whether a witness refuses to attest the votes of {@code replica} until it rejoins. */
+    boolean isExcluded(Peer replica) {
+        return replica.getState().getVersion().getJoinEpoch() < getEntry(replica).getExcludedEpoch();
+    }
+
+    boolean holdsAttestedVotes(Peer replica) {
+        return Witnesses.VERSION_ORDER.compare(replica.getState().getVersion(), getEntry(replica).getVersion()) >= 0;
+    }
+
+    /** Returns an epoch above those of {@code peers} and of every recorded exclusion. */
+    long getNextEpoch(Collection<Peer> peers) {
+        return Math.max(Peer.getNextEpoch(peers), Witnesses.getLastExclusionEpoch(record) + 1);
+    }
+
+    /**
+     * Records that {@code pair} has excluded the third replica in {@code epoch}, provided that no other exclusion was
+     * recorded since this poll. Returns the records as they were just before.
+     */
+    @CanIgnoreReturnValue
+    WitnessView recordExclusion(List<Peer> pair, long epoch, boolean requiresAllWitnesses) {
+        WitnessRecord.Builder update = createUpdate(pair);
+        update.getEntriesBuilder(shard.getNodes().indexOf(pair.getFirst().getState().getExcludedNode())).setExcludedEpoch(epoch);
+        Exchange exchange = shard.openExchange();
+        replies.forEach((witness, reply) -> exchange.sendRequest(
+                List.of(witness),
+                shard.createWitnessRequest(WitnessRequest.newBuilder()
+                        .setKind(WitnessRequest.Kind.EXCLUDE)
+                        .setIncarnation(reply.getStatus().getIncarnation())
+                        .setLastExclusionEpoch(Witnesses.getLastExclusionEpoch(reply.getWitnessRecord()))
+                        .setUpdate(update))));
+        int witnessCount = shard.getShard().getWitnessCount();
+        int requiredCount = requiresAllWitnesses ? witnessCount : Math.min(1, witnessCount);
+        WitnessView result = collectReplies(
+                shard, exchange, replies.size(), requiredCount, shard.getEnvironment().getTimeNanos() + WRITE_TIMEOUT.toNanos());
+        if (result.replies.size() < requiredCount) {
+            throw new StoreUnavailableException(
+                    result.replies.size() + " witnesses recorded the exclusion, but " + requiredCount + " must", null);
+        }
+        return result;
+    }
+
+    private WitnessEntry getEntry(Peer replica) {
+        return record.getEntries(shard.getNodes().indexOf(replica.node()));
+    }
+
+    private static WitnessView collectReplies(
+            ShardClient shard, Exchange exchange, int requestCount, int requiredCount, long deadlineNanos) {
+        Map<Integer, Reply> replies = new TreeMap<>();
+        for (int i = 0; i < requestCount && replies.size() < requiredCount; i++) {
+            Response response = exchange.takeResponse(deadlineNanos);
+            if (response != null && response.isOk()) {
+                replies.put(response.node(), response.reply());
+            }
+        }
+        return new WitnessView(shard, replies);
+    }
+}
