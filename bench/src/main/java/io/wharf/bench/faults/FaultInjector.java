@@ -73,7 +73,9 @@ final class FaultInjector {
         List<Node> nodes = new ArrayList<>(status.nodes());
         Collections.shuffle(nodes, random);
         List<Node> storage = nodes.stream().filter(Node::isStorage).toList();
-        List<Node> compute = nodes.stream().filter(node -> !node.isStorage()).toList();
+        List<Node> compute = nodes.stream()
+                .filter(node -> !node.isStorage() && !node.isWitness())
+                .toList();
         Node owner = compute.stream()
                 .filter(node -> node.id().equals(status.ownerIds().get(database)))
                 .findFirst()

@@ -26,6 +26,10 @@ record LocalNodes(CommandLine wharfCommand, Path directory) {
         boolean isStorage() {
             return group.equals("storage");
         }
+
+        boolean isWitness() {
+            return id.equals("witness");
+        }
     }
 
     /** The nodes, and the owner of each database by name. */

@@ -43,6 +43,13 @@ class NodeFailureTest {
         load.close();
     }
 
+    private void awaitUp(String nodeId) {
+        await("recovery of " + nodeId)
+                .atMost(RECOVERY_TIMEOUT)
+                .until(() ->
+                        cluster.readNodeStatus(nodeId).get("state").asText().equals("up"));
+    }
+
     @Test
     void killedOwnerLosesNoAcknowledgedCommit() throws Exception {
         long epoch = cluster.readDatabaseStatus("wharf").get("epoch").asLong();
@@ -84,13 +91,22 @@ class NodeFailureTest {
         assertThat(cluster.readNodeStatus("storage-0").get("state").asText()).isEqualTo("down");
 
         cluster.startNode("storage-0");
-        await("recovery of storage-0")
-                .atMost(RECOVERY_TIMEOUT)
-                .until(() -> cluster.readNodeStatus("storage-0")
-                        .get("state")
-                        .asText()
-                        .equals("up"));
+        awaitUp("storage-0");
         cluster.killNode("storage-1");
+        load.awaitCommits("etl-0", RECOVERY_TIMEOUT);
+        load.verifyHistory(COMPUTE_NODES);
+    }
+
+    @Test
+    void anyTwoStorageNodesServeAfterOverlappingFailures() throws Exception {
+        cluster.killNode("storage-0");
+        cluster.killNode("storage-1");
+        cluster.startNode("storage-1");
+        load.awaitCommits("etl-0", RECOVERY_TIMEOUT);
+
+        awaitUp("storage-1");
+        cluster.pauseNode("storage-2");
+        cluster.startNode("storage-0");
         load.awaitCommits("etl-0", RECOVERY_TIMEOUT);
         load.verifyHistory(COMPUTE_NODES);
     }

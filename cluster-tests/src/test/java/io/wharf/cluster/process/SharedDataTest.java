@@ -59,7 +59,7 @@ class SharedDataTest {
         assertThat(cluster.runPsql("dashboards-0", query)).isEqualTo(expectedOutput);
 
         cluster.stopCluster();
-        assertThat(cluster.readStatus().findValuesAsText("state")).hasSize(9).containsOnly("down");
+        assertThat(cluster.readStatus().findValuesAsText("state")).hasSize(10).containsOnly("down");
         cluster.startCluster();
 
         assertThat(cluster.readStatus().findValuesAsText("state")).containsOnly("up");

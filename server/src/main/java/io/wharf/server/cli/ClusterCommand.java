@@ -116,14 +116,14 @@ final class ClusterCommand {
         output.println("Connect with:");
         output.println("  export PGPASSWORD=$(cat '" + directory.getPasswordFile() + "')");
         for (LocalNode node : nodes) {
-            if (!node.isStorage()) {
+            if (node.isCompute()) {
                 output.printf(
                         "  psql -h %s -p %d -U %s %s    # %s%n",
                         node.host(), node.sqlPort(), ComputeNode.ADMIN_USER, databaseName, node.id());
             }
         }
         nodes.stream()
-                .filter(node -> !node.isStorage())
+                .filter(LocalNode::isCompute)
                 .findFirst()
                 .ifPresent(node -> output.printf(
                         "The web console, with the same login: http://%s:%d/%n", node.host(), node.httpPort()));

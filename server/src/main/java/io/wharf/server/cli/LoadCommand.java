@@ -141,7 +141,7 @@ final class LoadCommand implements Callable<Integer> {
         }
         ClusterLayout layout = new ClusterDirectory(target.clusterDirectory).readLayout();
         LocalNode node = layout.nodes().stream()
-                .filter(candidate -> !candidate.isStorage())
+                .filter(LocalNode::isCompute)
                 .max(Comparator.comparing(candidate -> candidate.group().equals("etl")))
                 .orElseThrow();
         return DriverManager.getConnection(

@@ -34,7 +34,8 @@ final class StorageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        StorageProcess process = new StorageProcess(options.readConfiguration(), index, options.directory);
+        StorageProcess process =
+                StorageProcess.createStorageNode(options.readConfiguration(), index, options.directory);
         if (format) {
             process.formatDirectory();
         } else {

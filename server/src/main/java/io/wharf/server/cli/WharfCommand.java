@@ -29,6 +29,7 @@ import picocli.CommandLine.Command;
             LoadCommand.class,
             BenchCommand.class,
             StorageCommand.class,
+            WitnessCommand.class,
             ShardsCommand.class,
             ComputeCommand.class,
             VerifyCommand.class

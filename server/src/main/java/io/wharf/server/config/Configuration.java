@@ -3,12 +3,14 @@ package io.wharf.server.config;
 import com.google.common.net.HostAndPort;
 import io.wharf.server.UsageException;
 import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.s3.S3Config;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,11 +33,22 @@ public record Configuration(
 
     /** {@code nodes} holds the {@code host:port} of the storage nodes by index. A removed node's may be empty. */
     public record Storage(
-            List<String> nodes, long reservedMb, @Nullable S3 s3) {
+            List<String> nodes,
+            List<String> witnesses,
+            long reservedMb,
+            @Nullable S3 s3) {
         public Storage {
             checkRange("reserved_mb", reservedMb, 256, Integer.MAX_VALUE);
             if (s3 != null && !nodes.isEmpty()) {
                 throw new UsageException("nodes and s3 exclude each other");
+            }
+            if (!witnesses.isEmpty()
+                    && (nodes.isEmpty()
+                            || Set.copyOf(witnesses).size() != witnesses.size()
+                            || !Collections.disjoint(nodes, witnesses))) {
+                throw new UsageException(
+                        "witnesses requires nodes, and addresses that differ from theirs and from each other, but was "
+                                + witnesses);
             }
             List<String> addresses =
                     nodes.stream().filter(node -> !node.isEmpty()).toList();
@@ -45,13 +58,19 @@ public record Configuration(
                 throw new UsageException("nodes must hold at least " + MIN_STORAGE_NODE_COUNT
                         + " addresses, all different, but was " + nodes);
             }
+            checkPorts("nodes", addresses);
+            checkPorts("witnesses", witnesses);
+        }
+
+        private static void checkPorts(String key, List<String> addresses) {
             for (String node : addresses) {
                 if (!HostAndPort.fromString(node).hasPort()) {
-                    throw new UsageException("nodes must hold host:port addresses, but has \"" + node + "\"");
+                    throw new UsageException(key + " must hold host:port addresses, but has \"" + node + "\"");
                 }
             }
         }
 
+        /** Returns the addresses of the storage nodes and the witnesses by node index. */
         public Map<Integer, InetSocketAddress> resolveAddresses() {
             if (nodes.isEmpty()) {
                 throw new UsageException("the configuration must set storage.nodes or storage.s3");
@@ -59,11 +78,18 @@ public record Configuration(
             Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
             for (int index = 0; index < nodes.size(); index++) {
                 if (!nodes.get(index).isEmpty()) {
-                    HostAndPort address = HostAndPort.fromString(nodes.get(index));
-                    addresses.put(index, new InetSocketAddress(address.getHost(), address.getPort()));
+                    addresses.put(index, resolveAddress(nodes.get(index)));
                 }
             }
+            for (int index = 0; index < witnesses.size(); index++) {
+                addresses.put(Witnesses.getNodeIndex(index), resolveAddress(witnesses.get(index)));
+            }
             return addresses;
+        }
+
+        private static InetSocketAddress resolveAddress(String text) {
+            HostAndPort address = HostAndPort.fromString(text);
+            return new InetSocketAddress(address.getHost(), address.getPort());
         }
 
         /** Returns the {@code host:port} of the node with {@code index}. */
@@ -168,10 +194,10 @@ public record Configuration(
         }
     }
 
-    public Configuration withStorage(Path newSecretFile, List<String> storageNodes) {
+    public Configuration withStorage(Path newSecretFile, List<String> storageNodes, List<String> witnesses) {
         return new Configuration(
                 newSecretFile,
-                new Storage(storageNodes, storage.reservedMb, storage.s3),
+                new Storage(storageNodes, witnesses, storage.reservedMb, storage.s3),
                 compute,
                 clientTls,
                 nodeTls,

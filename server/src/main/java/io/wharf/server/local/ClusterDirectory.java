@@ -46,11 +46,18 @@ public record ClusterDirectory(Path path) {
             storageNodes.add(node.formatRpcAddress());
         }
         ConfigurationFile.writeConfiguration(
-                configuration.withStorage(secretFile.getFileName(), storageNodes), getConfigurationFile());
+                configuration.withStorage(
+                        secretFile.getFileName(),
+                        storageNodes,
+                        layout.nodes().stream()
+                                .filter(LocalNode::isWitness)
+                                .map(LocalNode::formatRpcAddress)
+                                .toList()),
+                getConfigurationFile());
         if (!hasCluster()) {
             Configuration stored = ConfigurationFile.readConfiguration(getConfigurationFile());
             layout.listGroupNodes(Configuration.STORAGE_GROUP).parallelStream()
-                    .forEach(node -> new StorageProcess(
+                    .forEach(node -> StorageProcess.createStorageNode(
                                     stored,
                                     node.parseIndex(),
                                     getNodeDirectory(node).path())

@@ -44,7 +44,9 @@ public record ClusterLayout(int formatVersion, String user, String password, int
     }
 
     List<LocalNode> listGroupNodes(String groupName) {
-        return nodes.stream().filter(node -> node.group().equals(groupName)).toList();
+        return nodes.stream()
+                .filter(node -> !node.isWitness() && node.group().equals(groupName))
+                .toList();
     }
 
     /** Adds nodes until each group has its count. Their ports follow all ports in use, the SQL ports first. */
@@ -57,7 +59,7 @@ public record ClusterLayout(int formatVersion, String user, String password, int
         List<String> newGroupNames = new ArrayList<>();
         nodeCounts.forEach((name, count) -> newGroupNames.addAll(
                 Collections.nCopies(Math.max(0, count - listGroupNodes(name).size()), name)));
-        int lastSqlPort = nodes.stream().mapToInt(LocalNode::httpPort).max().orElse(basePort);
+        int lastSqlPort = getLastPort();
         int lastPort =
                 lastSqlPort + newGroupNames.size() - Collections.frequency(newGroupNames, Configuration.STORAGE_GROUP);
         ClusterLayout layout = this;
@@ -83,6 +85,24 @@ public record ClusterLayout(int formatVersion, String user, String password, int
         return layout;
     }
 
+    boolean lacksWitness() {
+        return nodes.stream().anyMatch(LocalNode::isStorage) && nodes.stream().noneMatch(LocalNode::isWitness);
+    }
+
+    /** The id has no index, so it differs from those of a compute group with the same name. */
+    ClusterLayout addWitness() {
+        LocalNode witness = new LocalNode(
+                LocalNode.WITNESS_ROLE,
+                LocalNode.WITNESS_ROLE,
+                LocalNode.WITNESS_ROLE,
+                LocalNode.LOOPBACK_HOST,
+                null,
+                getLastPort() + 1,
+                getLastPort() + 2);
+        return withNodes(
+                basePort, Stream.concat(nodes.stream(), Stream.of(witness)).toList());
+    }
+
     ClusterLayout removeNode(LocalNode removedNode) {
         return withNodes(
                 basePort,
@@ -103,6 +123,10 @@ public record ClusterLayout(int formatVersion, String user, String password, int
                                 node.rpcPort() + shift,
                                 node.httpPort() + shift))
                         .toList());
+    }
+
+    private int getLastPort() {
+        return nodes.stream().mapToInt(LocalNode::httpPort).max().orElse(basePort);
     }
 
     private ClusterLayout withNodes(int newBasePort, List<LocalNode> newNodes) {

@@ -42,7 +42,10 @@ public final class LocalCluster {
     public void startCluster(@Nullable Integer basePort, @Nullable Path configurationFile) throws IOException {
         PrivateFiles.createDirectory(directory.path());
         try (var _ = directory.lockCluster()) {
-            if (!directory.hasCluster() || basePort != null || configurationFile != null) {
+            if (!directory.hasCluster()
+                    || basePort != null
+                    || configurationFile != null
+                    || directory.readLayout().lacksWitness()) {
                 configureCluster(basePort, configurationFile);
             }
             new NodeLauncher(directory).startNodes(directory.readLayout().nodes(), Set.of(NodeState.UP));
@@ -118,6 +121,9 @@ public final class LocalCluster {
      */
     public void removeNode(String nodeId) throws IOException {
         LocalNode node = directory.readLayout().getNode(nodeId);
+        if (node.isWitness()) {
+            throw new UsageException("the witness cannot be removed; to replace it, stop it and delete witness/data");
+        }
         if (node.isStorage()) {
             // The move may need a stopped node, so it must not hold the lock that start-node takes.
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
@@ -129,11 +135,8 @@ public final class LocalCluster {
         }
         try (var _ = lockExistingCluster()) {
             ClusterLayout layout = directory.readLayout();
-            if (!node.isStorage()
-                    && layout.nodes().stream()
-                                    .filter(other -> !other.isStorage())
-                                    .count()
-                            == 1) {
+            if (node.isCompute()
+                    && layout.nodes().stream().filter(LocalNode::isCompute).count() == 1) {
                 throw new UsageException("node " + nodeId + " cannot be removed: it is the last compute node");
             }
             stopNodes(List.of(node));
@@ -146,8 +149,8 @@ public final class LocalCluster {
     public void stopCluster() throws IOException {
         try (var _ = lockExistingCluster()) {
             List<LocalNode> nodes = directory.readLayout().nodes();
-            stopNodes(nodes.stream().filter(node -> !node.isStorage()).toList());
-            stopNodes(nodes.stream().filter(LocalNode::isStorage).toList());
+            stopNodes(nodes.stream().filter(LocalNode::isCompute).toList());
+            stopNodes(nodes.stream().filter(node -> !node.isCompute()).toList());
         }
     }
 
@@ -192,7 +195,12 @@ public final class LocalCluster {
             throw new UsageException("local.groups.storage.nodes exceeds the " + storageNodeCount
                     + " storage nodes of the cluster; add one with: wharf cluster add-node storage");
         }
-        directory.writeCluster(layout.growGroups(nodeCounts), configuration);
+        layout = layout.growGroups(nodeCounts);
+        // Running nodes would not learn the witness's address.
+        if (layout.lacksWitness() && findProcesses(layout.nodes()).isEmpty()) {
+            layout = layout.addWitness();
+        }
+        directory.writeCluster(layout, configuration);
     }
 
     private void stopNodes(List<LocalNode> nodes) throws IOException {

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One node of a local cluster. {@code sqlPort} is null for a storage node. */
+/** One node of a local cluster. {@code sqlPort} is null for a storage node and the witness. */
 public record LocalNode(
         String id,
         String role,
@@ -14,12 +14,23 @@ public record LocalNode(
         int rpcPort,
         int httpPort) {
     static final String STORAGE_ROLE = "storage";
+    static final String WITNESS_ROLE = "witness";
     static final String COMPUTE_ROLE = "compute";
     static final String LOOPBACK_HOST = "127.0.0.1";
 
     @JsonIgnore
     public boolean isStorage() {
         return role.equals(STORAGE_ROLE);
+    }
+
+    @JsonIgnore
+    public boolean isWitness() {
+        return role.equals(WITNESS_ROLE);
+    }
+
+    @JsonIgnore
+    public boolean isCompute() {
+        return role.equals(COMPUTE_ROLE);
     }
 
     /** Returns the number with which the id ends. */

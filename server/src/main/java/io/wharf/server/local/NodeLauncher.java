@@ -30,6 +30,7 @@ final class NodeLauncher {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final int QUOTED_LOG_LINE_COUNT = 15;
     private static final long INITIAL_HEAP_MB = 256;
+    private static final long WITNESS_HEAP_MB = 256;
 
     /** A refinement thread spins on the heap lock, and so starves a holder of idle priority. See journal/isolation.md. */
     private static final List<String> THROUGHPUT_OPTIONS = List.of("-XX:+UseG1GC", "-XX:G1ConcRefinementThreads=0");
@@ -95,7 +96,7 @@ final class NodeLauncher {
         if (Machine.hasProgram("setsid")) {
             command.add("setsid");
         }
-        List<Integer> coreIds = resources.computeCoreIds(node.group());
+        List<Integer> coreIds = resources.computeCoreIds(getResourceGroup(node));
         if (!coreIds.isEmpty()) {
             command.addAll(List.of(
                     "taskset",
@@ -114,8 +115,8 @@ final class NodeLauncher {
     }
 
     private List<String> listJavaArguments(LocalNode node, Path temporaryDirectory) throws IOException {
-        Configuration.Group group = configuration.local().getGroup(node.group());
-        long heapMb = resources.computeHeapMb(node.group());
+        Configuration.Group group = configuration.local().getGroup(getResourceGroup(node));
+        long heapMb = node.isWitness() ? WITNESS_HEAP_MB : resources.computeHeapMb(node.group());
         List<String> arguments = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
@@ -145,14 +146,19 @@ final class NodeLauncher {
                 .toList();
     }
 
+    /** The witness has the cores and the JVM options of the storage nodes. */
+    private static String getResourceGroup(LocalNode node) {
+        return node.isWitness() ? Configuration.STORAGE_GROUP : node.group();
+    }
+
     private List<String> listNodeArguments(LocalNode node) {
         List<String> arguments = new ArrayList<>(List.of(
                 node.role(),
                 "--config=" + directory.getConfigurationFile(),
                 "--dir=" + directory.getNodeDirectory(node).path(),
                 "--http-port=" + node.httpPort()));
-        if (node.isStorage()) {
-            arguments.add("--index=" + node.parseIndex());
+        if (!node.isCompute()) {
+            arguments.add("--index=" + (node.isWitness() ? 0 : node.parseIndex()));
             return arguments;
         }
         arguments.addAll(List.of(
@@ -160,10 +166,7 @@ final class NodeLauncher {
                 "--group=" + node.group(),
                 "--sql-port=" + node.sqlPort(),
                 "--rpc-port=" + node.rpcPort()));
-        if (layout.nodes().stream()
-                .filter(other -> !other.isStorage())
-                .findFirst()
-                .equals(Optional.of(node))) {
+        if (layout.nodes().stream().filter(LocalNode::isCompute).findFirst().equals(Optional.of(node))) {
             arguments.add("--admin-password-file=" + directory.getPasswordFile());
         }
         return arguments;

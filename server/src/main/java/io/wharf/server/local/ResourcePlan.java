@@ -24,7 +24,11 @@ final class ResourcePlan {
         this.settings = settings;
         this.layout = layout;
         this.machine = machine;
-        groupNames = layout.nodes().stream().map(LocalNode::group).distinct().toList();
+        groupNames = layout.nodes().stream()
+                .filter(node -> !node.isWitness())
+                .map(LocalNode::group)
+                .distinct()
+                .toList();
     }
 
     /** Returns half of a node's share of memory. A compute node's queries may use as much again outside the heap. */

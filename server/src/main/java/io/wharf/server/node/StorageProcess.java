@@ -7,13 +7,31 @@ import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.store.node.StorageNode;
 import io.wharf.store.node.StorageNodeConfig;
+import io.wharf.store.protocol.Witnesses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
-/** The storage node at {@code index} of the configuration's list. */
+/** The storage node or witness with the store's node index {@code index}. */
 public record StorageProcess(Configuration configuration, int index, Path directory) {
+    /** {@code index} is a position in {@code storage.nodes}. */
+    public static StorageProcess createStorageNode(Configuration configuration, int index, Path directory) {
+        var _ = configuration.storage().getAddress(index);
+        return new StorageProcess(configuration, index, directory);
+    }
+
+    /** {@code index} is a position in {@code storage.witnesses}. */
+    public static StorageProcess createWitness(Configuration configuration, int index, Path directory) {
+        List<String> witnesses = configuration.storage().witnesses();
+        if (index < 0 || index >= witnesses.size()) {
+            throw new UsageException("--index must be the position of an address in storage.witnesses, which is "
+                    + witnesses + ", but was " + index);
+        }
+        return new StorageProcess(configuration, Witnesses.getNodeIndex(index), directory);
+    }
+
     /** Prepares the directory for a new cluster. */
     public void formatDirectory() {
         try {
@@ -43,7 +61,6 @@ public record StorageProcess(Configuration configuration, int index, Path direct
 
     private StorageNodeConfig createNodeConfig() {
         Map<Integer, InetSocketAddress> addresses = configuration.storage().resolveAddresses();
-        var _ = configuration.storage().getAddress(index);
         return new StorageNodeConfig(directory.resolve("data"), index, addresses)
                 .withReservedBytes(configuration.storage().reservedMb() << 20);
     }

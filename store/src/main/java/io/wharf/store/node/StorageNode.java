@@ -56,7 +56,7 @@ public final class StorageNode implements AutoCloseable {
     public static void formatDirectory(StorageNodeConfig config) {
         try {
             int nodeCount = config.listStorageNodes().size();
-if (Collections.max(config.listStorageNodes()) >= nodeCount) {
+            if (Collections.max(config.listStorageNodes()) >= nodeCount) {
                 throw new IllegalStateException("cannot format " + config.directory()
                         + ": a new cluster needs an address for every node index");
             }
@@ -65,8 +65,7 @@ if (Collections.max(config.listStorageNodes()) >= nodeCount) {
                 throw new IllegalStateException(
                         "cannot format " + config.directory() + ": it already holds storage records");
             }
-            ShardLayout layout =
-                    ShardLayout.createInitial(nodeCount);
+            ShardLayout layout = ShardLayout.createInitial(nodeCount);
             directory.markFormatted();
             try (RocksRowStore rows = new RocksRowStore(directory)) {
                 NodeRows.formatRows(layout, config.nodeIndex(), rows);

@@ -1,11 +1,11 @@
 package io.wharf.store.node;
 
-import java.util.List;
 import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.replica.ReplicaTasks.Settings;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -37,11 +37,13 @@ public record StorageNodeConfig(
     }
 
     /** Returns the indexes of the configured nodes that are not witnesses. */
-List<Integer> listStorageNodes() {
-return nodeAddresses.keySet().stream().filter(node -> !Witnesses.isWitness(node)).toList();
-}
+    List<Integer> listStorageNodes() {
+        return nodeAddresses.keySet().stream()
+                .filter(node -> !Witnesses.isWitness(node))
+                .toList();
+    }
 
-/** Lets the node vote with only one peer, on the operator's word that its disk has lost no write. */
+    /** Lets the node vote with only one peer, on the operator's word that its disk has lost no write. */
     public StorageNodeConfig withTrustDisk(boolean trustDisk) {
         Settings settings = new Settings(
                 taskSettings.exclusionTimeout(),

@@ -1,7 +1,6 @@
 package io.wharf.store.protocol;
 
 import io.wharf.store.proto.KeyRecord;
-import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.WitnessRecord;
 import io.wharf.store.proto.WitnessRequest;
 import io.wharf.store.protocol.Environment.Response;
@@ -41,7 +40,8 @@ final class QuorumConfirmation {
             return true;
         }
         if (!hasThirdResponse()) {
-            Response response = pending.exchange().takeResponse(router.getEnvironment().getTimeNanos() + ATTESTATION_DELAY_NANOS);
+            Response response =
+                    pending.exchange().takeResponse(router.getEnvironment().getTimeNanos() + ATTESTATION_DELAY_NANOS);
             if (response != null && processResponse(response)) {
                 return true;
             }
@@ -49,7 +49,11 @@ final class QuorumConfirmation {
         sendAttestations();
         // After a refusal the next round succeeds sooner than a paused replica replies.
         while (refusalCount + unreachableCount < witnessCount || (refusalCount == 0 && !hasThirdResponse())) {
-            Response response = pending.exchange().takeResponse(refusalCount == 0 ? deadlineNanos : router.getEnvironment().getTimeNanos() + ATTESTATION_DELAY_NANOS);
+            Response response = pending.exchange()
+                    .takeResponse(
+                            refusalCount == 0
+                                    ? deadlineNanos
+                                    : router.getEnvironment().getTimeNanos() + ATTESTATION_DELAY_NANOS);
             if (response == null) {
                 break;
             }
@@ -86,7 +90,8 @@ final class QuorumConfirmation {
             unreachableCount++;
         } else if (!response.isOk()) {
             refusalCount++;
-            router.setWitnessIncarnation(response.node(), response.reply().getStatus().getIncarnation());
+            router.setWitnessIncarnation(
+                    response.node(), response.reply().getStatus().getIncarnation());
         }
         return response.isOk();
     }
@@ -95,7 +100,9 @@ final class QuorumConfirmation {
         return response.isOk()
                 && round.quorum().stream().noneMatch(vote -> vote.node() == response.node())
                 && round.quorum().stream()
-                        .anyMatch(vote -> vote.reply().getRecordsList().equals(response.reply().getRecordsList()));
+                        .anyMatch(vote -> vote.reply()
+                                .getRecordsList()
+                                .equals(response.reply().getRecordsList()));
     }
 
     private boolean hasThirdResponse() {

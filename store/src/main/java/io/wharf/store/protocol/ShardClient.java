@@ -1,20 +1,22 @@
 package io.wharf.store.protocol;
 
-import java.util.Map;
-import io.wharf.store.proto.WitnessRequest;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
+import io.wharf.store.proto.WitnessRequest;
 import io.wharf.store.protocol.Environment.Exchange;
 import io.wharf.store.protocol.Environment.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the three replicas of one shard and forms quorums from their replies. Thread-safe. */
 public final class ShardClient {
@@ -23,8 +25,8 @@ public final class ShardClient {
     /** How long a round waits for the third replica when the first two disagree. It may be paused. */
     private static final long THIRD_REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-/** How often a round that depends on a silent replica asks whether the other two have paired meanwhile. */
-private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** How often a request that waits for a node checks whether waiting is still useful. */
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** The replies of one round. {@code quorum} holds two that agree, in order of arrival, or is empty. */
     record Round(List<Response> quorum, List<Response> responses) {
@@ -40,9 +42,9 @@ private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2
     }
 
     /** A round whose requests were sent after {@code witnessIncarnations} was read. */
-record PendingRound(ShardClient shard, Exchange exchange, Map<Integer, Long> witnessIncarnations) {}
+    record PendingRound(ShardClient shard, Exchange exchange, Map<Integer, Long> witnessIncarnations) {}
 
-private final ShardRouter router;
+    private final ShardRouter router;
     private final Environment environment;
     private final MapShard shard;
     private final List<Integer> nodes;
@@ -79,20 +81,33 @@ private final ShardRouter router;
     }
 
     public Request.Builder createRequest() {
-        return router.createRequest().setShard(shard.getFirstSlot()).setShardVersion(shard.getVersion()).setWitnessCount(shard.getWitnessCount());
-}
+        return router.createRequest()
+                .setShard(shard.getFirstSlot())
+                .setShardVersion(shard.getVersion())
+                .setWitnessCount(shard.getWitnessCount());
+    }
 
-public Request createWitnessRequest(WitnessRequest.Builder request) {
-return createRequest().setWitness(request.setSlotCount(shard.getSlotCount())).build();
-}
+    public Request createWitnessRequest(WitnessRequest.Builder request) {
+        return createRequest()
+                .setWitness(request.setSlotCount(shard.getSlotCount()))
+                .build();
+    }
 
     public Exchange openExchange() {
         return router.openExchange();
     }
 
-    /** Returns the node's reply, which has the code UNREACHABLE after a timeout. */
+    /** Returns the node's reply, which has the code UNREACHABLE after a timeout or once a status probe fails. */
     public Reply callNode(int node, Request.Builder request) {
-        return callNode(node, request, router.getTimeout().toNanos());
+        Exchange exchange = openExchange();
+        exchange.sendRequest(List.of(node), request.build());
+        Response response = awaitResponse(
+                exchange,
+                environment.getTimeNanos() + router.getTimeout().toNanos(),
+                () -> callNodeWithinRound(node, createRequest().setGetStatus(true))
+                                .getCode()
+                        == Reply.Code.UNREACHABLE);
+        return response == null ? Reply.getDefaultInstance() : response.reply();
     }
 
     /** Like {@link #callNode}, but gives up early enough for the operation to try another replica. */
@@ -134,36 +149,40 @@ return createRequest().setWitness(request.setSlotCount(shard.getSlotCount())).bu
     }
 
     PendingRound startRound(Request.Builder request) {
-PendingRound pending = new PendingRound(this, openExchange(), router.getWitnessIncarnations());
-pending.exchange().sendRequest(nodes, request.build());
-return pending;
+        PendingRound pending = new PendingRound(this, openExchange(), router.getWitnessIncarnations());
+        pending.exchange().sendRequest(nodes, request.build());
+        return pending;
     }
 
     Round finishRound(PendingRound pending, RetryTimer timer, BiPredicate<Reply, Reply> agreement) {
         long startNanos = environment.getTimeNanos();
         long deadlineNanos = startNanos + Math.min(ROUND_TIMEOUT_NANOS, timer.getDeadlineNanos() - startNanos);
         Round round = awaitQuorum(pending.exchange(), deadlineNanos, agreement);
-return !round.hasQuorum() || new QuorumConfirmation(router, pending, round).awaitConfirmation(deadlineNanos) ? round : new Round(List.of(), round.responses());
-}
+        return !round.hasQuorum() || new QuorumConfirmation(router, pending, round).awaitConfirmation(deadlineNanos)
+                ? round
+                : new Round(List.of(), round.responses());
+    }
 
-private Round awaitQuorum(Exchange exchange, long deadlineNanos, BiPredicate<Reply, Reply> agreement) {
-List<Response> responses = new ArrayList<>(nodes.size());
+    private Round awaitQuorum(Exchange exchange, long deadlineNanos, BiPredicate<Reply, Reply> agreement) {
+        List<Response> responses = new ArrayList<>(nodes.size());
         int voteCount = 0;
         while (responses.size() < nodes.size()) {
-            long nowNanos = environment.getTimeNanos();
-Response response = exchange.takeResponse(nowNanos + Math.min(PROBE_INTERVAL_NANOS, deadlineNanos - nowNanos));
-if (response == null) {
-if (deadlineNanos - nowNanos <= PROBE_INTERVAL_NANOS || (responses.size() == 2 && !areVotingPair(responses) && areVotingPair(fetchStatuses(responses)))) {
-break;
-}
-continue;
-}
+            // Two replicas that formed no quorum may have paired since, and then the third is not needed.
+            Response response = awaitResponse(
+                    exchange,
+                    deadlineNanos,
+                    () -> responses.size() == 2
+                            && !areVotingPair(responses)
+                            && areVotingPair(fetchStatuses(responses)));
+            if (response == null) {
+                break;
+            }
             for (Response earlier : responses) {
                 if (supportsQuorum(earlier, response)
                         && supportsQuorum(response, earlier)
                         && agreement.test(earlier.reply(), response.reply())) {
                     responses.add(response);
-return new Round(List.of(earlier, response), responses);
+                    return new Round(List.of(earlier, response), responses);
                 }
             }
             responses.add(response);
@@ -174,16 +193,37 @@ return new Round(List.of(earlier, response), responses);
         return new Round(List.of(), responses);
     }
 
+    /** Returns the next response, or null at the deadline or when a periodic call of {@code shouldAbort} returns true. */
+    private @Nullable Response awaitResponse(Exchange exchange, long deadlineNanos, BooleanSupplier shouldAbort) {
+        while (deadlineNanos - environment.getTimeNanos() > PROBE_INTERVAL_NANOS) {
+            Response response = exchange.takeResponse(environment.getTimeNanos() + PROBE_INTERVAL_NANOS);
+            if (response != null) {
+                return response;
+            }
+            if (shouldAbort.getAsBoolean()) {
+                return exchange.takeResponse(environment.getTimeNanos());
+            }
+        }
+        return exchange.takeResponse(deadlineNanos);
+    }
+
     private List<Response> fetchStatuses(List<Response> responses) {
-return responses.stream().map(response -> new Response(response.node(), 0, callNode(response.node(), createRequest().setGetStatus(true), PROBE_INTERVAL_NANOS))).toList();
-}
+        return responses.stream()
+                .map(response -> new Response(
+                        response.node(),
+                        0,
+                        callNode(response.node(), createRequest().setGetStatus(true), PROBE_INTERVAL_NANOS)))
+                .toList();
+    }
 
-private static boolean areVotingPair(List<Response> pair) {
-return pair.stream().map(response -> response.reply().getStatus())
-.allMatch(status -> status.getVoting() && pair.stream().noneMatch(partner -> Records.excludesNode(status.getState(), partner.node())));
-}
+    private static boolean areVotingPair(List<Response> pair) {
+        return pair.stream()
+                .map(response -> response.reply().getStatus())
+                .allMatch(status -> status.getVoting()
+                        && pair.stream().noneMatch(partner -> Records.excludesNode(status.getState(), partner.node())));
+    }
 
-private static boolean supportsQuorum(Response voter, Response partner) {
+    private static boolean supportsQuorum(Response voter, Response partner) {
         return voter.isOk() && !Records.excludesNode(voter.reply().getStatus().getState(), partner.node());
     }
 

@@ -60,11 +60,11 @@ public final class ShardLayout {
     }
 
     /** Returns the cluster id for the next version of the map. */
-public long getOrDrawClusterId(Environment environment) {
-return map.getClusterId() != 0 ? map.getClusterId() : environment.drawRandomLong() | 1;
-}
+    public long getOrDrawClusterId(Environment environment) {
+        return map.getClusterId() != 0 ? map.getClusterId() : environment.drawRandomLong() | 1;
+    }
 
-public int getSlotCount() {
+    public int getSlotCount() {
         return shardsBySlot.size();
     }
 

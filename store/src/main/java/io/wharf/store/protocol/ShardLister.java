@@ -1,13 +1,12 @@
 package io.wharf.store.protocol;
 
-import io.wharf.store.protocol.ShardClient.PendingRound;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.ListKeys;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.Reply;
-import io.wharf.store.protocol.Environment.Exchange;
 import io.wharf.store.protocol.Environment.Response;
+import io.wharf.store.protocol.ShardClient.PendingRound;
 import io.wharf.store.protocol.ShardClient.Round;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class ShardLister {
     /** A quorum's pages of the keys of {@code shard}. */
     private record Pages(MapShard shard, List<Response> responses) {}
-
-    
 
     private final ShardRouter router;
     private final Proposer proposer;

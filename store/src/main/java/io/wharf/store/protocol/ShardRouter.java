@@ -1,7 +1,6 @@
 package io.wharf.store.protocol;
 
 import com.google.common.collect.ImmutableMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.MapShard;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ public final class ShardRouter {
     private final Duration timeout;
     private final OptionalInt localNode;
     private volatile @Nullable Routes routes;
-private volatile Map<Integer, Long> witnessIncarnations = Map.of();
+    private volatile Map<Integer, Long> witnessIncarnations = Map.of();
     private @Nullable Exchange refreshExchange;
     private long refreshTimeNanos;
 
@@ -51,7 +51,10 @@ private volatile Map<Integer, Long> witnessIncarnations = Map.of();
             Environment environment, Collection<Integer> seedNodes, Duration timeout, OptionalInt localNode) {
         this.localNode = localNode;
         this.environment = environment;
-        this.seedNodes = seedNodes.stream().filter(node -> !Witnesses.isWitness(node)).sorted().toList();
+        this.seedNodes = seedNodes.stream()
+                .filter(node -> !Witnesses.isWitness(node))
+                .sorted()
+                .toList();
         this.timeout = timeout;
     }
 
@@ -64,15 +67,18 @@ private volatile Map<Integer, Long> witnessIncarnations = Map.of();
     }
 
     /** Returns an immutable snapshot of the incarnations that the witnesses last reported, by node index. */
-Map<Integer, Long> getWitnessIncarnations() {
-return witnessIncarnations;
-}
+    Map<Integer, Long> getWitnessIncarnations() {
+        return witnessIncarnations;
+    }
 
-synchronized void setWitnessIncarnation(int node, long incarnation) {
-witnessIncarnations = ImmutableMap.<Integer, Long>builder().putAll(witnessIncarnations).put(node, incarnation).buildKeepingLast();
-}
+    synchronized void setWitnessIncarnation(int node, long incarnation) {
+        witnessIncarnations = ImmutableMap.<Integer, Long>builder()
+                .putAll(witnessIncarnations)
+                .put(node, incarnation)
+                .buildKeepingLast();
+    }
 
-/** Returns the latest known map, and waits for the first one if necessary. */
+    /** Returns the latest known map, and waits for the first one if necessary. */
     public ShardLayout getLayout() {
         return awaitRoutes().layout();
     }

@@ -102,10 +102,9 @@ public final class StoreMembership {
                                 .orElse(other.getAddress()))
                         .build());
             }
-            
+
             if (register.tryWriteMap(layout.getMap().toBuilder()
-                    .setClusterId(
-                            layout.getOrDrawClusterId(router.getEnvironment()))
+                    .setClusterId(layout.getOrDrawClusterId(router.getEnvironment()))
                     .setVersion(layout.getVersion() + 1)
                     .clearNodes()
                     .addAllNodes(nodes.values())

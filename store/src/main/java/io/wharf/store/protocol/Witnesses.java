@@ -31,7 +31,9 @@ public final class Witnesses {
     }
 
     public static List<Integer> listNodes(MapShard shard) {
-        return IntStream.range(0, shard.getWitnessCount()).mapToObj(Witnesses::getNodeIndex).toList();
+        return IntStream.range(0, shard.getWitnessCount())
+                .mapToObj(Witnesses::getNodeIndex)
+                .toList();
     }
 
     /** Returns the maximum of each field of the entries, with the flag {@code initialized} of {@code record}. */
@@ -47,6 +49,9 @@ public final class Witnesses {
     }
 
     public static long getLastExclusionEpoch(WitnessRecord record) {
-        return record.getEntriesList().stream().mapToLong(WitnessEntry::getExcludedEpoch).max().orElse(0);
+        return record.getEntriesList().stream()
+                .mapToLong(WitnessEntry::getExcludedEpoch)
+                .max()
+                .orElse(0);
     }
 }

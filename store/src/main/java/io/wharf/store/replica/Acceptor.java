@@ -1,12 +1,12 @@
 package io.wharf.store.replica;
 
-import io.wharf.store.proto.DiskVersion;
 import static io.wharf.store.protocol.Messages.createReply;
 import static io.wharf.store.protocol.Records.excludesNode;
 
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.Accept;
 import io.wharf.store.proto.Ballot;
+import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.Prepare;
@@ -80,9 +80,9 @@ final class Acceptor {
             case ADVANCE_EPOCH -> raiseEpoch(request.getAdvanceEpoch());
             case FENCE -> applyFence(request.getFence());
             case DISCARD_RECORDS -> {
-removeRecords(request.getDiscardRecords().getRecordsList());
-setState(status.getState().toBuilder().setDamaged(true));
-}
+                removeRecords(request.getDiscardRecords().getRecordsList());
+                setState(status.getState().toBuilder().setDamaged(true));
+            }
             case ADOPT_PURGED_EPOCH ->
                 setState(mergePurgeEpochs(request.getAdoptPurgedEpoch(), request.getAdoptPurgedEpoch())
                         .setDamaged(true));
@@ -94,9 +94,9 @@ setState(status.getState().toBuilder().setDamaged(true));
                         .build();
             }
             case MARK_COMPLETE -> {
-setState(mergeEpochs(request.getPairState()).setComplete(true));
-status = status.toBuilder().setVerified(true).build();
-}
+                setState(mergeEpochs(request.getPairState()).setComplete(true));
+                status = status.toBuilder().setVerified(true).build();
+            }
             case PURGE -> {
                 removeRecords(request.getPurge().getTombstonesList());
                 setState(mergePurgeEpochs(0, request.getPurge().getEpoch()));
@@ -198,7 +198,7 @@ status = status.toBuilder().setVerified(true).build();
 
     private void replaceRecord(KeyRecord current, KeyRecord record) {
         table.replaceRecord(current, record);
-incrementVersion();
+        incrementVersion();
         promises.computeIfPresent(
                 record.getKey(), (_, promised) -> Records.isHigher(promised, record.getBallot()) ? promised : null);
         ByteString previousBlobId = current.getValue().getBlobId();
@@ -252,13 +252,15 @@ incrementVersion();
             state.clearExcludedNode().clearComplete();
         } else if (!excludesNode(state.build(), fence.getExcludedNode())) {
             state.setExcludedNode(fence.getExcludedNode()).clearComplete();
-}
-if (fence.getPairing()) {
-state.clearComplete().setPairingEpoch(fence.getEpoch());
-}
-// An unverified replica may lack values that its partner holds, so it must not vote with the third.
-boolean losesPartner = status.getVoting() && !status.getVerified() && !(fence.hasExcludedNode() && excludesNode(status.getState(), fence.getExcludedNode()));
-setState(state);
+        }
+        if (fence.getPairing()) {
+            state.clearComplete().setPairingEpoch(fence.getEpoch());
+        }
+        // An unverified replica may lack values that its partner holds, so it must not vote with the third.
+        boolean losesPartner = status.getVoting()
+                && !status.getVerified()
+                && !(fence.hasExcludedNode() && excludesNode(status.getState(), fence.getExcludedNode()));
+        setState(state);
         ReplicaStatus.Builder builder = status.toBuilder().setFenceCount(status.getFenceCount() + 1);
         if (fence.getStopVoting() || losesPartner) {
             builder.setVoting(false).setGeneration(status.getGeneration() + 1);
@@ -272,19 +274,20 @@ setState(state);
         // A fence of the excluded node during the copy has cleared the exclusion, and with it the completeness.
         setState(state.setDamaged(false).setComplete(sources.getComplete() && state.hasExcludedNode()));
         status = status.toBuilder()
-                .setVoting(true).setVerified(status.getVerified() || sources.hasSyncedEpoch())
+                .setVoting(true)
+                .setVerified(status.getVerified() || sources.hasSyncedEpoch())
                 .setGeneration(status.getGeneration() + 1)
                 .build();
     }
 
     private ShardState.Builder mergeEpochs(ShardState other) {
-ShardState state = status.getState();
-return mergePurgeEpochs(other.getPurgePreparedEpoch(), other.getPurgedEpoch())
-.setSyncedEpoch(Math.max(state.getSyncedEpoch(), other.getSyncedEpoch()))
-.setPairingEpoch(Math.max(state.getPairingEpoch(), other.getPairingEpoch()));
-}
+        ShardState state = status.getState();
+        return mergePurgeEpochs(other.getPurgePreparedEpoch(), other.getPurgedEpoch())
+                .setSyncedEpoch(Math.max(state.getSyncedEpoch(), other.getSyncedEpoch()))
+                .setPairingEpoch(Math.max(state.getPairingEpoch(), other.getPairingEpoch()));
+    }
 
-private ShardState.Builder mergePurgeEpochs(long preparedEpoch, long purgedEpoch) {
+    private ShardState.Builder mergePurgeEpochs(long preparedEpoch, long purgedEpoch) {
         ShardState state = status.getState();
         return state.toBuilder()
                 .setPurgePreparedEpoch(Math.max(state.getPurgePreparedEpoch(), preparedEpoch))
@@ -295,16 +298,17 @@ private ShardState.Builder mergePurgeEpochs(long preparedEpoch, long purgedEpoch
         if (epoch > status.getState().getEpoch()) {
             promises.clear();
             setState(status.getState().toBuilder().setEpoch(epoch));
-incrementVersion();
-}
-}
+            incrementVersion();
+        }
+    }
 
-private void incrementVersion() {
-if (status.getVoting()) {
-DiskVersion version = status.getState().getVersion();
-setState(status.getState().toBuilder().setVersion(version.toBuilder().setChangeCount(version.getChangeCount() + 1)));
-}
-}
+    private void incrementVersion() {
+        if (status.getVoting()) {
+            DiskVersion version = status.getState().getVersion();
+            setState(status.getState().toBuilder()
+                    .setVersion(version.toBuilder().setChangeCount(version.getChangeCount() + 1)));
+        }
+    }
 
     void setState(ShardState.Builder state) {
         status = status.toBuilder().setState(state).build();

@@ -1,12 +1,12 @@
 package io.wharf.store.replica;
 
-import java.util.List;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Shards;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,9 +1,8 @@
 package io.wharf.store.replica;
 
 import io.wharf.store.StoreUnavailableException;
-import io.wharf.store.proto.ShardState;
-import java.util.function.Supplier;
 import io.wharf.store.proto.Fence;
+import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Proposer;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 final class MembershipMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipMonitor.class);
 
-/** A pairing ends an outage, so it waits for only this fraction of the exclusion timeout. */
-private static final int PAIRING_TIMEOUT_DIVISOR = 6;
+    /** A pairing ends an outage, so it waits for only this fraction of the exclusion timeout. */
+    private static final int PAIRING_TIMEOUT_DIVISOR = 6;
 
     private final ShardClient shard;
     private final Proposer proposer;
@@ -47,7 +47,7 @@ private static final int PAIRING_TIMEOUT_DIVISOR = 6;
 
     void checkMembership() {
         Supplier<WitnessView> witnessPoll = WitnessView.startPoll(shard);
-Map<Integer, Peer> answering = Peer.pollReplicas(shard);
+        Map<Integer, Peer> answering = Peer.pollReplicas(shard);
         List<Integer> silentNodes = updateSilentNodes(answering.keySet());
         Peer self = answering.remove(nodeIndex);
         if (self == null) {
@@ -56,74 +56,84 @@ Map<Integer, Peer> answering = Peer.pollReplicas(shard);
         List<Peer> peers = List.copyOf(answering.values());
         trustDisk &= !self.status().getVoting();
         WitnessView witnesses = witnessPoll.get();
-if (needsRejoin(self, peers, witnesses)) {
-new Rejoin(self, peers, witnesses).rejoinShard(trustDisk);
-} else if (peers.size() == 1) {
-Peer partner = peers.getFirst();
-int thirdNode = self.getThirdNode(partner);
-if (shouldExclude(self, partner, thirdNode, silentNodes)) {
-excludeNode(self, partner, thirdNode, witnesses);
-}
-}
-}
+        if (needsRejoin(self, peers, witnesses)) {
+            new Rejoin(self, peers, witnesses).rejoinShard(trustDisk);
+        } else if (peers.size() == 1) {
+            Peer partner = peers.getFirst();
+            int thirdNode = self.getThirdNode(partner);
+            if (shouldExclude(self, partner, thirdNode, silentNodes)) {
+                excludeNode(self, partner, thirdNode, witnesses);
+            }
+        }
+    }
 
-private static boolean needsRejoin(Peer self, List<Peer> peers, WitnessView witnesses) {
-return !self.status().getVoting()
-|| peers.stream().anyMatch(peer -> isExcludedBy(self, peer))
-|| witnesses.isExcluded(self)
-|| (witnesses.isStale(self) && !self.getState().hasExcludedNode() && peers.size() == 2);
-}
+    private static boolean needsRejoin(Peer self, List<Peer> peers, WitnessView witnesses) {
+        return !self.status().getVoting()
+                || peers.stream().anyMatch(peer -> isExcludedBy(self, peer))
+                || witnesses.isExcluded(self)
+                || (witnesses.isStale(self) && !self.getState().hasExcludedNode() && peers.size() == 2);
+    }
 
-/** If two replicas exclude each other, the one that missed the last pairing rejoins. */
-private static boolean isExcludedBy(Peer self, Peer peer) {
-return Records.excludesNode(peer.getState(), self.node())
-&& !(Records.excludesNode(self.getState(), peer.node()) && self.getState().getPairingEpoch() > peer.getState().getPairingEpoch());
-}
+    /** If two replicas exclude each other, the one that missed the last pairing rejoins. */
+    private static boolean isExcludedBy(Peer self, Peer peer) {
+        return Records.excludesNode(peer.getState(), self.node())
+                && !(Records.excludesNode(self.getState(), peer.node())
+                        && self.getState().getPairingEpoch() > peer.getState().getPairingEpoch());
+    }
 
     private List<Integer> updateSilentNodes(Set<Integer> answeringNodes) {
         long nowNanos = shard.getEnvironment().getTimeNanos();
         answeringNodes.forEach(node -> lastReplyNanos.put(node, nowNanos));
         List<Integer> silentNodes = listSilentNodes(nowNanos, exclusionTimeout);
-replica.setSilentNodes(silentNodes, listSilentNodes(nowNanos, exclusionTimeout.dividedBy(PAIRING_TIMEOUT_DIVISOR)));
-return silentNodes;
-}
+        replica.setSilentNodes(
+                silentNodes, listSilentNodes(nowNanos, exclusionTimeout.dividedBy(PAIRING_TIMEOUT_DIVISOR)));
+        return silentNodes;
+    }
 
-private List<Integer> listSilentNodes(long nowNanos, Duration timeout) {
-return shard.getNodes().stream().filter(node -> nowNanos - lastReplyNanos.computeIfAbsent(node, _ -> nowNanos) > timeout.toNanos()).toList();
-}
+    private List<Integer> listSilentNodes(long nowNanos, Duration timeout) {
+        return shard.getNodes().stream()
+                .filter(node -> nowNanos - lastReplyNanos.computeIfAbsent(node, _ -> nowNanos) > timeout.toNanos())
+                .toList();
+    }
 
     /**
      * The lower of the two remaining nodes leads the exclusion, if neither hears the third or both exclude it. An excluded
      * {@code partner} must rejoin first: {@code silentNode} may still claim to be complete, which a write without it would make false.
      */
     private static boolean shouldExclude(Peer self, Peer partner, int silentNode, List<Integer> silentNodes) {
-boolean isSilent = silentNodes.contains(silentNode) && partner.status().getSilentNodesList().contains(silentNode);
-boolean isExcluded = Records.excludesNode(self.getState(), silentNode) && Records.excludesNode(partner.getState(), silentNode);
-return self.node() < partner.node()
+        boolean isSilent = silentNodes.contains(silentNode)
+                && partner.status().getSilentNodesList().contains(silentNode);
+        boolean isExcluded = Records.excludesNode(self.getState(), silentNode)
+                && Records.excludesNode(partner.getState(), silentNode);
+        return self.node() < partner.node()
                 && partner.status().getVoting()
                 && !Records.excludesNode(self.getState(), partner.node())
-                && (isSilent || isExcluded) && !(self.getState().getComplete() && partner.getState().getComplete());
+                && (isSilent || isExcluded)
+                && !(self.getState().getComplete() && partner.getState().getComplete());
     }
 
     private void excludeNode(Peer self, Peer partner, int silentNode, WitnessView witnesses) {
-if (!witnesses.allowsExclusion()) {
-throw new StoreUnavailableException("neither node " + silentNode + " nor a witness answers", null);
-}
-Fence.Builder fence = Fence.newBuilder()
+        if (!witnesses.allowsExclusion()) {
+            throw new StoreUnavailableException("neither node " + silentNode + " nor a witness answers", null);
+        }
+        Fence.Builder fence = Fence.newBuilder()
                 .setEpoch(witnesses.getNextEpoch(List.of(self, partner)))
                 .setExcludedNode(silentNode);
         Peer fencedSelf = self.applyFence(fence);
         Peer fencedPartner = partner.applyFence(fence);
-witnesses.recordExclusion(List.of(fencedSelf, fencedPartner), fence.getEpoch(), false);
+        witnesses.recordExclusion(List.of(fencedSelf, fencedPartner), fence.getEpoch(), false);
         // The pair is now the only quorum, so a read leaves both with the same record. Copying would be wrong: it could
         // make a value look chosen although the silent node has accepted a higher ballot.
         Differences.findDifferences(
                 fencedSelf,
                 fencedPartner,
                 differences -> differences.forEach(difference -> proposer.readRecord(difference.key(), false)));
-        ShardState.Builder pairState = ShardState.newBuilder().setSyncedEpoch(fence.getEpoch())
-.setPurgePreparedEpoch(Math.max(fencedSelf.getState().getPurgePreparedEpoch(), fencedPartner.getState().getPurgePreparedEpoch()));
-fencedSelf.callIfUnfenced(shard.createRequest().setMarkComplete(true).setPairState(pairState));
+        ShardState.Builder pairState = ShardState.newBuilder()
+                .setSyncedEpoch(fence.getEpoch())
+                .setPurgePreparedEpoch(Math.max(
+                        fencedSelf.getState().getPurgePreparedEpoch(),
+                        fencedPartner.getState().getPurgePreparedEpoch()));
+        fencedSelf.callIfUnfenced(shard.createRequest().setMarkComplete(true).setPairState(pairState));
         fencedPartner.callIfUnfenced(shard.createRequest().setMarkComplete(true).setPairState(pairState));
         LOG.warn(
                 "shard {} excluded silent node {} in epoch {}",

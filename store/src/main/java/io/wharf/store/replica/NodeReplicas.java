@@ -1,8 +1,8 @@
 package io.wharf.store.replica;
 
-import io.wharf.store.proto.DiskVersion;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.BlobBlocks;
+import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.ReplicaStatus;
@@ -42,7 +42,7 @@ public final class NodeReplicas {
     private final RowStore rows;
     private final BlobStore blobs;
     private final long incarnation;
-private final WitnessTable witnessTable;
+    private final WitnessTable witnessTable;
     private final Map<ByteString, Optional<ByteString>> batch = new HashMap<>();
 
     /** Includes the changes of the current batch. */
@@ -56,7 +56,7 @@ private final WitnessTable witnessTable;
         this.rows = rows;
         this.blobs = blobs;
         this.incarnation = incarnation;
-this.witnessTable = new WitnessTable(rows, batch, incarnation);
+        this.witnessTable = new WitnessTable(rows, batch, incarnation);
         NodeRows.readMap(rows).map(ShardLayout::new).ifPresent(layout -> {
             writerAssignment = new Assignment(layout, new TreeMap<>());
             listHeldShards(layout)
@@ -152,9 +152,9 @@ this.witnessTable = new WitnessTable(rows, batch, incarnation);
             return Messages.createReply(Reply.Code.OK);
         }
         if (request.hasWitness()) {
-return witnessTable.applyRequest(request.getShard(), request.getWitness());
-}
-if (request.hasDropRecords()) {
+            return witnessTable.applyRequest(request.getShard(), request.getWitness());
+        }
+        if (request.hasDropRecords()) {
             dropRecords(request.getDropRecords().getRecordsList());
             return Messages.createReply(Reply.Code.OK);
         }
@@ -189,14 +189,16 @@ if (request.hasDropRecords()) {
         Reply.Builder refusal = RequestRules.checkPreconditions(request, status);
         Reply.Builder reply = refusal != null ? refusal : replica.getQueries().answerRequest(request);
         if (replica.getShard().getWitnessCount() > 0 && (request.hasReadKey() || request.hasListKeys())) {
-// A witness may attest the version, which must cover the rows that were written during the query.
-DiskVersion version = replica.getQueries().readVersion();
-if (version.getJoinEpoch() != status.getState().getVersion().getJoinEpoch()) {
-reply = Messages.createReply(Reply.Code.NOT_VOTING);
-}
-status = status.toBuilder().setState(status.getState().toBuilder().setVersion(version)).build();
-}
-// The rows may have been dropped during the query.
+            // A witness may attest the version, which must cover the rows that were written during the query.
+            DiskVersion version = replica.getQueries().readVersion();
+            if (version.getJoinEpoch() != status.getState().getVersion().getJoinEpoch()) {
+                reply = Messages.createReply(Reply.Code.NOT_VOTING);
+            }
+            status = status.toBuilder()
+                    .setState(status.getState().toBuilder().setVersion(version))
+                    .build();
+        }
+        // The rows may have been dropped during the query.
         return replica.isSuperseded() && !request.hasWriteBlocks()
                 ? reportMap(Reply.Code.OTHER_VERSION, request, durableAssignment)
                 : reply.setStatus(status);
@@ -210,7 +212,11 @@ status = status.toBuilder().setState(status.getState().toBuilder().setVersion(ve
                     layout.getSlot(request.getWriteBlocks().getKey()));
         }
         Replica replica = assignment.replicas().get(request.getShard());
-        return replica != null && replica.getShard().getVersion() == request.getShardVersion() && replica.getShard().getWitnessCount() == request.getWitnessCount() ? replica : null;
+        return replica != null
+                        && replica.getShard().getVersion() == request.getShardVersion()
+                        && replica.getShard().getWitnessCount() == request.getWitnessCount()
+                ? replica
+                : null;
     }
 
     private static boolean isFromOtherCluster(Request request, Assignment assignment) {
@@ -318,7 +324,10 @@ status = status.toBuilder().setState(status.getState().toBuilder().setVersion(ve
     }
 
     private static Request.Builder createRequest(MapShard shard) {
-        return Request.newBuilder().setShard(shard.getFirstSlot()).setShardVersion(shard.getVersion()).setWitnessCount(shard.getWitnessCount());
+        return Request.newBuilder()
+                .setShard(shard.getFirstSlot())
+                .setShardVersion(shard.getVersion())
+                .setWitnessCount(shard.getWitnessCount());
     }
 
     private Reply signReply(Reply.Builder reply) {

@@ -1,11 +1,11 @@
 package io.wharf.store.replica;
 
-import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.ShardRouter;
 import io.wharf.store.protocol.Shards;
+import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.replica.NodeReplicas.Assignment;
 import io.wharf.store.replica.ReplicaTasks.Settings;
 import java.time.Duration;
@@ -29,17 +29,17 @@ public final class NodeTasks {
     private final int nodeIndex;
     private final Settings settings;
     private final TaskRunner runner;
-private final int witnessCount;
-private final WitnessRestore witnessRestore;
+    private final int witnessCount;
+    private final WitnessRestore witnessRestore;
     private Set<Replica> startedReplicas = Set.of();
 
     /** The version that the first read of the map register returned, or 0. An old disk may have an older one. */
     private volatile long confirmedMapVersion;
 
     /**
- * {@code seedNodes} are the configured storage nodes and witnesses. {@code threadStarter} runs a named task on a thread
- * of its own. Interrupting the thread ends the task.
- */
+     * {@code seedNodes} are the configured storage nodes and witnesses. {@code threadStarter} runs a named task on a thread
+     * of its own. Interrupting the thread ends the task.
+     */
     public NodeTasks(
             Environment environment,
             Collection<Integer> seedNodes,
@@ -52,15 +52,20 @@ private final WitnessRestore witnessRestore;
         this.nodeIndex = replicas.getNodeIndex();
         this.settings = settings;
         this.runner = new TaskRunner(environment, threadStarter);
-this.witnessCount = (int) seedNodes.stream().filter(Witnesses::isWitness).count();
-this.witnessRestore = new WitnessRestore(router, nodeIndex);
+        this.witnessCount =
+                (int) seedNodes.stream().filter(Witnesses::isWitness).count();
+        this.witnessRestore = new WitnessRestore(router, nodeIndex);
     }
 
     public void startTasks() {
         startReplicaTasks(settings.trustDisk());
-if (Witnesses.isWitness(nodeIndex)) {
-runner.startTask("witness", witnessRestore::restoreRecords, () -> ReplicaTasks.RECOVERY_INTERVAL, witnessRestore::isFinished);
-}
+        if (Witnesses.isWitness(nodeIndex)) {
+            runner.startTask(
+                    "witness",
+                    witnessRestore::restoreRecords,
+                    () -> ReplicaTasks.RECOVERY_INTERVAL,
+                    witnessRestore::isFinished);
+        }
         runner.startTask("map", this::followMap, () -> ReplicaTasks.RECOVERY_INTERVAL, () -> false);
         runner.startTask("gossip", router::refreshMap, settings::repairInterval, () -> false);
         runner.startTask("rebalance", this::advanceMap, this::getPlanInterval, () -> false);
@@ -72,7 +77,8 @@ runner.startTask("witness", witnessRestore::restoreRecords, () -> ReplicaTasks.R
     public boolean isUp() {
         long confirmedVersion = confirmedMapVersion;
         Assignment assignment = replicas.getAssignment();
-        return confirmedVersion > 0 && (!Witnesses.isWitness(nodeIndex) || witnessRestore.isFinished())
+        return confirmedVersion > 0
+                && (!Witnesses.isWitness(nodeIndex) || witnessRestore.isFinished())
                 && assignment.getMapVersion() >= confirmedVersion
                 && assignment.replicas().values().stream().allMatch(replica -> isReplicaUp(replica, confirmedVersion));
     }

@@ -66,11 +66,14 @@ record Peer(ShardClient shard, int node, ReplicaStatus status) {
     }
 
     /** Returns the member of the shard that is neither this one nor {@code partner}. */
-int getThirdNode(Peer partner) {
-return shard.getNodes().stream().filter(member -> member != node && member != partner.node).findFirst().orElseThrow();
-}
+    int getThirdNode(Peer partner) {
+        return shard.getNodes().stream()
+                .filter(member -> member != node && member != partner.node)
+                .findFirst()
+                .orElseThrow();
+    }
 
-ShardState getState() {
+    ShardState getState() {
         return status.getState();
     }
 

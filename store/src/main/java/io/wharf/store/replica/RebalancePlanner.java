@@ -25,10 +25,10 @@ public final class RebalancePlanner {
     private final ShardRouter router;
     private final ShardPlacement placement;
     private final long nextVersion;
-private final int witnessCount;
+    private final int witnessCount;
 
     private RebalancePlanner(ShardLayout layout, ShardRouter router, int witnessCount) {
-this.witnessCount = witnessCount;
+        this.witnessCount = witnessCount;
         this.layout = layout;
         this.router = router;
         this.placement = new ShardPlacement(layout);
@@ -55,7 +55,9 @@ this.witnessCount = witnessCount;
         planner.removeEmptyNodes(map);
         return map.build().equals(layout.getMap())
                 ? Optional.empty()
-                : Optional.of(map.setVersion(planner.nextVersion).setClusterId(layout.getOrDrawClusterId(router.getEnvironment())).build());
+                : Optional.of(map.setVersion(planner.nextVersion)
+                        .setClusterId(layout.getOrDrawClusterId(router.getEnvironment()))
+                        .build());
     }
 
     private List<MapShard> advanceShard(MapShard shard) {
@@ -72,9 +74,9 @@ this.witnessCount = witnessCount;
             swapMember(shard, next);
         } else if (placement.isOversized(shard)) {
             return splitShard(shard);
-} else if (shard.getWitnessCount() < witnessCount) {
-next.setWitnessCount(witnessCount);
-}
+        } else if (shard.getWitnessCount() < witnessCount) {
+            next.setWitnessCount(witnessCount);
+        }
         return List.of(
                 next.build().equals(shard)
                         ? shard

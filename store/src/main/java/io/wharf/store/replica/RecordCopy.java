@@ -1,18 +1,18 @@
 package io.wharf.store.replica;
 
-import io.wharf.store.protocol.Records;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import io.wharf.store.proto.Ballot;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.RecordList;
+import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.replica.Differences.Difference;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Changes the records of the local replica, which must not be voting, to match those of another. */
 final class RecordCopy {
@@ -39,42 +39,54 @@ final class RecordCopy {
     }
 
     /**
- * Installs, for each key, the highest record of {@code sources} if it exceeds the local one. It never installs a lower
- * one first: after an interrupted copy, that record would be on two replicas and so look chosen.
- */
-static void copyHigherRecords(Peer self, List<Peer> sources) {
-for (Peer source : sources) {
-Differences.findDifferences(self, source, differences -> {
-List<KeyRecord> keys = differences.stream().filter(Difference::isRemoteHigher)
-.map(difference -> KeyRecord.newBuilder().setKey(difference.key()).setBallot(difference.remoteBallot()).build()).toList();
-for (List<KeyRecord> batch : Lists.partition(keys, KEYS_PER_FETCH)) {
-Set<KeyRecord> remainingKeys = new LinkedHashSet<>(batch);
-for (Peer other : sources) {
-if (other.node() != source.node()) {
-List<KeyRecord> supersededKeys = selectSupersededKeys(other, batch);
-copyRecords(self, other, supersededKeys);
-supersededKeys.forEach(remainingKeys::remove);
-}
-}
-copyRecords(self, source, List.copyOf(remainingKeys));
-}
-});
-}
-}
+     * Installs, for each key, the highest record of {@code sources} if it exceeds the local one. It never installs a lower
+     * one first: after an interrupted copy, that record would be on two replicas and so look chosen.
+     */
+    static void copyHigherRecords(Peer self, List<Peer> sources) {
+        for (Peer source : sources) {
+            Differences.findDifferences(self, source, differences -> {
+                List<KeyRecord> keys = differences.stream()
+                        .filter(Difference::isRemoteHigher)
+                        .map(difference -> KeyRecord.newBuilder()
+                                .setKey(difference.key())
+                                .setBallot(difference.remoteBallot())
+                                .build())
+                        .toList();
+                for (List<KeyRecord> batch : Lists.partition(keys, KEYS_PER_FETCH)) {
+                    Set<KeyRecord> remainingKeys = new LinkedHashSet<>(batch);
+                    for (Peer other : sources) {
+                        if (other.node() != source.node()) {
+                            List<KeyRecord> supersededKeys = selectSupersededKeys(other, batch);
+                            copyRecords(self, other, supersededKeys);
+                            supersededKeys.forEach(remainingKeys::remove);
+                        }
+                    }
+                    copyRecords(self, source, List.copyOf(remainingKeys));
+                }
+            });
+        }
+    }
 
-/** Returns those of {@code keys} for which {@code peer} has accepted a higher ballot. */
-private static List<KeyRecord> selectSupersededKeys(Peer peer, List<KeyRecord> keys) {
-List<KeyRecord> records = peer.queryReplica(peer.shard().createRequest().setOmitContent(true).setFetchRecords(RecordList.newBuilder().addAllRecords(keys))).getRecordsList();
-List<KeyRecord> supersededKeys = IntStream.range(0, records.size())
-.filter(index -> Records.isHigher(records.get(index).getBallot(), keys.get(index).getBallot())).mapToObj(keys::get).collect(Collectors.toCollection(ArrayList::new));
-if (records.size() < keys.size()) {
-supersededKeys.addAll(selectSupersededKeys(peer, keys.subList(records.size(), keys.size())));
-}
-return supersededKeys;
-}
+    /** Returns those of {@code keys} for which {@code peer} has accepted a higher ballot. */
+    private static List<KeyRecord> selectSupersededKeys(Peer peer, List<KeyRecord> keys) {
+        List<KeyRecord> records = peer.queryReplica(peer.shard()
+                        .createRequest()
+                        .setOmitContent(true)
+                        .setFetchRecords(RecordList.newBuilder().addAllRecords(keys)))
+                .getRecordsList();
+        List<KeyRecord> supersededKeys = IntStream.range(0, records.size())
+                .filter(index -> Records.isHigher(
+                        records.get(index).getBallot(), keys.get(index).getBallot()))
+                .mapToObj(keys::get)
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (records.size() < keys.size()) {
+            supersededKeys.addAll(selectSupersededKeys(peer, keys.subList(records.size(), keys.size())));
+        }
+        return supersededKeys;
+    }
 
-private static void copyRecords(Peer self, Peer source, List<KeyRecord> keys) {
-ShardClient shard = self.shard();
+    private static void copyRecords(Peer self, Peer source, List<KeyRecord> keys) {
+        ShardClient shard = self.shard();
         TransferPacer pacer = new TransferPacer(
                 shard.getEnvironment(),
                 shard.getShard().hasIncoming() && self.getState().getAwaitsHandover());

@@ -37,10 +37,12 @@ final class Rejoin {
 
     /** Throws {@link StoreUnavailableException} with the reason if a rejoin is not safe or not possible now. */
     void rejoinShard(boolean trustDisk) {
-        Optional<Peer> completePeer = sources.stream().filter(this::isCompleteSource).findFirst();
+        Optional<Peer> completePeer =
+                sources.stream().filter(this::isCompleteSource).findFirst();
         if (completePeer.isPresent()) {
             sources = List.of(completePeer.get());
-            fenceReplicas(Fence.newBuilder().setExcludedNode(completePeer.get().getState().getExcludedNode()));
+            fenceReplicas(Fence.newBuilder()
+                    .setExcludedNode(completePeer.get().getState().getExcludedNode()));
             witnesses.recordExclusion(listParticipants(), fenceEpoch, false);
             catchUpAndVote(true);
         } else if (sources.size() == 2) {
@@ -54,7 +56,9 @@ final class Rejoin {
         } else {
             throw new StoreUnavailableException(
                     "only " + sources.size() + " of 2 peers answer, and none is known to hold every acknowledged write"
-                            + (witnesses.allowsPairing() ? "" : "; witnesses are not configured, not all running, or empty"),
+                            + (witnesses.allowsPairing()
+                                    ? ""
+                                    : "; witnesses are not configured, not all running, or empty"),
                     null);
         }
     }
@@ -64,7 +68,8 @@ final class Rejoin {
         int excludedNode = peer.getState().getExcludedNode();
         return isComplete(peer)
                 && excludedNode != self.node()
-                && (peer.status().getVoting() || (isComplete(self) && Records.excludesNode(self.getState(), excludedNode)));
+                && (peer.status().getVoting()
+                        || (isComplete(self) && Records.excludesNode(self.getState(), excludedNode)));
     }
 
     /** A later pairing of the other two voids the claim. Both the witnesses and the local disk know of it. */
@@ -79,7 +84,9 @@ final class Rejoin {
     private void copyWhileExcluded() {
         checkDisks();
         for (Peer source : sources) {
-            if (source.status().getVoting() && isComplete(source) && Records.excludesNode(source.getState(), self.node())) {
+            if (source.status().getVoting()
+                    && isComplete(source)
+                    && Records.excludesNode(source.getState(), self.node())) {
                 self = self.applyFence(Fence.newBuilder().setStopVoting(true));
                 RecordCopy.copyHigherRecords(self, List.of(source));
                 return;
@@ -117,7 +124,8 @@ final class Rejoin {
         Peer peer = sources.getFirst();
         int thirdNode = self.getThirdNode(peer);
         if (!peer.status().getUnresponsiveNodesList().contains(thirdNode)) {
-            throw new StoreUnavailableException("node " + thirdNode + " does not answer, but node " + peer.node() + " still reaches it", null);
+            throw new StoreUnavailableException(
+                    "node " + thirdNode + " does not answer, but node " + peer.node() + " still reaches it", null);
         }
         checkPair(witnesses);
         copyWhileExcluded();
@@ -125,7 +133,12 @@ final class Rejoin {
         // The record ends the attestation of the third replica's votes, so only this second check is conclusive.
         checkPair(witnesses.recordExclusion(listParticipants(), fenceEpoch, true));
         self.callIfUnchanged(shard.createRequest().setStartVoting(createVotingState()));
-        LOG.warn("shard {} votes with node {} and without node {} in epoch {}", shard.getShard().getFirstSlot(), peer.node(), thirdNode, fenceEpoch);
+        LOG.warn(
+                "shard {} votes with node {} and without node {} in epoch {}",
+                shard.getShard().getFirstSlot(),
+                peer.node(),
+                thirdNode,
+                fenceEpoch);
     }
 
     private void checkPair(WitnessView view) {
@@ -139,11 +152,14 @@ final class Rejoin {
             return;
         }
         if (isDamaged(member) || !view.holdsAttestedVotes(member)) {
-            throw new StoreUnavailableException("node " + member.node() + " has an empty or old disk, and needs both peers to catch up", null);
+            throw new StoreUnavailableException(
+                    "node " + member.node() + " has an empty or old disk, and needs both peers to catch up", null);
         }
         if (view.isStale(partner)) {
             throw new StoreUnavailableException(
-                    "node " + member.node() + " restarted while node " + partner.node() + " was excluded, so only the third node can show that its disk is current", null);
+                    "node " + member.node() + " restarted while node " + partner.node()
+                            + " was excluded, so only the third node can show that its disk is current",
+                    null);
         }
     }
 
@@ -154,7 +170,9 @@ final class Rejoin {
         }
         // The fence replaces the promises, which did not survive the restart.
         fenceReplicas(Fence.newBuilder());
-        self.callInGeneration(shard.createRequest().setStartVoting(createVotingState().setSyncedEpoch(self.getState().getSyncedEpoch())));
+        self.callInGeneration(shard.createRequest()
+                .setStartVoting(
+                        createVotingState().setSyncedEpoch(self.getState().getSyncedEpoch())));
         LOG.warn(
                 "shard {} votes on a trusted disk; writes that the disk has lost may be lost",
                 shard.getShard().getFirstSlot());
@@ -197,7 +215,11 @@ final class Rejoin {
     }
 
     private long getMaxEpoch(ToLongFunction<ShardState> field) {
-        return listParticipants().stream().map(Peer::getState).mapToLong(field).max().orElseThrow();
+        return listParticipants().stream()
+                .map(Peer::getState)
+                .mapToLong(field)
+                .max()
+                .orElseThrow();
     }
 
     private List<Peer> listParticipants() {

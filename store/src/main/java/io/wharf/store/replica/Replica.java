@@ -14,7 +14,7 @@ final class Replica {
     private volatile ReplicaStatus durableStatus;
     private volatile List<Integer> silentNodes = List.of();
     private volatile List<Integer> unresponsiveNodes = List.of();
-private volatile boolean restored;
+    private volatile boolean restored;
     private volatile boolean superseded;
 
     Replica(MapShard shard, Acceptor acceptor, ReplicaQueries queries) {
@@ -67,7 +67,8 @@ private volatile boolean restored;
     /** Returns the durable status with the observations of the replica's tasks. */
     ReplicaStatus getFullStatus() {
         return durableStatus.toBuilder()
-                .addAllSilentNodes(silentNodes).addAllUnresponsiveNodes(unresponsiveNodes)
+                .addAllSilentNodes(silentNodes)
+                .addAllUnresponsiveNodes(unresponsiveNodes)
                 .setRestored(restored)
                 .build();
     }
@@ -78,7 +79,7 @@ private volatile boolean restored;
     }
 
     void setSilentNodes(List<Integer> silentNodes, List<Integer> unresponsiveNodes) {
-this.unresponsiveNodes = unresponsiveNodes;
+        this.unresponsiveNodes = unresponsiveNodes;
         this.silentNodes = silentNodes;
     }
 

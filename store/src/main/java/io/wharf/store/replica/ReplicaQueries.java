@@ -1,9 +1,9 @@
 package io.wharf.store.replica;
 
-import io.wharf.store.proto.DiskVersion;
 import static io.wharf.store.protocol.Messages.createReply;
 
 import com.google.protobuf.ByteString;
+import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.ListKeys;
 import io.wharf.store.proto.Reply;
@@ -44,7 +44,8 @@ final class ReplicaQueries {
                         .forEach(bucket -> reply.addAllRecords(table.listBucket(bucket)));
                 yield reply;
             }
-            case FETCH_RECORDS -> fetchRecords(request.getFetchRecords().getRecordsList(), request.getOmitContent() ? 0 : Long.MAX_VALUE);
+            case FETCH_RECORDS ->
+                fetchRecords(request.getFetchRecords().getRecordsList(), request.getOmitContent() ? 0 : Long.MAX_VALUE);
             case LIST_TOMBSTONES_BEFORE_EPOCH ->
                 reply.addAllRecords(table.listTombstones(request.getListTombstonesBeforeEpoch(), MAX_TOMBSTONE_COUNT));
             case LIST_PENDING_BLOBS_AFTER ->
@@ -62,10 +63,10 @@ final class ReplicaQueries {
     }
 
     DiskVersion readVersion() {
-return table.getState().getVersion();
-}
+        return table.getState().getVersion();
+    }
 
-private KeyRecord readKey(ByteString key, int prefixBytes) {
+    private KeyRecord readKey(ByteString key, int prefixBytes) {
         if (prefixBytes <= 0 || prefixBytes > MAX_VOTE_CONTENT_BYTES) {
             return table.getRecordWithContent(key, MAX_VOTE_CONTENT_BYTES);
         }

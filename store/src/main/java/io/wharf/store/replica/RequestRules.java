@@ -27,7 +27,8 @@ public final class RequestRules {
                     PREPARE_PURGE_EPOCH,
                     PURGE,
                     FINISH_HANDOVER,
-                    ADOPT_MAP, WITNESS,
+                    ADOPT_MAP,
+                    WITNESS,
                     DROP_RECORDS -> true;
             default -> false;
         };

@@ -33,19 +33,22 @@ final class WitnessRestore {
         router.refreshMap();
         ShardLayout layout = router.getLayout();
         for (MapShard shard : layout.getMap().getShardsList()) {
-            if (!restoredSlots.get(shard.getFirstSlot()) && Witnesses.listNodes(shard).contains(nodeIndex)) {
+            if (!restoredSlots.get(shard.getFirstSlot())
+                    && Witnesses.listNodes(shard).contains(nodeIndex)) {
                 restoreRecord(new ShardClient(router, shard, 0));
             }
         }
         finished = restoredSlots.cardinality() == layout.getSlotCount();
         if (!finished) {
             throw new StoreUnavailableException(
-                    "the storage nodes are catching up, or were started without this witness in storage.witnesses", null);
+                    "the storage nodes are catching up, or were started without this witness in storage.witnesses",
+                    null);
         }
     }
 
     private void restoreRecord(ShardClient shard) {
-        long incarnation = shard.requireReply(nodeIndex, shard.createWitnessRequest(WitnessRequest.newBuilder()).toBuilder())
+        long incarnation = shard.requireReply(
+                        nodeIndex, shard.createWitnessRequest(WitnessRequest.newBuilder()).toBuilder())
                 .getStatus()
                 .getIncarnation();
         deriveRecord(shard).ifPresent(update -> {
@@ -64,17 +67,21 @@ final class WitnessRestore {
         List<Peer> voters = Peer.pollReplicas(shard).values().stream()
                 .filter(peer -> peer.status().getVoting() && peer.status().getVerified())
                 .toList();
-        if (voters.size() == ShardLayout.REPLICA_COUNT && voters.stream().noneMatch(peer -> peer.getState().hasExcludedNode())) {
+        if (voters.size() == ShardLayout.REPLICA_COUNT
+                && voters.stream().noneMatch(peer -> peer.getState().hasExcludedNode())) {
             return Optional.of(WitnessView.createUpdate(voters));
         }
         for (int excludedNode : shard.getNodes()) {
             List<Peer> pair = voters.stream()
-                    .filter(peer -> peer.getState().getComplete() && Records.excludesNode(peer.getState(), excludedNode))
+                    .filter(peer ->
+                            peer.getState().getComplete() && Records.excludesNode(peer.getState(), excludedNode))
                     .toList();
             if (pair.size() == 2) {
                 WitnessRecord.Builder update = WitnessView.createUpdate(pair);
                 update.getEntriesBuilder(shard.getNodes().indexOf(excludedNode))
-                        .setExcludedEpoch(Math.max(pair.getFirst().getState().getSyncedEpoch(), pair.getLast().getState().getSyncedEpoch()));
+                        .setExcludedEpoch(Math.max(
+                                pair.getFirst().getState().getSyncedEpoch(),
+                                pair.getLast().getState().getSyncedEpoch()));
                 return Optional.of(update);
             }
         }

@@ -26,8 +26,10 @@ final class WitnessTable {
         }
 
         ByteString encodeRowKey() {
-            return ROW_PREFIX.concat(ByteString.copyFrom(
-                    ByteBuffer.allocate(2 * Integer.BYTES).putInt(firstSlot).putInt(slotCount).flip()));
+            return ROW_PREFIX.concat(ByteString.copyFrom(ByteBuffer.allocate(2 * Integer.BYTES)
+                    .putInt(firstSlot)
+                    .putInt(slotCount)
+                    .flip()));
         }
     }
 
@@ -40,7 +42,9 @@ final class WitnessTable {
         this.incarnation = incarnation;
         rows.scanRows(ROW_PREFIX, ROW_PREFIX, (rowKey, row) -> {
             ByteBuffer suffix = rowKey.substring(ROW_PREFIX.size()).asReadOnlyByteBuffer();
-            records.put(new SlotRange(suffix.getInt(), suffix.getInt()), Messages.parseMessage(WitnessRecord.parser(), row));
+            records.put(
+                    new SlotRange(suffix.getInt(), suffix.getInt()),
+                    Messages.parseMessage(WitnessRecord.parser(), row));
             return true;
         });
     }
@@ -69,7 +73,8 @@ final class WitnessTable {
         return switch (request.getKind()) {
             case READ -> true;
             case ATTEST -> isSameIncarnation && !hasExcludedVoter(request.getUpdate(), current);
-            case EXCLUDE -> isSameIncarnation && request.getLastExclusionEpoch() == Witnesses.getLastExclusionEpoch(current);
+            case EXCLUDE ->
+                isSameIncarnation && request.getLastExclusionEpoch() == Witnesses.getLastExclusionEpoch(current);
             case RESTORE -> isSameIncarnation;
             case UNRECOGNIZED -> false;
         };
@@ -78,7 +83,8 @@ final class WitnessTable {
     private static boolean hasExcludedVoter(WitnessRecord votes, WitnessRecord current) {
         return IntStream.range(0, votes.getEntriesCount())
                 .anyMatch(position -> votes.getEntries(position).hasVersion()
-                        && votes.getEntries(position).getVersion().getJoinEpoch() < current.getEntries(position).getExcludedEpoch());
+                        && votes.getEntries(position).getVersion().getJoinEpoch()
+                                < current.getEntries(position).getExcludedEpoch());
     }
 
     /** Shards are only ever split, so of two overlapping ranges one contains the other. */

@@ -31,7 +31,9 @@ final class WitnessView {
     private WitnessView(ShardClient shard, Map<Integer, Reply> replies) {
         this.shard = shard;
         this.replies = replies;
-        this.record = replies.values().stream().map(Reply::getWitnessRecord).reduce(Witnesses.EMPTY_RECORD, Witnesses::mergeEntries);
+        this.record = replies.values().stream()
+                .map(Reply::getWitnessRecord)
+                .reduce(Witnesses.EMPTY_RECORD, Witnesses::mergeEntries);
     }
 
     /** Sends the requests. The result waits for the replies. */
@@ -46,8 +48,9 @@ final class WitnessView {
     /** Returns an update with the disk versions of {@code members}. */
     static WitnessRecord.Builder createUpdate(Collection<Peer> members) {
         WitnessRecord.Builder update = Witnesses.EMPTY_RECORD.toBuilder();
-        members.forEach(member -> update.getEntriesBuilder(member.shard().getNodes().indexOf(member.node()))
-                .setVersion(member.getState().getVersion()));
+        members.forEach(
+                member -> update.getEntriesBuilder(member.shard().getNodes().indexOf(member.node()))
+                        .setVersion(member.getState().getVersion()));
         return update;
     }
 
@@ -60,7 +63,8 @@ final class WitnessView {
     boolean allowsPairing() {
         return !replies.isEmpty()
                 && replies.size() == shard.getShard().getWitnessCount()
-                && replies.values().stream().allMatch(reply -> reply.getWitnessRecord().getInitialized());
+                && replies.values().stream()
+                        .allMatch(reply -> reply.getWitnessRecord().getInitialized());
     }
 
     /** Returns whether the other two replicas may have written without an attestation since {@code replica} caught up. */
@@ -70,11 +74,14 @@ final class WitnessView {
 
     /** Returns whether a witness refuses to attest the votes of {@code replica} until it rejoins. */
     boolean isExcluded(Peer replica) {
-        return replica.getState().getVersion().getJoinEpoch() < getEntry(replica).getExcludedEpoch();
+        return replica.getState().getVersion().getJoinEpoch()
+                < getEntry(replica).getExcludedEpoch();
     }
 
     boolean holdsAttestedVotes(Peer replica) {
-        return Witnesses.VERSION_ORDER.compare(replica.getState().getVersion(), getEntry(replica).getVersion()) >= 0;
+        return Witnesses.VERSION_ORDER.compare(
+                        replica.getState().getVersion(), getEntry(replica).getVersion())
+                >= 0;
     }
 
     /** Returns an epoch above those of {@code peers} and of every recorded exclusion. */
@@ -89,7 +96,9 @@ final class WitnessView {
     @CanIgnoreReturnValue
     WitnessView recordExclusion(List<Peer> pair, long epoch, boolean requiresAllWitnesses) {
         WitnessRecord.Builder update = createUpdate(pair);
-        update.getEntriesBuilder(shard.getNodes().indexOf(pair.getFirst().getState().getExcludedNode())).setExcludedEpoch(epoch);
+        update.getEntriesBuilder(
+                        shard.getNodes().indexOf(pair.getFirst().getState().getExcludedNode()))
+                .setExcludedEpoch(epoch);
         Exchange exchange = shard.openExchange();
         replies.forEach((witness, reply) -> exchange.sendRequest(
                 List.of(witness),
@@ -101,7 +110,11 @@ final class WitnessView {
         int witnessCount = shard.getShard().getWitnessCount();
         int requiredCount = requiresAllWitnesses ? witnessCount : Math.min(1, witnessCount);
         WitnessView result = collectReplies(
-                shard, exchange, replies.size(), requiredCount, shard.getEnvironment().getTimeNanos() + WRITE_TIMEOUT.toNanos());
+                shard,
+                exchange,
+                replies.size(),
+                requiredCount,
+                shard.getEnvironment().getTimeNanos() + WRITE_TIMEOUT.toNanos());
         if (result.replies.size() < requiredCount) {
             throw new StoreUnavailableException(
                     result.replies.size() + " witnesses recorded the exclusion, but " + requiredCount + " must", null);

@@ -8,6 +8,7 @@ import io.wharf.store.PortRange;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;
 import io.wharf.store.protocol.StoreMembership;
+import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.replica.RebalancePlanner;
 import io.wharf.store.replica.ReplicaTasks.Settings;
 import java.io.IOException;
@@ -58,8 +59,16 @@ public final class LocalStorageCluster implements AutoCloseable {
         return clients.getLast();
     }
 
+    /** Lists a witness in the configuration of later nodes and clients, and returns its node index. */
+    int configureWitness() {
+        int node = Witnesses.getNodeIndex(0);
+        initialAddresses.put(node, getAddress(node));
+        return node;
+    }
+
     private InetSocketAddress getAddress(int node) {
-        return new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort() + 1 + node);
+        return new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), ports.getBasePort() + (Witnesses.isWitness(node) ? 1 : 2 + node));
     }
 
     /** Returns the {@code host:port} of {@code node}, which need not be part of the cluster. */

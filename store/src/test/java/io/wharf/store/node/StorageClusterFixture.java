@@ -64,6 +64,20 @@ abstract class StorageClusterFixture {
                 .isTrue());
     }
 
+    void awaitBlobCount(int expectedCount) {
+        for (int node : List.of(0, 1, 2)) {
+            AWAIT.untilAsserted(() -> assertThat(listFiles(node, "blobs")).hasSize(expectedCount));
+        }
+    }
+
+    static void copyTree(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+
     Path getNodePath(int node) {
         return cluster.getConfig(node).directory();
     }

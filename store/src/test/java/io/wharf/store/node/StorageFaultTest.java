@@ -14,31 +14,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Faults of real nodes and disks. The simulation covers the interleavings. */
 class StorageFaultTest extends StorageClusterFixture {
-    private void awaitBlobCount(int expectedCount) {
-        for (int node : List.of(0, 1, 2)) {
-            AWAIT.untilAsserted(() -> assertThat(listFiles(node, "blobs")).hasSize(expectedCount));
-        }
-    }
 
     private void assertStaysRecovering(int node) {
         AWAIT.during(Duration.ofSeconds(1)).until(() -> cluster.getStatus(node).state() == State.RECOVERING);
-    }
-
-    private static void copyTree(Path source, Path target) throws IOException {
-        try (Stream<Path> paths = Files.walk(source)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, target.resolve(source.relativize(path)));
-            }
-        }
     }
 
     private static void corruptFile(Path file) throws IOException {

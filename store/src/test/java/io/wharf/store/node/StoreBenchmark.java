@@ -10,6 +10,7 @@ import io.wharf.store.ObjectStore;
 import io.wharf.store.ObjectStoreContract;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;
+import io.wharf.store.protocol.Witnesses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -45,6 +46,7 @@ class StoreBenchmark {
     private static final String SECRET = "benchmark";
     private static final Duration PHASE = Duration.ofSeconds(Long.getLong("wharf.benchmark.seconds", 5));
     private static final int FILE_BYTES = 64 << 20;
+    private static final int PROCESS_COUNT = 3 + Integer.getInteger("wharf.benchmark.witnesses", 1);
 
     @TempDir
     private Path directory;
@@ -53,12 +55,12 @@ class StoreBenchmark {
     private final Map<Integer, Process> processes = new HashMap<>();
     private long nextSlot;
 
-    /** Runs one storage node. The arguments are its directory, its index and the ports of all nodes. */
+    /** Runs one storage node. The arguments are its directory, its index and the ports of the three nodes and the witnesses. */
     public static void main(String[] arguments) {
         Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
         Arrays.stream(arguments, 2, arguments.length)
                 .forEach(port -> addresses.put(
-                        addresses.size(),
+                        getNodeIndex(addresses.size()),
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(port))));
         StorageNodeConfig config =
                 new StorageNodeConfig(Path.of(arguments[0]), Integer.parseInt(arguments[1]), addresses);
@@ -72,13 +74,15 @@ class StoreBenchmark {
 
     @Test
     void measureStore() throws IOException {
-        for (int node = 0; node < 3; node++) {
+        for (int index = 0; index < PROCESS_COUNT; index++) {
             try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                addresses.put(node, (InetSocketAddress) socket.getLocalSocketAddress());
+                addresses.put(getNodeIndex(index), (InetSocketAddress) socket.getLocalSocketAddress());
             }
         }
         for (int node = 0; node < 3; node++) {
             StorageNode.formatDirectory(new StorageNodeConfig(directory.resolve("node-" + node), node, addresses));
+        }
+        for (int node : addresses.keySet()) {
             startNode(node);
         }
         Path sourceFile = Files.write(
@@ -87,7 +91,7 @@ class StoreBenchmark {
         try (RpcTransport transport = new RpcTransport("benchmark", 1, SECRET);
                 ReplicatedObjectStore store = new ReplicatedObjectStore(addresses, transport, "ingest");
                 ReplicatedObjectStore bulkStore = new ReplicatedObjectStore(addresses, transport, "etl")) {
-            IntStream.range(0, 3).forEach(node -> awaitUp(store, node));
+            addresses.keySet().forEach(node -> awaitUp(store, node));
             bulkStore.putFile("download", sourceFile);
             measureLog("warm-up", store, 32 << 10, 2000);
             measureDiskFloor(32 << 10, 200);
@@ -116,7 +120,7 @@ class StoreBenchmark {
             System.out.printf("RESULT process start to up: %d ms%n", catchUp.join() / 1_000_000);
 
             stopNodes();
-            for (int node = 0; node < 3; node++) {
+            for (int node : addresses.keySet()) {
                 startNode(node);
             }
             IntStream.range(0, 3).forEach(node -> awaitUp(store, node));
@@ -152,6 +156,10 @@ class StoreBenchmark {
                 }
             }
         }
+    }
+
+    private static int getNodeIndex(int processIndex) {
+        return processIndex < 3 ? processIndex : Witnesses.getNodeIndex(processIndex - 3);
     }
 
     private void startNode(int node) throws IOException {

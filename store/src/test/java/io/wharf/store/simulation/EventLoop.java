@@ -2,7 +2,6 @@ package io.wharf.store.simulation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -12,7 +11,14 @@ import java.util.function.BooleanSupplier;
  * the seed alone determines the execution.
  */
 final class EventLoop {
-    private record Event(long timeNanos, long sequence, Runnable action) {}
+    private record Event(long timeNanos, long sequence, Runnable action) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return timeNanos != other.timeNanos
+                    ? Long.compare(timeNanos, other.timeNanos)
+                    : Long.compare(sequence, other.sequence);
+        }
+    }
 
     /** Unwinds a coroutine whose process was killed. */
     private static final class KilledError extends Error {
@@ -23,8 +29,7 @@ final class EventLoop {
         }
     }
 
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final Semaphore loopTurn = new Semaphore(0);
     private long nowNanos;
     private long eventCount;

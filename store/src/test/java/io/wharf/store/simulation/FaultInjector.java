@@ -21,7 +21,7 @@ final class FaultInjector {
     private SimulatedNode damagedNode;
     private boolean isLossPending;
     private boolean isStopped;
-private boolean hasMovingOutage;
+    private boolean hasMovingOutage;
     private int diskFaultCount;
     private int restartsUnderExclusion;
 
@@ -64,8 +64,8 @@ private boolean hasMovingOutage;
         int index = nodes.get(firstChoice).isComplete() ? firstChoice : random.nextInt(nodes.size());
         SimulatedNode node = nodes.get(index);
         long durationNanos = random.nextLong(random.nextInt(3) == 0 ? 6_000_000_000L : 200_000_000L);
-        switch (random.nextInt(nodes.getLast().isWitness() ? 15 : 12)) {
-case 12, 13, 14 -> startMovingOutage();
+        switch (random.nextInt(nodes.getLast().isWitness() ? 13 : 12)) {
+            case 12 -> startMovingOutage();
             case 0, 1, 2 -> restartNode(index, durationNanos);
             case 3, 4, 5 -> damageDisk(index, durationNanos);
             case 6 ->
@@ -121,53 +121,63 @@ case 12, 13, 14 -> startMovingOutage();
     }
 
     /** Makes the node unavailable by a crash, a pause or a partition. Its disk stays intact. */
-void startOutage(int index, long durationNanos) {
-switch (random.nextInt(3)) {
-case 0 -> restartNode(index, durationNanos);
-case 1 -> nodes.get(index).pauseNode(durationNanos);
-default -> isolateNode(index, nodes.size() + clients.size(), durationNanos);
-}
-}
+    void startOutage(int index, long durationNanos) {
+        switch (random.nextInt(3)) {
+            case 0 -> restartNode(index, durationNanos);
+            case 1 -> nodes.get(index).pauseNode(durationNanos);
+            default -> isolateNode(index, nodes.size() + clients.size(), durationNanos);
+        }
+    }
 
-/** Cuts the node off from the first {@code hostCount} hosts. */
-void isolateNode(int index, int hostCount, long durationNanos) {
-for (int host = 0; host < hostCount; host++) {
-network.cutLink(host, index, durationNanos);
-network.cutLink(index, host, durationNanos);
-}
-}
+    /** Cuts the node off from the first {@code hostCount} hosts. */
+    void isolateNode(int index, int hostCount, long durationNanos) {
+        for (int host = 0; host < hostCount; host++) {
+            network.cutLink(host, index, durationNanos);
+            network.cutLink(index, host, durationNanos);
+        }
+    }
 
-int countStorageNodes() {
-return (int) nodes.stream().filter(node -> !node.isWitness()).count();
-}
+    int countStorageNodes() {
+        return (int) nodes.stream().filter(node -> !node.isWitness()).count();
+    }
 
-private void startMovingOutage() {
-if (!hasMovingOutage) {
-moveOutage(random.nextInt(countStorageNodes()), 1 + random.nextInt(5));
-}
-}
+    void startMovingOutage() {
+        if (!hasMovingOutage) {
+            hasMovingOutage = true;
+            int index = random.nextInt(countStorageNodes());
+            // The last writes before the outage miss one of the nodes that remain.
+            long delayNanos = random.nextLong(500_000_000);
+            IntStream.range(0, clients.size())
+                    .forEach(client ->
+                            network.cutLink(nodes.size() + client, (index + 1) % countStorageNodes(), delayNanos));
+            nodes.forEach(SimulatedNode::takeSnapshot);
+            loop.scheduleAction(delayNanos, () -> moveOutage(index, 1 + random.nextInt(4)));
+        }
+    }
 
-/** One storage node fails as the previous one returns, which provokes pairings. Another node may get a bad disk. */
-private void moveOutage(int index, int remainingStepCount) {
-hasMovingOutage = remainingStepCount > 0 && !isStopped;
-if (!hasMovingOutage) {
-return;
-}
-long durationNanos = random.nextLong(1_000_000_000L, 6_000_000_000L);
-if (random.nextInt(3) == 0) {
-isolateNode(index, countStorageNodes(), durationNanos);
-} else {
-startOutage(index, durationNanos);
-}
-if (random.nextBoolean()) {
-damageDisk((index + 1 + random.nextInt(nodes.size() - 1)) % nodes.size(), random.nextLong(100_000_000));
-}
-loop.scheduleAction(random.nextLong(durationNanos), () -> nodes.forEach(SimulatedNode::takeSnapshot));
-int nextIndex = (index + 1 + random.nextInt(2)) % countStorageNodes();
-loop.scheduleAction(durationNanos + random.nextLong(random.nextBoolean() ? 1_000_000 : 700_000_000), () -> moveOutage(nextIndex, remainingStepCount - 1));
-}
+    /** One storage node fails as the previous one returns, which provokes pairings. Another node may get a bad disk. */
+    private void moveOutage(int index, int remainingStepCount) {
+        hasMovingOutage = remainingStepCount > 0 && !isStopped;
+        if (!hasMovingOutage) {
+            return;
+        }
+        long durationNanos = random.nextLong(1_000_000_000L, 6_000_000_000L);
+        if (random.nextInt(3) == 0) {
+            isolateNode(index, countStorageNodes(), durationNanos);
+        } else {
+            startOutage(index, durationNanos);
+        }
+        if (random.nextBoolean()) {
+            damageDisk((index + 1 + random.nextInt(nodes.size() - 1)) % nodes.size(), random.nextLong(100_000_000));
+        }
+        loop.scheduleAction(random.nextLong(durationNanos), () -> nodes.forEach(SimulatedNode::takeSnapshot));
+        int nextIndex = (index + 1 + random.nextInt(2)) % countStorageNodes();
+        loop.scheduleAction(
+                durationNanos + random.nextLong(random.nextBoolean() ? 1_000_000 : 700_000_000),
+                () -> moveOutage(nextIndex, remainingStepCount - 1));
+    }
 
-private void damageDisk(int index, long restartDelayNanos) {
+    private void damageDisk(int index, long restartDelayNanos) {
         if (!isStopped && mayDamage(index)) {
             restartNode(index, restartDelayNanos);
             nodes.get(index).damageDisk();

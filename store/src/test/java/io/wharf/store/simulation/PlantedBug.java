@@ -1,10 +1,10 @@
 package io.wharf.store.simulation;
 
-import io.wharf.store.proto.WitnessRequest;
-import io.wharf.store.proto.WitnessEntry;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
+import io.wharf.store.proto.WitnessEntry;
+import io.wharf.store.proto.WitnessRequest;
 
 /** Defects that the simulation introduces around the unchanged protocol code, to show that its checks find them. */
 enum PlantedBug {
@@ -82,31 +82,38 @@ enum PlantedBug {
                             .setShardVersion(shard.getVersion())
                             .build())
                     .orElse(request);
-}
-},
-/** A witness confirms a quorum without storing its disk versions. */
-NO_ATTESTATION {
-@Override
-Request alterRequest(Request request, ShardMap map) {
-return request.getWitness().getKind() == WitnessRequest.Kind.ATTEST ? request.toBuilder().setWitness(request.getWitness().toBuilder().clearUpdate()).build() : request;
-}
-},
-/** A witness does not store exclusions. */
-NO_EXCLUSION_RECORD {
-@Override
-Request alterRequest(Request request, ShardMap map) {
-if (!request.getWitness().hasUpdate()) {
-return request;
-}
-Request.Builder builder = request.toBuilder();
-builder.getWitnessBuilder().getUpdateBuilder().getEntriesBuilderList().forEach(WitnessEntry.Builder::clearExcludedEpoch);
-return builder.build();
-}
-};
+        }
+    },
+    /** A witness confirms a quorum without storing its disk versions. */
+    NO_ATTESTATION {
+        @Override
+        Request alterRequest(Request request, ShardMap map) {
+            return request.getWitness().getKind() == WitnessRequest.Kind.ATTEST
+                    ? request.toBuilder()
+                            .setWitness(request.getWitness().toBuilder().clearUpdate())
+                            .build()
+                    : request;
+        }
+    },
+    /** A witness does not store exclusions. */
+    NO_EXCLUSION_RECORD {
+        @Override
+        Request alterRequest(Request request, ShardMap map) {
+            if (!request.getWitness().hasUpdate()) {
+                return request;
+            }
+            Request.Builder builder = request.toBuilder();
+            builder.getWitnessBuilder()
+                    .getUpdateBuilder()
+                    .getEntriesBuilderList()
+                    .forEach(WitnessEntry.Builder::clearExcludedEpoch);
+            return builder.build();
+        }
+    };
 
-boolean needsWitness() {
-return this == NO_ATTESTATION || this == NO_EXCLUSION_RECORD;
-}
+    boolean needsWitness() {
+        return this == NO_ATTESTATION || this == NO_EXCLUSION_RECORD;
+    }
 
     boolean needsMoves() {
         return this == NO_FINAL_COPY || this == NO_VERSION_CHECK;

@@ -40,7 +40,7 @@ final class SimulatedNetwork {
     }
 
     void callNode(int host, int nodeIndex, Request request, Consumer<Reply> replyConsumer) {
-int node = Iterables.indexOf(nodes, candidate -> candidate.getNodeIndex() == nodeIndex);
+        int node = Iterables.indexOf(nodes, candidate -> candidate.getNodeIndex() == nodeIndex);
         AtomicBoolean replied = new AtomicBoolean();
         Runnable delivery = () -> nodes.get(node)
                 .receiveRequest(

@@ -1,14 +1,12 @@
 package io.wharf.store.simulation;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.replica.NodeReplicas;
 import io.wharf.store.replica.NodeRows;
 import io.wharf.store.replica.NodeTasks;
@@ -19,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A storage node: the production replicas and tasks over a simulated process and disk. */
 final class SimulatedNode {
@@ -43,7 +43,10 @@ final class SimulatedNode {
 
     /** A node that is not in {@code initialLayout} begins with an empty disk. */
     SimulatedNode(ShardLayout initialLayout, int witnessCount, int nodeIndex, Random random, PlantedBug bug) {
-        this.seedNodes = Stream.concat(initialLayout.listNodes(MapNode.State.ACTIVE).stream(), IntStream.range(0, witnessCount).mapToObj(Witnesses::getNodeIndex)).toList();
+        this.seedNodes = Stream.concat(
+                        initialLayout.listNodes(MapNode.State.ACTIVE).stream(),
+                        IntStream.range(0, witnessCount).mapToObj(Witnesses::getNodeIndex))
+                .toList();
         this.nodeIndex = nodeIndex;
         this.random = random;
         this.bug = bug;
@@ -98,14 +101,14 @@ final class SimulatedNode {
     }
 
     int getNodeIndex() {
-return nodeIndex;
-}
+        return nodeIndex;
+    }
 
-boolean isWitness() {
-return Witnesses.isWitness(nodeIndex);
-}
+    boolean isWitness() {
+        return Witnesses.isWitness(nodeIndex);
+    }
 
-boolean isRunning() {
+    boolean isRunning() {
         return process != null;
     }
 

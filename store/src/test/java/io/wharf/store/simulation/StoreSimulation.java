@@ -1,6 +1,5 @@
 package io.wharf.store.simulation;
 
-import io.wharf.store.protocol.Witnesses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -16,6 +15,7 @@ import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.ShardRouter;
 import io.wharf.store.protocol.Shards;
 import io.wharf.store.protocol.StoreMembership;
+import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.replica.RebalancePlanner;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,11 +38,12 @@ import java.util.stream.LongStream;
  */
 final class StoreSimulation {
     private static final int CLIENT_COUNT = 4;
+    private static final long OPERATIONS_PER_KEY = 30;
     private static final Duration FAULT_PHASE = Duration.ofSeconds(30);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
-private static final Duration MAX_OUTAGE = Duration.ofSeconds(5);
-private static final Duration OUTAGE_STEP = Duration.ofSeconds(9);
-private static final int OUTAGE_STEP_COUNT = 3;
+    private static final Duration MAX_OUTAGE = Duration.ofSeconds(5);
+    private static final Duration OUTAGE_STEP = Duration.ofSeconds(9);
+    private static final int OUTAGE_STEP_COUNT = 3;
 
     /** What a run covered. Equal seeds give equal summaries. */
     record Summary(
@@ -50,7 +51,9 @@ private static final int OUTAGE_STEP_COUNT = 3;
             int diskFaultCount,
             int restartsUnderExclusion,
             long mapChangeCount,
-            int faultsDuringMoves, int progressCheckCount, long endTimeNanos) {}
+            int faultsDuringMoves,
+            int progressCheckCount,
+            long endTimeNanos) {}
 
     /** A history that no correct store can produce. */
     static final class LinearizabilityError extends AssertionError {
@@ -65,7 +68,7 @@ private static final int OUTAGE_STEP_COUNT = 3;
     private final Random random;
     private final ShardLayout initialLayout;
     private final int spareNodeCount;
-private final boolean checksProgress;
+    private final boolean checksProgress;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
     private final SimulatedNetwork network;
@@ -76,7 +79,8 @@ private final boolean checksProgress;
     private boolean faultsEnabled = true;
     private int runningClientCount;
     private int faultsDuringMoves;
-private int progressCheckCount;
+    private int progressCheckCount;
+    private int completedOperationCount;
 
     StoreSimulation(long seed, PlantedBug bug) {
         random = new Random(new SplittableRandom(seed).nextLong());
@@ -87,19 +91,23 @@ private int progressCheckCount;
         network = new SimulatedNetwork(loop, random, nodes, bug);
         faults = new FaultInjector(loop, random, network, nodes, clientProcesses);
         int witnessCount = bug == PlantedBug.NONE ? (1 + random.nextInt(4)) / 2 : bug.needsWitness() ? 1 : 0;
-IntStream.concat(IntStream.range(0, initialLayout.getMap().getNodesCount() + spareNodeCount), IntStream.range(0, witnessCount).map(Witnesses::getNodeIndex)) .forEach(node -> nodes.add(new SimulatedNode(initialLayout, witnessCount, node, random, bug)));
-checksProgress = bug == PlantedBug.NONE && witnessCount > 0 && faults.countStorageNodes() == ShardLayout.REPLICA_COUNT;
-}
+        IntStream.concat(
+                        IntStream.range(0, initialLayout.getMap().getNodesCount() + spareNodeCount),
+                        IntStream.range(0, witnessCount).map(Witnesses::getNodeIndex))
+                .forEach(node -> nodes.add(new SimulatedNode(initialLayout, witnessCount, node, random, bug)));
+        checksProgress =
+                bug == PlantedBug.NONE && witnessCount > 0 && faults.countStorageNodes() == ShardLayout.REPLICA_COUNT;
+    }
 
     Summary runSimulation() {
         try {
             runFaultPhase();
-if (checksProgress) {
-verifyProgressOfUpNodes();
-awaitRecovery();
-verifyProgressDuringOutages();
-}
-verifyRecovery();
+            if (checksProgress) {
+                verifyProgressOfUpNodes();
+                awaitRecovery();
+                verifyProgressDuringOutages();
+            }
+            verifyRecovery();
             long operationCount = histories.values().stream()
                     .mapToLong(history -> history.getOperations().size())
                     .sum();
@@ -108,7 +116,9 @@ verifyRecovery();
                     faults.getDiskFaultCount(),
                     faults.getRestartsUnderExclusion(),
                     getLatestLayout().getVersion() - ShardLayout.INITIAL_VERSION,
-                    faultsDuringMoves, progressCheckCount, loop.getTimeNanos());
+                    faultsDuringMoves,
+                    progressCheckCount,
+                    loop.getTimeNanos());
         } finally {
             nodes.forEach(SimulatedNode::crashNode);
             clientProcesses.forEach(SimulatedProcess::killProcess);
@@ -125,11 +135,16 @@ verifyRecovery();
         }
         // Moves advance only while the three replicas of a shard are up.
         long meanGapMillis = (spareNodeCount > 0 ? 500L : 200L) << random.nextInt(4);
+        boolean prefersOutages = nodes.getLast().isWitness() && random.nextBoolean();
         while (loop.getTimeNanos() < FAULT_PHASE.toNanos()) {
             awaitNextFault(loop.getTimeNanos() + random.nextLong(2 * meanGapMillis) * 1_000_000);
             faultsDuringMoves +=
                     getLatestLayout().getMap().getShardsList().stream().anyMatch(Shards::isMoving) ? 1 : 0;
-            faults.injectFault();
+            if (prefersOutages && random.nextInt(5) > 0) {
+                faults.startMovingOutage();
+            } else {
+                faults.injectFault();
+            }
             nodes.get(random.nextInt(nodes.size())).takeSnapshot();
         }
         faultsEnabled = false;
@@ -155,64 +170,72 @@ verifyRecovery();
     }
 
     /** Whatever state the faults have left, two nodes and the witnesses that report up must serve without the third. */
-private void verifyProgressOfUpNodes() {
-List<SimulatedNode> recoveringNodes = nodes.stream().filter(node -> !node.isUp()).toList();
-if (recoveringNodes.size() <= 1 && recoveringNodes.stream().noneMatch(SimulatedNode::isWitness)) {
-int absentNode = recoveringNodes.isEmpty() ? random.nextInt(ShardLayout.REPLICA_COUNT) : recoveringNodes.getFirst().getNodeIndex();
-faults.isolateNode(absentNode, nodes.size() + clientProcesses.size() + 1, RECOVERY_TIMEOUT.toNanos());
-startProgressClient();
-awaitCondition("two nodes that were up serve without node " + absentNode, () -> runningClientCount == 0);
-network.healNetwork();
-}
-}
+    private void verifyProgressOfUpNodes() {
+        List<SimulatedNode> recoveringNodes =
+                nodes.stream().filter(node -> !node.isUp()).toList();
+        if (recoveringNodes.size() <= 1 && recoveringNodes.stream().noneMatch(SimulatedNode::isWitness)) {
+            int absentNode = recoveringNodes.isEmpty()
+                    ? random.nextInt(ShardLayout.REPLICA_COUNT)
+                    : recoveringNodes.getFirst().getNodeIndex();
+            faults.isolateNode(absentNode, nodes.size() + clientProcesses.size() + 1, RECOVERY_TIMEOUT.toNanos());
+            startProgressClient();
+            awaitCondition("two nodes that were up serve without node " + absentNode, () -> runningClientCount == 0);
+            network.healNetwork();
+        }
+    }
 
-/**
- * One node after another is unavailable, and each returns as the next one fails. The first failure may coincide with
- * a restart of any other nodes and witnesses.
- */
-private void verifyProgressDuringOutages() {
-// Pauses and exclusions from the fault phase end meanwhile.
-loop.runUntil(() -> false, OUTAGE_STEP);
-awaitCondition("no node is excluded", () -> nodes.stream().allMatch(node -> node.isUp() && !node.isComplete()));
-int absentNode = random.nextInt(ShardLayout.REPLICA_COUNT);
-// The last write before the failure reaches only the node that fails and one other.
-network.cutLink(nodes.size() + clientProcesses.size(), (absentNode + 1) % ShardLayout.REPLICA_COUNT, OUTAGE_STEP.toNanos());
-startProgressClient();
-awaitCondition("two replicas and a witness serve", () -> runningClientCount == 0);
-for (int index = 0; index < nodes.size(); index++) {
-if (index != absentNode && random.nextBoolean()) {
-faults.restartNode(index, 0);
-}
-}
-for (int step = 0; step < OUTAGE_STEP_COUNT; step++) {
-long endNanos = loop.getTimeNanos() + OUTAGE_STEP.toNanos();
-startProgressClient();
-faults.startOutage(absentNode, OUTAGE_STEP.toNanos());
-assertThat(loop.runUntil(() -> runningClientCount == 0, MAX_OUTAGE)).as("the store serves within %s in step %d, without node %d", MAX_OUTAGE, step, absentNode).isTrue();
-loop.runUntil(() -> false, Duration.ofNanos(endNanos - loop.getTimeNanos()));
-absentNode = (absentNode + 1 + random.nextInt(2)) % ShardLayout.REPLICA_COUNT;
-}
-}
+    /**
+     * One node after another is unavailable, and each returns as the next one fails. The first failure may coincide with
+     * a restart of any other nodes and witnesses.
+     */
+    private void verifyProgressDuringOutages() {
+        // Pauses and exclusions from the fault phase end meanwhile.
+        loop.runUntil(() -> false, OUTAGE_STEP);
+        awaitCondition("no node is excluded", () -> nodes.stream().allMatch(node -> node.isUp() && !node.isComplete()));
+        int absentNode = random.nextInt(ShardLayout.REPLICA_COUNT);
+        // The last write before the failure reaches only the node that fails and one other.
+        network.cutLink(
+                nodes.size() + clientProcesses.size(),
+                (absentNode + 1) % ShardLayout.REPLICA_COUNT,
+                OUTAGE_STEP.toNanos());
+        startProgressClient();
+        awaitCondition("two replicas and a witness serve", () -> runningClientCount == 0);
+        for (int index = 0; index < nodes.size(); index++) {
+            if (index != absentNode && random.nextBoolean()) {
+                faults.restartNode(index, 0);
+            }
+        }
+        for (int step = 0; step < OUTAGE_STEP_COUNT; step++) {
+            long endNanos = loop.getTimeNanos() + OUTAGE_STEP.toNanos();
+            startProgressClient();
+            faults.startOutage(absentNode, OUTAGE_STEP.toNanos());
+            assertThat(loop.runUntil(() -> runningClientCount == 0, MAX_OUTAGE))
+                    .as("the store serves within %s in step %d, without node %d", MAX_OUTAGE, step, absentNode)
+                    .isTrue();
+            loop.runUntil(() -> false, Duration.ofNanos(endNanos - loop.getTimeNanos()));
+            absentNode = (absentNode + 1 + random.nextInt(2)) % ShardLayout.REPLICA_COUNT;
+        }
+    }
 
-private void startProgressClient() {
-String key = "progress-" + progressCheckCount++;
-startClient((client, _) -> {
-while (!tryOperation(() -> client.putKey(key, 0))) {
-// The caller bounds the time.
-}
-});
-}
+    private void startProgressClient() {
+        String key = "progress-" + progressCheckCount++;
+        startClient((client, _) -> {
+            while (!tryOperation(() -> client.putKey(key, 0))) {
+                // The caller bounds the time.
+            }
+        });
+    }
 
-private void awaitRecovery() {
+    private void awaitRecovery() {
         awaitCondition(
                 "the clients finish, all nodes are up and the shards are balanced",
                 () -> runningClientCount == 0
                         && nodes.stream().allMatch(SimulatedNode::isUp)
                         && RebalancePlanner.isBalanced(getLatestLayout()));
-}
+    }
 
-private void verifyRecovery() {
-awaitRecovery();
+    private void verifyRecovery() {
+        awaitRecovery();
         runOnEveryKey(RecordingClient::readKey);
         histories.forEach((key, history) -> {
             if (!history.isLinearizable()) {
@@ -286,7 +309,7 @@ awaitRecovery();
         StoreMembership membership = new StoreMembership(router);
         while (faultsEnabled) {
             int index = random.nextInt(faults.countStorageNodes());
-try {
+            try {
                 if (membership.readLayout().findNode(index).isEmpty()) {
                     membership.addNode(index, "spare:" + index);
                 } else if (random.nextBoolean()) {
@@ -312,11 +335,14 @@ try {
         membership.removeNode(index, true);
     }
 
-    /** The keys in use advance with time, which keeps each history short and leaves old keys to be purged. */
+    /**
+     * The keys in use advance with the completed operations, which keeps each history short and leaves old keys to be
+     * purged. After an outage, the clients thus use the keys that were written just before it.
+     */
     private void runWorkload(RecordingClient client, Environment environment) {
         while (faultsEnabled) {
             environment.sleepNanos(random.nextLong(200_000_000));
-            long position = environment.getTimeNanos() / 1_000_000_000 + random.nextInt(3);
+            long position = completedOperationCount / OPERATIONS_PER_KEY + random.nextInt(3);
             String key = random.nextBoolean() ? "object-" + position / 2 : formatLogKey(position);
             int paddingBytes = new int[] {0, 0, 0, 20_000, PaxosObjectStore.MAX_INLINE_BYTES}[random.nextInt(5)];
             tryOperation(() -> {
@@ -331,6 +357,7 @@ try {
                                 .forEach(slot -> client.createKey(formatLogKey(slot), 0));
                     default -> client.readKey(key);
                 }
+                completedOperationCount++;
             });
         }
     }

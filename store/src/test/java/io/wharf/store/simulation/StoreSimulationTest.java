@@ -57,7 +57,8 @@ class StoreSimulationTest {
                 summaries.stream().mapToLong(Summary::diskFaultCount).sum(),
                 summaries.stream().mapToLong(Summary::restartsUnderExclusion).sum(),
                 summaries.stream().mapToLong(Summary::mapChangeCount).sum(),
-                summaries.stream().mapToLong(Summary::faultsDuringMoves).sum(), summaries.stream().mapToLong(Summary::progressCheckCount).sum());
+                summaries.stream().mapToLong(Summary::faultsDuringMoves).sum(),
+                summaries.stream().mapToLong(Summary::progressCheckCount).sum());
         assertThat(summaries.stream()
                         .mapToLong(Summary::operationCount)
                         .average()
