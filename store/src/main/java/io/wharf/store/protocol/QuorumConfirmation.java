@@ -1,5 +1,7 @@
 package io.wharf.store.protocol;
 
+import io.wharf.store.proto.Reply;
+import java.util.ArrayList;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.WitnessRecord;
 import io.wharf.store.proto.WitnessRequest;
@@ -21,8 +23,9 @@ final class QuorumConfirmation {
     private final ShardRouter router;
     private final PendingRound pending;
     private final Round round;
-    private int refusalCount;
-    private int unreachableCount;
+    private final List<Reply> attestations = new ArrayList<>();
+private int refusalCount;
+    private int witnessReplyCount;
 
     /** The third replica's response is added to {@code round}. */
     QuorumConfirmation(ShardRouter router, PendingRound pending, Round round) {
@@ -48,7 +51,7 @@ final class QuorumConfirmation {
         }
         sendAttestations();
         // After a refusal the next round succeeds sooner than a paused replica replies.
-        while (refusalCount + unreachableCount < witnessCount || (refusalCount == 0 && !hasThirdResponse())) {
+        while (witnessReplyCount < witnessCount || (refusalCount == 0 && !hasThirdResponse())) {
             Response response = pending.exchange()
                     .takeResponse(
                             refusalCount == 0
@@ -86,15 +89,16 @@ final class QuorumConfirmation {
             round.responses().add(response);
             return isConfirmation(response);
         }
-        if (!response.reply().hasStatus()) {
-            unreachableCount++;
-        } else if (!response.isOk()) {
+        witnessReplyCount++;
+if (response.isOk()) {
+attestations.add(response.reply());
+} else if (response.reply().hasStatus()) {
             refusalCount++;
             router.setWitnessIncarnation(
                     response.node(), response.reply().getStatus().getIncarnation());
         }
-        return response.isOk();
-    }
+        return Witnesses.isQuorum(pending.shard().getShard(), attestations);
+}
 
     private boolean isConfirmation(Response response) {
         return response.isOk()

@@ -121,7 +121,7 @@ final class MembershipMonitor {
                 .setExcludedNode(silentNode);
         Peer fencedSelf = self.applyFence(fence);
         Peer fencedPartner = partner.applyFence(fence);
-        witnesses.recordExclusion(List.of(fencedSelf, fencedPartner), fence.getEpoch(), false);
+        witnesses.recordExclusion(List.of(fencedSelf, fencedPartner), fence.getEpoch(), WitnessView::allowsExclusion);
         // The pair is now the only quorum, so a read leaves both with the same record. Copying would be wrong: it could
         // make a value look chosen although the silent node has accepted a higher ballot.
         Differences.findDifferences(

@@ -43,7 +43,7 @@ final class Rejoin {
             sources = List.of(completePeer.get());
             fenceReplicas(Fence.newBuilder()
                     .setExcludedNode(completePeer.get().getState().getExcludedNode()));
-            witnesses.recordExclusion(listParticipants(), fenceEpoch, false);
+            witnesses.recordExclusion(listParticipants(), fenceEpoch, WitnessView::allowsExclusion);
             catchUpAndVote(true);
         } else if (sources.size() == 2) {
             copyWhileExcluded();
@@ -131,7 +131,7 @@ final class Rejoin {
         copyWhileExcluded();
         fenceReplicas(Fence.newBuilder().setExcludedNode(thirdNode).setPairing(true));
         // The record ends the attestation of the third replica's votes, so only this second check is conclusive.
-        checkPair(witnesses.recordExclusion(listParticipants(), fenceEpoch, true));
+        checkPair(witnesses.recordExclusion(listParticipants(), fenceEpoch, WitnessView::allowsPairing));
         self.callIfUnchanged(shard.createRequest().setStartVoting(createVotingState()));
         LOG.warn(
                 "shard {} votes with node {} and without node {} in epoch {}",

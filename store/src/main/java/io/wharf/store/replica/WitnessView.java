@@ -1,5 +1,6 @@
 package io.wharf.store.replica;
 
+import java.util.function.Predicate;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Reply;
@@ -42,7 +43,7 @@ final class WitnessView {
         Exchange exchange = shard.openExchange();
         exchange.sendRequest(witnesses, shard.createWitnessRequest(WitnessRequest.newBuilder()));
         long deadlineNanos = shard.getEnvironment().getTimeNanos() + Peer.STATUS_TIMEOUT.toNanos();
-        return () -> collectReplies(shard, exchange, witnesses.size(), witnesses.size(), deadlineNanos);
+        return () -> collectReplies(shard, exchange, witnesses.size(), _ -> false, deadlineNanos);
     }
 
     /** Returns an update with the disk versions of {@code members}. */
@@ -54,9 +55,9 @@ final class WitnessView {
         return update;
     }
 
-    /** Returns whether a witness answered, or the shard has none. */
+    
     boolean allowsExclusion() {
-        return !replies.isEmpty() || shard.getShard().getWitnessCount() == 0;
+        return Witnesses.isQuorum(shard.getShard(), replies.values());
     }
 
     /** Returns whether the shard has witnesses, and each answered from a disk that is not empty. */
@@ -94,7 +95,7 @@ final class WitnessView {
      * recorded since this poll. Returns the records as they were just before.
      */
     @CanIgnoreReturnValue
-    WitnessView recordExclusion(List<Peer> pair, long epoch, boolean requiresAllWitnesses) {
+    WitnessView recordExclusion(List<Peer> pair, long epoch, Predicate<WitnessView> isSufficient) {
         WitnessRecord.Builder update = createUpdate(pair);
         update.getEntriesBuilder(
                         shard.getNodes().indexOf(pair.getFirst().getState().getExcludedNode()))
@@ -107,17 +108,15 @@ final class WitnessView {
                         .setIncarnation(reply.getStatus().getIncarnation())
                         .setLastExclusionEpoch(Witnesses.getLastExclusionEpoch(reply.getWitnessRecord()))
                         .setUpdate(update))));
-        int witnessCount = shard.getShard().getWitnessCount();
-        int requiredCount = requiresAllWitnesses ? witnessCount : Math.min(1, witnessCount);
+        
         WitnessView result = collectReplies(
                 shard,
                 exchange,
-                replies.size(),
-                requiredCount,
+                replies.size(), isSufficient,
                 shard.getEnvironment().getTimeNanos() + WRITE_TIMEOUT.toNanos());
-        if (result.replies.size() < requiredCount) {
+        if (!isSufficient.test(result)) {
             throw new StoreUnavailableException(
-                    result.replies.size() + " witnesses recorded the exclusion, but " + requiredCount + " must", null);
+                    "only " + result.replies.size() + " witnesses recorded the exclusion", null);
         }
         return result;
     }
@@ -127,9 +126,9 @@ final class WitnessView {
     }
 
     private static WitnessView collectReplies(
-            ShardClient shard, Exchange exchange, int requestCount, int requiredCount, long deadlineNanos) {
+            ShardClient shard, Exchange exchange, int requestCount, Predicate<WitnessView> isSufficient, long deadlineNanos) {
         Map<Integer, Reply> replies = new TreeMap<>();
-        for (int i = 0; i < requestCount && replies.size() < requiredCount; i++) {
+        for (int i = 0; i < requestCount && !isSufficient.test(new WitnessView(shard, replies)); i++) {
             Response response = exchange.takeResponse(deadlineNanos);
             if (response != null && response.isOk()) {
                 replies.put(response.node(), response.reply());

@@ -56,10 +56,10 @@ final class SimulatedNode {
         takeSnapshot();
     }
 
-    void startNode(SimulatedProcess newProcess) {
+    void startNode(SimulatedProcess newProcess, boolean omitsLastWitness) {
         process = newProcess;
         replicas = new NodeReplicas(nodeIndex, disk, disk, random.nextLong());
-        tasks = new NodeTasks(process, seedNodes, replicas, SETTINGS, (_, task) -> newProcess.startThread(task));
+        tasks = new NodeTasks(process, omitsLastWitness ? seedNodes.subList(0, seedNodes.size() - 1) : seedNodes, replicas, SETTINGS, (_, task) -> newProcess.startThread(task));
         tasks.startTasks();
         readMap();
     }

@@ -126,6 +126,9 @@ final class StoreSimulation {
     }
 
     private void runFaultPhase() {
+if (nodes.getLast().isWitness() && random.nextInt(5) == 0) {
+faults.addLastWitnessLater(random.nextLong(FAULT_PHASE.toNanos() / 2));
+}
         IntStream.range(0, nodes.size()).forEach(faults::startNode);
         for (int i = 0; i < CLIENT_COUNT; i++) {
             startClient(this::runWorkload);
