@@ -1,5 +1,6 @@
 package io.wharf.store.protocol;
 
+import io.wharf.store.proto.ResolveBlob;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -172,7 +173,13 @@ public class PaxosObjectStore implements ObjectStore {
             }
         };
         upload.run();
-        return writeValue(key, new Write(condition, value, ByteString.EMPTY, upload));
+        Optional<String> etag = writeValue(key, new Write(condition, value, ByteString.EMPTY, upload));
+if (etag.isEmpty()) {
+// Otherwise the unused blob would stay until the next scrubbing pass.
+ShardClient shard = router.getShard(key);
+shard.openExchange().sendRequest(shard.getNodes(), shard.createRequest().setResolveBlob(ResolveBlob.newBuilder().setKey(key).setBlobId(value.getBlobId())).build());
+}
+return etag;
     }
 
     @CanIgnoreReturnValue

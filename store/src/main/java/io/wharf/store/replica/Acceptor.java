@@ -1,5 +1,6 @@
 package io.wharf.store.replica;
 
+import java.util.function.BinaryOperator;
 import static io.wharf.store.protocol.Messages.createReply;
 import static io.wharf.store.protocol.Records.excludesNode;
 
@@ -37,7 +38,10 @@ final class Acceptor {
     /** Promises of the current epoch above the accepted ballot. A restart raises the epoch, so they need no disk write. */
     private final Map<ByteString, Ballot> promises = new HashMap<>();
 
-    private ReplicaStatus status;
+    /** By blob id, the highest ballot of the current epoch that relied on the local copy, other than the accepted one. */
+private final Map<ByteString, Ballot> blobBallots = new HashMap<>();
+
+private ReplicaStatus status;
 
     Acceptor(RecordTable table, RowStore rows, BlobStore blobs, long incarnation) {
         this.table = table;
@@ -52,6 +56,7 @@ final class Acceptor {
     /** Continues {@code predecessor}, the same replica in an earlier version of the shard, with {@code state}. */
     void inheritVotes(Acceptor predecessor, ShardState.Builder state, boolean mayVote) {
         promises.putAll(predecessor.promises);
+blobBallots.putAll(predecessor.blobBallots);
         status = predecessor.status.toBuilder()
                 .setVoting(predecessor.status.getVoting() && mayVote)
                 .build();
@@ -116,6 +121,7 @@ final class Acceptor {
             return createReply(Code.NO_BLOB);
         }
         promiseBallot(current, prepare.getBallot());
+raiseBlobBallot(prepare.getBlobId(), prepare.getBallot());
         return createReply(Code.OK).addRecords(current);
     }
 
@@ -205,7 +211,9 @@ final class Acceptor {
         ByteString blobId = record.getValue().getBlobId();
         if (!previousBlobId.isEmpty() && !previousBlobId.equals(blobId)) {
             table.setBlobPending(record.getKey(), previousBlobId, true);
-        }
+raiseBlobBallot(previousBlobId, current.getBallot());
+}
+blobBallots.computeIfPresent(blobId, (_, ballot) -> Records.isHigher(ballot, record.getBallot()) ? ballot : null);
         if (!blobId.isEmpty() && !blobs.hasBlob(blobId)) {
             table.setBlobPending(record.getKey(), blobId, true);
         }
@@ -221,7 +229,8 @@ final class Acceptor {
         Code code;
         if (current.getValue().getBlobId().equals(request.getBlobId())) {
             code = isHeld ? Code.OK : Code.NO_BLOB;
-        } else if (!isHeld || supersedesAllPromises(request.getChosenBallot(), current)) {
+        } else if (!isHeld || isBlobSuperseded(request)) {
+blobBallots.remove(request.getBlobId());
             blobs.removeBlob(request.getBlobId());
             code = Code.OK;
         } else {
@@ -231,12 +240,17 @@ final class Acceptor {
         return createReply(code).addRecords(current);
     }
 
-    /** A writer relies on a copy only under a promise, and a higher chosen ballot makes that promise void. */
-    private boolean supersedesAllPromises(Ballot chosenBallot, KeyRecord current) {
-        return current.getBallot().equals(chosenBallot)
-                && chosenBallot.getEpoch() == status.getState().getEpoch()
-                && !promises.containsKey(current.getKey());
-    }
+    /** Only a promise or an accepted record relies on a copy, and a higher chosen ballot supersedes both. */
+private boolean isBlobSuperseded(ResolveBlob request) {
+return request.getChosenBallot().getEpoch() == status.getState().getEpoch()
+&& Records.isHigher(request.getChosenBallot(), blobBallots.getOrDefault(request.getBlobId(), Ballot.getDefaultInstance()));
+}
+
+private void raiseBlobBallot(ByteString blobId, Ballot ballot) {
+if (!blobId.isEmpty()) {
+blobBallots.merge(ByteString.copyFrom(blobId.toByteArray()), ballot, BinaryOperator.maxBy(Records.BALLOT_ORDER));
+}
+}
 
     /** Fences the ballots that the tombstones have superseded. */
     private void preparePurge(long epoch) {
@@ -297,6 +311,7 @@ final class Acceptor {
     private void raiseEpoch(long epoch) {
         if (epoch > status.getState().getEpoch()) {
             promises.clear();
+blobBallots.clear();
             setState(status.getState().toBuilder().setEpoch(epoch));
             incrementVersion();
         }

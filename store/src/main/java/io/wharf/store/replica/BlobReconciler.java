@@ -1,5 +1,7 @@
 package io.wharf.store.replica;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.Ballot;
@@ -40,11 +42,13 @@ final class BlobReconciler {
         boolean holdsAllBlobs = true;
         List<KeyRecord> page = listPendingBlobs(ByteString.EMPTY);
         while (!page.isEmpty()) {
-            for (KeyRecord pending : page) {
+            // One read of a key that is overwritten often supersedes all its blobs on the page.
+Map<ByteString, KeyRecord> chosenRecords = new HashMap<>();
+for (KeyRecord pending : page) {
                 if (replica.isSuperseded()) {
                     return;
                 }
-                holdsAllBlobs &= reconcileBlob(pending);
+                holdsAllBlobs &= reconcileBlob(pending, chosenRecords);
             }
             page = listPendingBlobs(page.getLast().getValue().getBlobId());
         }
@@ -59,14 +63,14 @@ final class BlobReconciler {
     }
 
     /** Returns false if the blob is needed and no replica served it. */
-    private boolean reconcileBlob(KeyRecord pending) {
-        Reply reply = resolveBlob(pending, Ballot.getDefaultInstance());
+    private boolean reconcileBlob(KeyRecord pending, Map<ByteString, KeyRecord> chosenRecords) {
+Reply reply = resolveBlob(pending, chosenRecords.getOrDefault(pending.getKey(), KeyRecord.getDefaultInstance()));
         if (reply.getCode() == Reply.Code.NO_BLOB) {
             return fetchBlob(reply.getRecords(0))
-                    && resolveBlob(pending, Ballot.getDefaultInstance()).getCode() == Reply.Code.OK;
+                    && resolveBlob(pending, KeyRecord.getDefaultInstance()).getCode() == Reply.Code.OK;
         }
         if (reply.getCode() == Reply.Code.CONDITION_FAILED) {
-            removeBlob(pending, reply.getStatus());
+            chosenRecords.put(pending.getKey(), removeBlob(pending, reply.getStatus()).toBuilder().clearContent().build());
             return true;
         }
         return reply.getCode() == Reply.Code.OK;
@@ -94,12 +98,13 @@ final class BlobReconciler {
         return isFetched;
     }
 
-    /** Proves by a chosen record of the current epoch that no writer relies on the blob. */
-    private void removeBlob(KeyRecord pending, ReplicaStatus status) {
+    /** Proves by a chosen record of the current epoch that no writer relies on the blob, and returns that record. */
+private KeyRecord removeBlob(KeyRecord pending, ReplicaStatus status) {
         KeyRecord chosen = proposer.readRecord(pending.getKey(), true).record();
         if (!tryRemoveBlob(pending, chosen, status)) {
             tryRemoveBlob(pending, proposer.settleKey(pending.getKey()), status);
         }
+return chosen;
     }
 
     @CanIgnoreReturnValue
@@ -107,10 +112,12 @@ final class BlobReconciler {
         new Peer(shard, nodeIndex, status)
                 .callInGeneration(shard.createRequest()
                         .setInstallRecords(RecordList.newBuilder().addRecords(chosen)));
-        return resolveBlob(pending, chosen.getBallot()).getCode() != Reply.Code.CONDITION_FAILED;
+        return resolveBlob(pending, chosen).getCode() != Reply.Code.CONDITION_FAILED;
     }
 
-    private Reply resolveBlob(KeyRecord pending, Ballot chosenBallot) {
+    private Reply resolveBlob(KeyRecord pending, KeyRecord chosen) {
+boolean namesBlob = chosen.getValue().getBlobId().equals(pending.getValue().getBlobId());
+Ballot chosenBallot = namesBlob ? Ballot.getDefaultInstance() : chosen.getBallot();
         return shard.callNode(
                 nodeIndex,
                 shard.createRequest()

@@ -85,9 +85,9 @@ final class WitnessView {
                 >= 0;
     }
 
-    /** Returns an epoch above those of {@code peers} and of every recorded exclusion. */
+    /** Returns an epoch above those of {@code peers} and of the records. */
     long getNextEpoch(Collection<Peer> peers) {
-        return Math.max(Peer.getNextEpoch(peers), Witnesses.getLastExclusionEpoch(record) + 1);
+        return record.getEntriesList().stream().mapToLong(entry -> 1 + Math.max(entry.getExcludedEpoch(), entry.getVersion().getJoinEpoch())).reduce(Peer.getNextEpoch(peers), Math::max);
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.wharf.store.node;
 
+import java.util.List;
+import io.wharf.store.protocol.PaxosObjectStore;
 import static io.wharf.store.ObjectStoreContract.createRandomContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -156,11 +158,25 @@ class StorageFaultTest extends StorageClusterFixture {
         verifyObjects();
         AWAIT.until(() -> Files.mismatch(goodCopy, corruptCopy) == -1 && Files.exists(missingCopy));
 
-        assertThat(store.putObjectIfAbsent("blob", createRandomContent(BLOB_BYTES + 1)))
+        Files.copy(goodCopy, goodCopy.resolveSibling("ab".repeat(16)));
+assertThat(store.putObjectIfAbsent("blob", createRandomContent(BLOB_BYTES + 1)))
                 .isEmpty();
         awaitBlobCount(1);
         verifyObjects();
     }
+
+@Test
+void removesSupersededBlobsWhileKeyIsOverwritten() throws IOException {
+ByteString content = createRandomContent(PaxosObjectStore.MAX_INLINE_BYTES + 1);
+IntStream.range(0, 100).forEach(_ -> store.putObject("overwritten", content));
+List<Path> earlyBlobs = listFiles(0, "blobs");
+AWAIT.pollInterval(Duration.ofNanos(1)).until(() -> {
+store.putObject("overwritten", content);
+return earlyBlobs.stream().noneMatch(Files::exists);
+});
+expectedObjects.put("overwritten", content);
+verifyObjects();
+}
 
     @Test
     void rebuildsCorruptRecords() throws IOException {

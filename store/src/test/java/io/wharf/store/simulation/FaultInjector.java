@@ -74,7 +74,7 @@ void startNode(int index) {
         int index = nodes.get(firstChoice).isComplete() ? firstChoice : random.nextInt(nodes.size());
         SimulatedNode node = nodes.get(index);
         long durationNanos = random.nextLong(random.nextInt(3) == 0 ? 6_000_000_000L : 200_000_000L);
-        switch (random.nextInt(nodes.getLast().isWitness() ? 13 : 12)) {
+        switch (random.nextInt(13)) {
             case 12 -> startMovingOutage();
             case 0, 1, 2 -> restartNode(index, durationNanos);
             case 3, 4, 5 -> damageDisk(index, durationNanos);

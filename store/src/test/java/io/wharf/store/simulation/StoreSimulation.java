@@ -69,6 +69,7 @@ final class StoreSimulation {
     private final ShardLayout initialLayout;
     private final int spareNodeCount;
     private final boolean checksProgress;
+private final boolean prefersOutages;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
     private final SimulatedNetwork network;
@@ -95,7 +96,8 @@ final class StoreSimulation {
                         IntStream.range(0, initialLayout.getMap().getNodesCount() + spareNodeCount),
                         IntStream.range(0, witnessCount).map(Witnesses::getNodeIndex))
                 .forEach(node -> nodes.add(new SimulatedNode(initialLayout, witnessCount, node, random, bug)));
-        checksProgress =
+        prefersOutages = (bug == PlantedBug.NONE && random.nextBoolean()) || bug.needsWitness();
+checksProgress =
                 bug == PlantedBug.NONE && witnessCount > 0 && faults.countStorageNodes() == ShardLayout.REPLICA_COUNT;
     }
 
@@ -138,7 +140,7 @@ faults.addLastWitnessLater(random.nextLong(FAULT_PHASE.toNanos() / 2));
         }
         // Moves advance only while the three replicas of a shard are up.
         long meanGapMillis = (spareNodeCount > 0 ? 500L : 200L) << random.nextInt(4);
-        boolean prefersOutages = nodes.getLast().isWitness() && random.nextBoolean();
+        
         while (loop.getTimeNanos() < FAULT_PHASE.toNanos()) {
             awaitNextFault(loop.getTimeNanos() + random.nextLong(2 * meanGapMillis) * 1_000_000);
             faultsDuringMoves +=
