@@ -96,7 +96,12 @@ final class SimulatedNode {
                 : snapshots.getLast().copyDisk();
     }
 
-    SimulatedDisk getDisk() {
+    void restoreLastSnapshot() {
+crashNode();
+disk = snapshots.getLast().copyDisk();
+}
+
+SimulatedDisk getDisk() {
         return disk;
     }
 

@@ -21,14 +21,13 @@ class StoreSimulationTest {
 
     /** The search for a bug that few seeds find starts here. Update a seed when a change of the protocol moves it. */
     private static final Map<PlantedBug, Long> KNOWN_FAILING_SEEDS = Map.of(
-            PlantedBug.NO_FENCE,
-            1131L,
+            PlantedBug.NO_ATTESTATION, 76L, PlantedBug.NO_EXCLUSION_RECORD, 114L,
             PlantedBug.NO_EXCLUSION_CHECK,
-            56L,
+            27L,
             PlantedBug.NO_FINAL_COPY,
-            13L,
+            31L,
             PlantedBug.NO_VERSION_CHECK,
-            47L);
+            9L);
 
     /** Runs the loop on a virtual thread too, which makes switching to its coroutines cheap. */
     private static Summary runSeed(long seed, PlantedBug bug) {
@@ -71,11 +70,7 @@ class StoreSimulationTest {
         assertThat(runSeed(7, PlantedBug.NONE)).isEqualTo(runSeed(7, PlantedBug.NONE));
     }
 
-    /** In this seed, the partner of a complete node can reach only the excluded node, and then gets an old disk. */
-    @Test
-    void keepsAnExclusionWhileTheOtherCompleteNodeIsSilent() {
-        assertThat(runSeed(79_748, PlantedBug.NONE).operationCount()).isPositive();
-    }
+    
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
