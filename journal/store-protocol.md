@@ -72,6 +72,79 @@ Four runs of `StoreBenchmark` on a 32-core machine whose load average from other
 
 The uploads ran at 200 to 320 MiB/s except in run 3, which is three times that on the one disk. The cause of the 66 ms was not isolated.
 
+## Witnesses
+
+Three faults stopped the store although two nodes with intact disks were connected: (1) A is cut off and excluded, then B is cut off as A returns; (2) the same with crashes; (3) two or all nodes crash together, and one stays down.
+
+### Three processes cannot do it
+
+In each case, two nodes see exactly the same in a harmless history and in one with a single bad disk.
+
+| To allow | The harmful history | It looks like |
+|---|---|---|
+| 1 and 2: C serves with A | A and C write. A fails, C rolls back, B returns. B and C both say "complete without A", and lack the writes | A is dead for good and C restarts, which must keep working |
+| 3: A restarts and serves with C | A and B write without C. Both crash, and A rolls back | No such write happened |
+
+A majority of five with two witnesses does not help either: {A, C, W1} and {B, C, W2} share only the bad disk.
+
+### Options
+
+| Option | Result |
+|---|---|
+| Witnesses store exclusions only | Solves 1 and 2, but not 3 |
+| All in-sync replicas acknowledge, and a slow one is excluded quickly | Not built. Every commit waits for the slowest replica, and a p99 under 200 ms during a pause needs an exclusion timeout near 100 ms, which the disk stalls below exceed |
+| A witness attests every write | Not built. Two syncs in sequence for every commit |
+| The third replica or a witness, whichever is first | Chosen. A commit waits at most 1 ms, a round trip and a small sync longer than before, and no timeout had to shrink |
+
+Steps that worked before need any one witness, and a pairing needs all. So every pairing shares a replica and a witness with every other step, and one of those two disks is good. A second witness makes the old steps more available and pairings less so. Reads are confirmed too, since a reader may return a value whose writer never finished.
+
+### What stays unavailable
+
+- A is excluded, B and C both crash, and only A and C return. C may have rolled back within the time in which B and C wrote without attestations. Attesting those too would allow it, at two syncs for each commit for as long as a node is down, and with the witnesses needed all that time.
+- One storage node and all witnesses are down. If A and B served, then A could roll back, and {A, C, W} would share only A's disk with them.
+- A returns with an empty or provably old disk while B is down. A complete C could safely refill it; that is not built.
+
+### Wrong turns
+
+Found by reasoning, before the simulation ran:
+
+- One number for both "may vote again" and "has caught up". After a pairing A votes at once, but lacks what B and C wrote until it has synchronised. Had the pairing cleared its exclusion, A could have paired with a rolled-back B.
+- A rejoin copied from one peer and then from the other. Interrupted between them, it left an unchosen record on two replicas, which a pairing would have served as chosen. `--trust-disk` had the same flaw. It now installs only the higher record.
+- An attestation that was delayed across a rollback of the witness passed an exclusion that the witness had lost. It now names the witness's incarnation from before the round.
+- Attesting a version before its sync would have made an intact disk look old after a power loss.
+
+Found by reasoning after 6,000 seeds had passed, because the simulation did not yet add witnesses: a new witness alone could record an exclusion, which a pairing under the previous version of the shard would not read.
+
+Found by the simulation: one of the first 240 seeds took over 5 s to serve. A client's round waited 2 s for a paused node even if the other two had paired meanwhile; it now asks them every 250 ms.
+
+The planted bugs "no attestation" and "no exclusion record" were first found by 1 and 3 of 1,000 seeds. The clients' keys advanced with time, so after an outage nobody read the lost ones. With keys that advance with completed operations, and more outages that move from node to node, 6 and 1 of 300 seeds found them.
+
+### Cost
+
+`StoreBenchmark` with `-Dwharf.benchmark.witnesses` 0 and 1 in turn, on an 8-core virtual machine with one disk for all processes. Each cell has the three runs, in ms. The machine was about half as fast after the first pair.
+
+| Entry and condition | p50 without | p50 with | p99 without | p99 with |
+|---|---|---|---|---|
+| 32 KiB | 1.9, 4.1, 4.2 | 3.1, 6.3, 4.4 | 4, 10, 11 | 5, 16, 12 |
+| 256 KiB | 3.9, 5.1, 5.4 | 3.7, 6.3, 6.3 | 8, 14, 11 | 7, 19, 15 |
+| 1 MiB | 8.0, 12.8, 10.4 | 9.4, 13.0, 11.0 | 153, 163, 186 | 163, 166, 160 |
+| 32 KiB beside uploads | 3.9, 12.1, 7.3 | 6.3, 10.5, 10.8 | 361, 353, 185 | 182, 173, 168 |
+| 32 KiB, a node killed | 1.9, 5.1, 3.2 | 3.1, 7.5, 6.0 | 7, 14, 14 | 11, 23, 20 |
+| 32 KiB, its catch-up | 2.0, 3.8, 4.0 | 2.0, 3.9, 3.5 | 11, 14, 18 | 12, 18, 18 |
+
+A default local cluster on that machine, with one client that inserts rows, three times each. The time until the next commit runs from SIGCONT, or from the return of the last `cluster start-node`.
+
+| Fault | Seconds |
+|---|---|
+| 1, with SIGSTOP | 1.6, 1.6, 1.9 |
+| 2 | At most 0.1 |
+| 3, two nodes killed | Under 0.1 |
+| 3, all storage nodes and the witness killed | 0.5 |
+
+## Blobs of a key that is overwritten often
+
+A 730 KB object that was replaced 50 times a second left 42,000 blobs, 21 GB, on each node within 13 minutes. A removal required the key's record to be chosen and to have no promise, and the next write always came first. A replica now remembers the last ballot that relied on each blob, and any higher chosen ballot frees it. A failed conditional write also reports its blob, which used to wait for the scrubber.
+
 ## Not done
 
 - Pacing of blob writes. While commits flow, a node could keep one chunk in flight instead of two, start none during a commit's sync, or pause between chunks. The prototype's figures suggest a gain, but this store has not been measured with any of them.

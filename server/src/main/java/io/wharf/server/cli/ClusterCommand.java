@@ -33,7 +33,7 @@ final class ClusterCommand {
                             names = "--base-port",
                             paramLabel = "N",
                             description =
-                                    "The nodes use the 24 ports after N, the SQL ports first. Default: the previous value, or "
+                                    "The nodes use the 26 ports after N, the SQL ports first. Default: the previous value, or "
                                             + LocalCluster.DEFAULT_BASE_PORT + ".")
                     @Nullable
                     Integer basePort,

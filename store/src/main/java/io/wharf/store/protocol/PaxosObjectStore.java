@@ -1,6 +1,5 @@
 package io.wharf.store.protocol;
 
-import io.wharf.store.proto.ResolveBlob;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -9,6 +8,7 @@ import io.wharf.store.FileChannels;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.ResolveBlob;
 import io.wharf.store.proto.Value;
 import io.wharf.store.protocol.Proposer.Chosen;
 import io.wharf.store.protocol.Proposer.Write;
@@ -174,12 +174,18 @@ public class PaxosObjectStore implements ObjectStore {
         };
         upload.run();
         Optional<String> etag = writeValue(key, new Write(condition, value, ByteString.EMPTY, upload));
-if (etag.isEmpty()) {
-// Otherwise the unused blob would stay until the next scrubbing pass.
-ShardClient shard = router.getShard(key);
-shard.openExchange().sendRequest(shard.getNodes(), shard.createRequest().setResolveBlob(ResolveBlob.newBuilder().setKey(key).setBlobId(value.getBlobId())).build());
-}
-return etag;
+        if (etag.isEmpty()) {
+            // Otherwise the unused blob would stay until the next scrubbing pass.
+            ShardClient shard = router.getShard(key);
+            shard.openExchange()
+                    .sendRequest(
+                            shard.getNodes(),
+                            shard.createRequest()
+                                    .setResolveBlob(
+                                            ResolveBlob.newBuilder().setKey(key).setBlobId(value.getBlobId()))
+                                    .build());
+        }
+        return etag;
     }
 
     @CanIgnoreReturnValue

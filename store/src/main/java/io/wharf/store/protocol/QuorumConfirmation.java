@@ -1,13 +1,13 @@
 package io.wharf.store.protocol;
 
-import io.wharf.store.proto.Reply;
-import java.util.ArrayList;
 import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.WitnessRecord;
 import io.wharf.store.proto.WitnessRequest;
 import io.wharf.store.protocol.Environment.Response;
 import io.wharf.store.protocol.ShardClient.PendingRound;
 import io.wharf.store.protocol.ShardClient.Round;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -24,7 +24,7 @@ final class QuorumConfirmation {
     private final PendingRound pending;
     private final Round round;
     private final List<Reply> attestations = new ArrayList<>();
-private int refusalCount;
+    private int refusalCount;
     private int witnessReplyCount;
 
     /** The third replica's response is added to {@code round}. */
@@ -90,15 +90,15 @@ private int refusalCount;
             return isConfirmation(response);
         }
         witnessReplyCount++;
-if (response.isOk()) {
-attestations.add(response.reply());
-} else if (response.reply().hasStatus()) {
+        if (response.isOk()) {
+            attestations.add(response.reply());
+        } else if (response.reply().hasStatus()) {
             refusalCount++;
             router.setWitnessIncarnation(
                     response.node(), response.reply().getStatus().getIncarnation());
         }
         return Witnesses.isQuorum(pending.shard().getShard(), attestations);
-}
+    }
 
     private boolean isConfirmation(Response response) {
         return response.isOk()

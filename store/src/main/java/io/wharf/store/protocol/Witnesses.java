@@ -1,12 +1,12 @@
 package io.wharf.store.protocol;
 
-import io.wharf.store.proto.Reply;
-import java.util.Collection;
 import com.google.common.collect.Comparators;
 import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.MapShard;
+import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.WitnessEntry;
 import io.wharf.store.proto.WitnessRecord;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -39,14 +39,15 @@ public final class Witnesses {
     }
 
     /**
- * Returns whether {@code replies} include a witness that every pairing consults. A new witness alone does not suffice,
- * because a pairing under an earlier version of the shard does not know it.
- */
-public static boolean isQuorum(MapShard shard, Collection<Reply> replies) {
-return replies.size() == shard.getWitnessCount() || replies.stream().anyMatch(reply -> reply.getWitnessRecord().getInitialized());
-}
+     * Returns whether {@code replies} include a witness that every pairing consults. A new witness alone does not suffice,
+     * because a pairing under an earlier version of the shard does not know it.
+     */
+    public static boolean isQuorum(MapShard shard, Collection<Reply> replies) {
+        return replies.size() == shard.getWitnessCount()
+                || replies.stream().anyMatch(reply -> reply.getWitnessRecord().getInitialized());
+    }
 
-/** Returns the maximum of each field of the entries, with the flag {@code initialized} of {@code record}. */
+    /** Returns the maximum of each field of the entries, with the flag {@code initialized} of {@code record}. */
     public static WitnessRecord mergeEntries(WitnessRecord record, WitnessRecord update) {
         WitnessRecord.Builder merged = record.toBuilder();
         for (int position = 0; position < update.getEntriesCount(); position++) {

@@ -1,6 +1,5 @@
 package io.wharf.store.replica;
 
-import java.util.function.BinaryOperator;
 import static io.wharf.store.protocol.Messages.createReply;
 import static io.wharf.store.protocol.Records.excludesNode;
 
@@ -22,6 +21,7 @@ import io.wharf.store.protocol.Records;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +39,9 @@ final class Acceptor {
     private final Map<ByteString, Ballot> promises = new HashMap<>();
 
     /** By blob id, the highest ballot of the current epoch that relied on the local copy, other than the accepted one. */
-private final Map<ByteString, Ballot> blobBallots = new HashMap<>();
+    private final Map<ByteString, Ballot> blobBallots = new HashMap<>();
 
-private ReplicaStatus status;
+    private ReplicaStatus status;
 
     Acceptor(RecordTable table, RowStore rows, BlobStore blobs, long incarnation) {
         this.table = table;
@@ -56,7 +56,7 @@ private ReplicaStatus status;
     /** Continues {@code predecessor}, the same replica in an earlier version of the shard, with {@code state}. */
     void inheritVotes(Acceptor predecessor, ShardState.Builder state, boolean mayVote) {
         promises.putAll(predecessor.promises);
-blobBallots.putAll(predecessor.blobBallots);
+        blobBallots.putAll(predecessor.blobBallots);
         status = predecessor.status.toBuilder()
                 .setVoting(predecessor.status.getVoting() && mayVote)
                 .build();
@@ -121,7 +121,7 @@ blobBallots.putAll(predecessor.blobBallots);
             return createReply(Code.NO_BLOB);
         }
         promiseBallot(current, prepare.getBallot());
-raiseBlobBallot(prepare.getBlobId(), prepare.getBallot());
+        raiseBlobBallot(prepare.getBlobId(), prepare.getBallot());
         return createReply(Code.OK).addRecords(current);
     }
 
@@ -211,9 +211,10 @@ raiseBlobBallot(prepare.getBlobId(), prepare.getBallot());
         ByteString blobId = record.getValue().getBlobId();
         if (!previousBlobId.isEmpty() && !previousBlobId.equals(blobId)) {
             table.setBlobPending(record.getKey(), previousBlobId, true);
-raiseBlobBallot(previousBlobId, current.getBallot());
-}
-blobBallots.computeIfPresent(blobId, (_, ballot) -> Records.isHigher(ballot, record.getBallot()) ? ballot : null);
+            raiseBlobBallot(previousBlobId, current.getBallot());
+        }
+        blobBallots.computeIfPresent(
+                blobId, (_, ballot) -> Records.isHigher(ballot, record.getBallot()) ? ballot : null);
         if (!blobId.isEmpty() && !blobs.hasBlob(blobId)) {
             table.setBlobPending(record.getKey(), blobId, true);
         }
@@ -230,7 +231,7 @@ blobBallots.computeIfPresent(blobId, (_, ballot) -> Records.isHigher(ballot, rec
         if (current.getValue().getBlobId().equals(request.getBlobId())) {
             code = isHeld ? Code.OK : Code.NO_BLOB;
         } else if (!isHeld || isBlobSuperseded(request)) {
-blobBallots.remove(request.getBlobId());
+            blobBallots.remove(request.getBlobId());
             blobs.removeBlob(request.getBlobId());
             code = Code.OK;
         } else {
@@ -241,16 +242,19 @@ blobBallots.remove(request.getBlobId());
     }
 
     /** Only a promise or an accepted record relies on a copy, and a higher chosen ballot supersedes both. */
-private boolean isBlobSuperseded(ResolveBlob request) {
-return request.getChosenBallot().getEpoch() == status.getState().getEpoch()
-&& Records.isHigher(request.getChosenBallot(), blobBallots.getOrDefault(request.getBlobId(), Ballot.getDefaultInstance()));
-}
+    private boolean isBlobSuperseded(ResolveBlob request) {
+        return request.getChosenBallot().getEpoch() == status.getState().getEpoch()
+                && Records.isHigher(
+                        request.getChosenBallot(),
+                        blobBallots.getOrDefault(request.getBlobId(), Ballot.getDefaultInstance()));
+    }
 
-private void raiseBlobBallot(ByteString blobId, Ballot ballot) {
-if (!blobId.isEmpty()) {
-blobBallots.merge(ByteString.copyFrom(blobId.toByteArray()), ballot, BinaryOperator.maxBy(Records.BALLOT_ORDER));
-}
-}
+    private void raiseBlobBallot(ByteString blobId, Ballot ballot) {
+        if (!blobId.isEmpty()) {
+            blobBallots.merge(
+                    ByteString.copyFrom(blobId.toByteArray()), ballot, BinaryOperator.maxBy(Records.BALLOT_ORDER));
+        }
+    }
 
     /** Fences the ballots that the tombstones have superseded. */
     private void preparePurge(long epoch) {
@@ -311,7 +315,7 @@ blobBallots.merge(ByteString.copyFrom(blobId.toByteArray()), ballot, BinaryOpera
     private void raiseEpoch(long epoch) {
         if (epoch > status.getState().getEpoch()) {
             promises.clear();
-blobBallots.clear();
+            blobBallots.clear();
             setState(status.getState().toBuilder().setEpoch(epoch));
             incrementVersion();
         }

@@ -1,7 +1,5 @@
 package io.wharf.store.replica;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.Ballot;
@@ -14,7 +12,9 @@ import io.wharf.store.protocol.BlobDownload;
 import io.wharf.store.protocol.Proposer;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.Shards;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,8 +43,8 @@ final class BlobReconciler {
         List<KeyRecord> page = listPendingBlobs(ByteString.EMPTY);
         while (!page.isEmpty()) {
             // One read of a key that is overwritten often supersedes all its blobs on the page.
-Map<ByteString, KeyRecord> chosenRecords = new HashMap<>();
-for (KeyRecord pending : page) {
+            Map<ByteString, KeyRecord> chosenRecords = new HashMap<>();
+            for (KeyRecord pending : page) {
                 if (replica.isSuperseded()) {
                     return;
                 }
@@ -64,13 +64,18 @@ for (KeyRecord pending : page) {
 
     /** Returns false if the blob is needed and no replica served it. */
     private boolean reconcileBlob(KeyRecord pending, Map<ByteString, KeyRecord> chosenRecords) {
-Reply reply = resolveBlob(pending, chosenRecords.getOrDefault(pending.getKey(), KeyRecord.getDefaultInstance()));
+        Reply reply =
+                resolveBlob(pending, chosenRecords.getOrDefault(pending.getKey(), KeyRecord.getDefaultInstance()));
         if (reply.getCode() == Reply.Code.NO_BLOB) {
             return fetchBlob(reply.getRecords(0))
                     && resolveBlob(pending, KeyRecord.getDefaultInstance()).getCode() == Reply.Code.OK;
         }
         if (reply.getCode() == Reply.Code.CONDITION_FAILED) {
-            chosenRecords.put(pending.getKey(), removeBlob(pending, reply.getStatus()).toBuilder().clearContent().build());
+            chosenRecords.put(
+                    pending.getKey(),
+                    removeBlob(pending, reply.getStatus()).toBuilder()
+                            .clearContent()
+                            .build());
             return true;
         }
         return reply.getCode() == Reply.Code.OK;
@@ -99,12 +104,12 @@ Reply reply = resolveBlob(pending, chosenRecords.getOrDefault(pending.getKey(), 
     }
 
     /** Proves by a chosen record of the current epoch that no writer relies on the blob, and returns that record. */
-private KeyRecord removeBlob(KeyRecord pending, ReplicaStatus status) {
+    private KeyRecord removeBlob(KeyRecord pending, ReplicaStatus status) {
         KeyRecord chosen = proposer.readRecord(pending.getKey(), true).record();
         if (!tryRemoveBlob(pending, chosen, status)) {
             tryRemoveBlob(pending, proposer.settleKey(pending.getKey()), status);
         }
-return chosen;
+        return chosen;
     }
 
     @CanIgnoreReturnValue
@@ -116,8 +121,9 @@ return chosen;
     }
 
     private Reply resolveBlob(KeyRecord pending, KeyRecord chosen) {
-boolean namesBlob = chosen.getValue().getBlobId().equals(pending.getValue().getBlobId());
-Ballot chosenBallot = namesBlob ? Ballot.getDefaultInstance() : chosen.getBallot();
+        boolean namesBlob =
+                chosen.getValue().getBlobId().equals(pending.getValue().getBlobId());
+        Ballot chosenBallot = namesBlob ? Ballot.getDefaultInstance() : chosen.getBallot();
         return shard.callNode(
                 nodeIndex,
                 shard.createRequest()

@@ -1,6 +1,5 @@
 package io.wharf.store.replica;
 
-import java.util.function.Predicate;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Reply;
@@ -16,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -55,7 +55,6 @@ final class WitnessView {
         return update;
     }
 
-    
     boolean allowsExclusion() {
         return Witnesses.isQuorum(shard.getShard(), replies.values());
     }
@@ -87,7 +86,10 @@ final class WitnessView {
 
     /** Returns an epoch above those of {@code peers} and of the records. */
     long getNextEpoch(Collection<Peer> peers) {
-        return record.getEntriesList().stream().mapToLong(entry -> 1 + Math.max(entry.getExcludedEpoch(), entry.getVersion().getJoinEpoch())).reduce(Peer.getNextEpoch(peers), Math::max);
+        return record.getEntriesList().stream()
+                .mapToLong(entry -> 1
+                        + Math.max(entry.getExcludedEpoch(), entry.getVersion().getJoinEpoch()))
+                .reduce(Peer.getNextEpoch(peers), Math::max);
     }
 
     /**
@@ -108,11 +110,12 @@ final class WitnessView {
                         .setIncarnation(reply.getStatus().getIncarnation())
                         .setLastExclusionEpoch(Witnesses.getLastExclusionEpoch(reply.getWitnessRecord()))
                         .setUpdate(update))));
-        
+
         WitnessView result = collectReplies(
                 shard,
                 exchange,
-                replies.size(), isSufficient,
+                replies.size(),
+                isSufficient,
                 shard.getEnvironment().getTimeNanos() + WRITE_TIMEOUT.toNanos());
         if (!isSufficient.test(result)) {
             throw new StoreUnavailableException(
@@ -126,7 +129,11 @@ final class WitnessView {
     }
 
     private static WitnessView collectReplies(
-            ShardClient shard, Exchange exchange, int requestCount, Predicate<WitnessView> isSufficient, long deadlineNanos) {
+            ShardClient shard,
+            Exchange exchange,
+            int requestCount,
+            Predicate<WitnessView> isSufficient,
+            long deadlineNanos) {
         Map<Integer, Reply> replies = new TreeMap<>();
         for (int i = 0; i < requestCount && !isSufficient.test(new WitnessView(shard, replies)); i++) {
             Response response = exchange.takeResponse(deadlineNanos);

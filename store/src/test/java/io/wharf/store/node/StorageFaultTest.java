@@ -1,7 +1,5 @@
 package io.wharf.store.node;
 
-import java.util.List;
-import io.wharf.store.protocol.PaxosObjectStore;
 import static io.wharf.store.ObjectStoreContract.createRandomContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,11 +9,13 @@ import io.wharf.store.ObjectStore;
 import io.wharf.store.StorageNodeStatus.State;
 import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.protocol.PaxosObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -159,24 +159,24 @@ class StorageFaultTest extends StorageClusterFixture {
         AWAIT.until(() -> Files.mismatch(goodCopy, corruptCopy) == -1 && Files.exists(missingCopy));
 
         Files.copy(goodCopy, goodCopy.resolveSibling("ab".repeat(16)));
-assertThat(store.putObjectIfAbsent("blob", createRandomContent(BLOB_BYTES + 1)))
+        assertThat(store.putObjectIfAbsent("blob", createRandomContent(BLOB_BYTES + 1)))
                 .isEmpty();
         awaitBlobCount(1);
         verifyObjects();
     }
 
-@Test
-void removesSupersededBlobsWhileKeyIsOverwritten() throws IOException {
-ByteString content = createRandomContent(PaxosObjectStore.MAX_INLINE_BYTES + 1);
-IntStream.range(0, 100).forEach(_ -> store.putObject("overwritten", content));
-List<Path> earlyBlobs = listFiles(0, "blobs");
-AWAIT.pollInterval(Duration.ofNanos(1)).until(() -> {
-store.putObject("overwritten", content);
-return earlyBlobs.stream().noneMatch(Files::exists);
-});
-expectedObjects.put("overwritten", content);
-verifyObjects();
-}
+    @Test
+    void removesSupersededBlobsWhileKeyIsOverwritten() throws IOException {
+        ByteString content = createRandomContent(PaxosObjectStore.MAX_INLINE_BYTES + 1);
+        IntStream.range(0, 100).forEach(_ -> store.putObject("overwritten", content));
+        List<Path> earlyBlobs = listFiles(0, "blobs");
+        AWAIT.pollInterval(Duration.ofNanos(1)).until(() -> {
+            store.putObject("overwritten", content);
+            return earlyBlobs.stream().noneMatch(Files::exists);
+        });
+        expectedObjects.put("overwritten", content);
+        verifyObjects();
+    }
 
     @Test
     void rebuildsCorruptRecords() throws IOException {

@@ -68,9 +68,13 @@ class ExclusionScenarioTest {
         AtomicReference<Outcome> outcome = new AtomicReference<>();
         SimulatedProcess process = new SimulatedProcess(loop, network, random, nodes.size());
         process.startThread(() -> {
-            ObjectStore store = new PaxosObjectStore(new ShardRouter(process, List.of(0, 1, 2), Duration.ofSeconds(20)), "group");
+            ObjectStore store =
+                    new PaxosObjectStore(new ShardRouter(process, List.of(0, 1, 2), Duration.ofSeconds(20)), "group");
             try {
-                outcome.set(store.putObjectIfAbsent("key", ByteString.EMPTY).isPresent() ? Outcome.CREATED : Outcome.EXISTS);
+                outcome.set(
+                        store.putObjectIfAbsent("key", ByteString.EMPTY).isPresent()
+                                ? Outcome.CREATED
+                                : Outcome.EXISTS);
             } catch (StoreUnavailableException e) {
                 outcome.set(Outcome.UNAVAILABLE);
             }

@@ -21,7 +21,7 @@ final class FaultInjector {
     private SimulatedNode damagedNode;
     private boolean isLossPending;
     private boolean isStopped;
-private boolean omitsLastWitness;
+    private boolean omitsLastWitness;
     private boolean hasMovingOutage;
     private int diskFaultCount;
     private int restartsUnderExclusion;
@@ -48,15 +48,15 @@ private boolean omitsLastWitness;
     }
 
     /** Leaves the last witness out of the configuration until a restart of all nodes after {@code delayNanos}. */
-void addLastWitnessLater(long delayNanos) {
-omitsLastWitness = true;
-loop.scheduleAction(delayNanos, () -> {
-omitsLastWitness = false;
-IntStream.range(0, nodes.size()).forEach(index -> restartNode(index, 0));
-});
-}
+    void addLastWitnessLater(long delayNanos) {
+        omitsLastWitness = true;
+        loop.scheduleAction(delayNanos, () -> {
+            omitsLastWitness = false;
+            IntStream.range(0, nodes.size()).forEach(index -> restartNode(index, 0));
+        });
+    }
 
-void startNode(int index) {
+    void startNode(int index) {
         scheduledStarts.remove(index);
         nodes.get(index).startNode(new SimulatedProcess(loop, network, random, index), omitsLastWitness);
     }

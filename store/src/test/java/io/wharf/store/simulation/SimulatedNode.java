@@ -59,7 +59,12 @@ final class SimulatedNode {
     void startNode(SimulatedProcess newProcess, boolean omitsLastWitness) {
         process = newProcess;
         replicas = new NodeReplicas(nodeIndex, disk, disk, random.nextLong());
-        tasks = new NodeTasks(process, omitsLastWitness ? seedNodes.subList(0, seedNodes.size() - 1) : seedNodes, replicas, SETTINGS, (_, task) -> newProcess.startThread(task));
+        tasks = new NodeTasks(
+                process,
+                omitsLastWitness ? seedNodes.subList(0, seedNodes.size() - 1) : seedNodes,
+                replicas,
+                SETTINGS,
+                (_, task) -> newProcess.startThread(task));
         tasks.startTasks();
         readMap();
     }
@@ -97,11 +102,11 @@ final class SimulatedNode {
     }
 
     void restoreLastSnapshot() {
-crashNode();
-disk = snapshots.getLast().copyDisk();
-}
+        crashNode();
+        disk = snapshots.getLast().copyDisk();
+    }
 
-SimulatedDisk getDisk() {
+    SimulatedDisk getDisk() {
         return disk;
     }
 

@@ -69,7 +69,7 @@ final class StoreSimulation {
     private final ShardLayout initialLayout;
     private final int spareNodeCount;
     private final boolean checksProgress;
-private final boolean prefersOutages;
+    private final boolean prefersOutages;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
     private final SimulatedNetwork network;
@@ -97,7 +97,7 @@ private final boolean prefersOutages;
                         IntStream.range(0, witnessCount).map(Witnesses::getNodeIndex))
                 .forEach(node -> nodes.add(new SimulatedNode(initialLayout, witnessCount, node, random, bug)));
         prefersOutages = (bug == PlantedBug.NONE && random.nextBoolean()) || bug.needsWitness();
-checksProgress =
+        checksProgress =
                 bug == PlantedBug.NONE && witnessCount > 0 && faults.countStorageNodes() == ShardLayout.REPLICA_COUNT;
     }
 
@@ -128,9 +128,9 @@ checksProgress =
     }
 
     private void runFaultPhase() {
-if (nodes.getLast().isWitness() && random.nextInt(5) == 0) {
-faults.addLastWitnessLater(random.nextLong(FAULT_PHASE.toNanos() / 2));
-}
+        if (nodes.getLast().isWitness() && random.nextInt(5) == 0) {
+            faults.addLastWitnessLater(random.nextLong(FAULT_PHASE.toNanos() / 2));
+        }
         IntStream.range(0, nodes.size()).forEach(faults::startNode);
         for (int i = 0; i < CLIENT_COUNT; i++) {
             startClient(this::runWorkload);
@@ -140,7 +140,7 @@ faults.addLastWitnessLater(random.nextLong(FAULT_PHASE.toNanos() / 2));
         }
         // Moves advance only while the three replicas of a shard are up.
         long meanGapMillis = (spareNodeCount > 0 ? 500L : 200L) << random.nextInt(4);
-        
+
         while (loop.getTimeNanos() < FAULT_PHASE.toNanos()) {
             awaitNextFault(loop.getTimeNanos() + random.nextLong(2 * meanGapMillis) * 1_000_000);
             faultsDuringMoves +=

@@ -21,7 +21,10 @@ class StoreSimulationTest {
 
     /** The search for a bug that few seeds find starts here. Update a seed when a change of the protocol moves it. */
     private static final Map<PlantedBug, Long> KNOWN_FAILING_SEEDS = Map.of(
-            PlantedBug.NO_ATTESTATION, 76L, PlantedBug.NO_EXCLUSION_RECORD, 114L,
+            PlantedBug.NO_ATTESTATION,
+            76L,
+            PlantedBug.NO_EXCLUSION_RECORD,
+            114L,
             PlantedBug.NO_EXCLUSION_CHECK,
             27L,
             PlantedBug.NO_FINAL_COPY,
@@ -69,8 +72,6 @@ class StoreSimulationTest {
     void repeatsRunOfSameSeed() {
         assertThat(runSeed(7, PlantedBug.NONE)).isEqualTo(runSeed(7, PlantedBug.NONE));
     }
-
-    
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
