@@ -18,8 +18,8 @@ final class FloatMoments {
 
     private static final int FORM_COUNT = PREFIX_LENGTHS.size();
 
-    /** The parts for one argument: its minimum, its maximum, and the variance of each form. */
-    private static final int ARGUMENT_PART_COUNT = 2 + FORM_COUNT;
+    /** The parts for one argument: its minimum, its maximum, the variance of each form, and its largest fraction. */
+    private static final int ARGUMENT_PART_COUNT = 3 + FORM_COUNT;
 
     private static final Part PAIR_COUNT = new Part("count(CASE WHEN {0} IS NOT NULL THEN {1} END)", SqlType.BIGINT);
 
@@ -114,9 +114,16 @@ final class FloatMoments {
                 parts.getDouble(meanIndex),
                 parts.getDouble(meanIndex + 1),
                 varianceX,
-                varianceY,
-                covariance);
-    }
+                varianceY, hasOnlyIntegers(parts, 1) && hasOnlyIntegers(parts, startY) ? roundMoment(covariance, parts) : covariance); }
+
+private static boolean hasOnlyIntegers(Arguments parts, int start) { return parts.getDouble(start + ARGUMENT_PART_COUNT - 1) == 0; }
+
+/** Removes the rounding error from a second moment of integers, whose product with the squared count is an integer. */
+private static double roundMoment(double moment, Arguments parts) {
+double squaredCount = (double) getCount(parts) * (double) getCount(parts);
+double product = moment * squaredCount;
+return Math.ulp(product) < 1 ? Math.round(product) / squaredCount : moment;
+}
 
     private static long getCount(Arguments parts) {
         return parts.findValue(0) instanceof Long count ? count : 0;
@@ -126,7 +133,7 @@ final class FloatMoments {
     private static List<Part> createArgumentParts(String value, String guardFormat) {
         return Stream.concat(
                         Stream.of("min", "max").map(name -> createPart(name, guardFormat.formatted(value))),
-                        listForms(value).stream().map(form -> createPart("var_pop", guardFormat.formatted(form))))
+                        Stream.concat(listForms(value).stream().map(form -> createPart("var_pop", guardFormat.formatted(form))), Stream.of(createPart("max", guardFormat.formatted("abs(%1$s - trunc(%1$s))".formatted(value))))))
                 .toList();
     }
 
@@ -156,9 +163,9 @@ final class FloatMoments {
 
     /** {@code start} is the index of the argument's first part. */
     private static double getVariance(Arguments parts, int start) {
-        return Double.isFinite(parts.getDouble(start)) && Double.isFinite(parts.getDouble(start + 1))
-                ? ArithmeticOperators.checkFloat(parts.getDouble(start + 2 + selectForm(parts, start)), false, true)
-                : Double.NaN;
+if (!Double.isFinite(parts.getDouble(start)) || !Double.isFinite(parts.getDouble(start + 1))) { return Double.NaN; }
+double variance = ArithmeticOperators.checkFloat(parts.getDouble(start + 2 + selectForm(parts, start)), false, true);
+return hasOnlyIntegers(parts, start) ? roundMoment(variance, parts) : variance;
     }
 
     /** Returns the index of the longest prefix that the minimum and the maximum of an argument share. */
