@@ -125,11 +125,6 @@ public final class Engine implements SqlService, AutoCloseable {
         services.suppliedTables().put(tableName, rowSupplier);
     }
 
-    /** See {@link WriteAdmission#runAfterFirstBulkStatement}. */
-    public void runAfterFirstBulkStatement(Runnable action) {
-        services.admission().runAfterFirstBulkStatement(action);
-    }
-
     public List<RunningStatement> listRunningStatements() {
         return services.sessions().listRunningStatements();
     }

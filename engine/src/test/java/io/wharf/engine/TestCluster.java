@@ -17,13 +17,13 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
-import io.wharf.executor.ExecutorSwitch;
 import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.LocalExecutor;
 import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
@@ -162,15 +162,16 @@ final class TestCluster implements AutoCloseable {
         closer.register(executor::close);
         // With these limits, tables of a few pages are joined through their keys, in several windows.
         KeyJoinExecutor keyJoins =
-                new KeyJoinExecutor(general, storage.getFileCache(), new KeyJoinExecutor.Settings(2, 10_000, 500_000));
+                new KeyJoinExecutor(storage.getFileCache(), new KeyJoinExecutor.Settings(2, 10_000, 500_000));
         closer.register(keyJoins::close);
+        PhysicalPlanner planner = new PhysicalPlanner(executor, keyJoins);
         WriteSplitter splitter = group == null || engines.isEmpty()
                 ? (_, _) -> Optional.empty()
-                : group.startWorkers(keyJoins, storage, transport);
+                : group.startWorkers(planner.withoutColumnCache(general), storage, transport);
         Engine engine = new Engine(
                 catalog,
                 commitService,
-                new ExecutorSwitch(keyJoins.withDelegate(executor), general),
+                planner,
                 splitter,
                 new EngineOptions(nodeId, groupName, writeLimits, sessionLimits));
         closer.register(engine::close);

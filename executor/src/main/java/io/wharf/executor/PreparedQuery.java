@@ -13,4 +13,9 @@ public interface PreparedQuery {
 
     /** Returns the lines that EXPLAIN prints. */
     List<String> explainPlan(ExecutionContext context);
+
+    /** Runs the query for EXPLAIN ANALYZE, and discards its rows. */
+    default QueryProfile profileRun(ExecutionContext context) {
+        return new QueryProfile(explainPlan(context), QueryProfile.countRows(execute(context)));
+    }
 }

@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
 /** Admits one node's writes within its {@link WriteLimits}, and refuses the excess with error 53000. Thread-safe. */
@@ -19,18 +18,13 @@ public final class WriteAdmission {
 
     private final WriteLimits limits;
     private final Semaphore bulkPermits;
-    private final CompletableFuture<Boolean> firstBulkStatement = new CompletableFuture<>();
+
     private final HeapAccount heapAccount;
 
     public WriteAdmission(WriteLimits limits) {
         this.limits = limits;
         this.heapAccount = new HeapAccount("uncommitted writes and returned rows", limits.maxBufferedBytes());
         this.bulkPermits = new Semaphore(limits.maxBulkStatementCount(), true);
-    }
-
-    /** Runs {@code action}, which must not block, once the first bulk statement has written its rows. */
-    public void runAfterFirstBulkStatement(Runnable action) {
-        var _ = firstBulkStatement.thenRun(action);
     }
 
     /** Returns an empty reservation, which grows with a statement's changes. */
@@ -64,6 +58,5 @@ public final class WriteAdmission {
 
     void releaseBulkPermit() {
         bulkPermits.release();
-        firstBulkStatement.complete(true);
     }
 }

@@ -19,7 +19,9 @@ import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.write.CopyInput;
 import io.wharf.engine.write.LoggedQuery;
 import io.wharf.engine.write.WriteStatement;
+import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
+import io.wharf.executor.QueryProfile;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
@@ -235,28 +237,31 @@ final class CommandExecutor {
                     .splitWrite(write, run.createContext(snapshot, Map.of()))
                     .ifPresent(split -> lines.add(split.getDescription()));
         }
-        if (CommandQueries.findMainPlan(plan.getCommand()) != null) {
-            lines.addAll(plan.getQueries().getMainQuery().explainPlan(run.createContext(snapshot, Map.of())));
+
+        PreparedQuery query = plan.getQueries().getMainQuery();
+        ExecutionContext context = run.createContext(snapshot, Map.of());
+        long startNanos = System.nanoTime();
+        long rowCount = 0;
+        // The query of a write runs once for its profile and again for the write, which must not repeat a volatile
+        // call.
+        if (explain.analyze() && (write == null || !Plans.isVolatile(write.changes()))) {
+            transaction.recordReads(plan);
+            QueryProfile profile = query.profileRun(context);
+            lines.addAll(profile.lines());
+            rowCount = profile.rowCount();
+        } else {
+            lines.addAll(query.explainPlan(context));
         }
         if (explain.analyze()) {
-            long startNanos = System.nanoTime();
-            long rowCount = explain.command() instanceof Command.Query
-                    ? countRows(startQuery(run, false))
-                    : executeWrite(run, false).reportOutcome().rowCount();
+            if (write != null) {
+                startNanos = System.nanoTime();
+                rowCount = executeWrite(run, false).reportOutcome().rowCount();
+            }
             lines.add("Rows: " + rowCount);
             lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - startNanos) / 1e6));
         }
-        return Results.createText("EXPLAIN", 1, lines.stream().map(List::of).toList());
-    }
 
-    static long countRows(RowStream rows) {
-        try (rows) {
-            long rowCount = 0;
-            for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-                rowCount += batch.rowCount();
-            }
-            return rowCount;
-        }
+        return Results.createText("EXPLAIN", 1, lines.stream().map(List::of).toList());
     }
 
     private static String getCommandName(Command command) {

@@ -10,6 +10,7 @@ import io.wharf.engine.settings.Settings;
 import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
+import io.wharf.executor.QueryProfile;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
 import java.util.List;
@@ -63,7 +64,7 @@ final class UtilityExecutor {
             case Command.Fetch fetch -> {
                 RowStream rows = session.cursors.fetchRows(fetch.cursorName(), fetch.rowCount());
                 yield fetch.move()
-                        ? Results.createEmpty("MOVE " + CommandExecutor.countRows(rows))
+                        ? Results.createEmpty("MOVE " + QueryProfile.countRows(rows))
                         : Results.createCounted("FETCH", rows);
             }
             default -> Results.createEmpty(executeForTag(command, endsTransaction));

@@ -7,7 +7,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TimeZones;
 import io.wharf.engine.settings.Setting.Normalizer;
-import io.wharf.executor.ExecutorSwitch;
+import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.sql.command.Command.IsolationLevel;
 import java.util.Collection;
 import java.util.Collections;
@@ -79,7 +79,7 @@ public final class Settings {
         add("default_table_access_method", "heap", restrictValues(text, "heap"), "There is one access method.");
         add("default_tablespace", "", restrictValues(text, ""), "There are no tablespaces.");
         add(DEFAULT_ISOLATION, "repeatable read", isolation, "The isolation level of new transactions.");
-        add(ExecutorSwitch.ENABLE_LOCAL_EXECUTOR, "on", flag, "With off, DuckDB runs all queries of the session.");
+        add(PhysicalPlanner.ENABLE_LOCAL_EXECUTOR, "on", flag, "With off, DuckDB runs all queries of the session.");
         add("extra_float_digits", "1", restrictValues(text, "1", "2", "3"), "Floats print in shortest exact form.");
         add(
                 IDLE_TRANSACTION_TIMEOUT,

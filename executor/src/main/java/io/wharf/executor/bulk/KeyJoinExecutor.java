@@ -1,15 +1,13 @@
 package io.wharf.executor.bulk;
 
-import com.google.common.base.Suppliers;
 import io.wharf.common.HeapBudget;
-import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.PhysicalPlan;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
-import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
@@ -20,13 +18,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the query of a bulk MERGE, upsert, UPDATE FROM or DELETE USING that joins on the target's primary key. It finds the
- * target rows through the key indexes, and decodes only their pages. Another executor runs the source, the expressions and every
- * other query. See journal/key-join.md.
+ * target rows through the key indexes, and decodes only their pages.  See journal/key-join.md.
  */
-public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
+public final class KeyJoinExecutor implements AutoCloseable {
     /**
      * The limits of one node.
      *
@@ -50,15 +48,14 @@ public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
 
     private static final int PENDING_TASKS_PER_WORKER = 2;
 
-    private final QueryExecutor delegate;
     private final DataFileCache files;
     private final Settings settings;
     private final ExecutorService pool;
     private final TaskStream.Workers workers;
     private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
 
-    public KeyJoinExecutor(QueryExecutor delegate, DataFileCache files, Settings settings) {
-        this.delegate = delegate;
+    public KeyJoinExecutor(DataFileCache files, Settings settings) {
+
         this.files = files;
         this.settings = settings;
         pool = Executors.newFixedThreadPool(
@@ -67,85 +64,36 @@ public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
         workers = new TaskStream.Workers(pool, PENDING_TASKS_PER_WORKER * settings.workerCount);
     }
 
-    @Override
-    public PreparedQuery prepareQuery(Plan plan) {
-        return prepareQuery(plan, delegate);
-    }
-
-    /** Returns an executor with another delegate, which shares this one's threads and memory limit. */
-    public QueryExecutor withDelegate(QueryExecutor otherDelegate) {
-        return new QueryExecutor() {
-            @Override
-            public PreparedQuery prepareQuery(Plan plan) {
-                return KeyJoinExecutor.this.prepareQuery(plan, otherDelegate);
-            }
-
-            @Override
-            public void warmFiles(TableDefinition table, List<DataFile> newFiles) {
-                otherDelegate.warmFiles(table, newFiles);
-            }
-        };
-    }
-
-    private PreparedQuery prepareQuery(Plan plan, QueryExecutor delegate) {
+    /** Returns null unless {@code plan} has the form of a key join. {@code executor} runs its source and expressions. */
+    public @Nullable PhysicalPlan compileKeyJoin(Plan plan, QueryExecutor executor) {
         KeyJoinPlan keyJoin = KeyJoinPlan.analyzePlan(plan);
-        if (keyJoin == null) {
-            return delegate.prepareQuery(plan);
+        return keyJoin == null ? null : new KeyJoinQuery(plan, keyJoin, this, executor);
+    }
+
+    /** Returns null unless {@code plan} only projects a table. The other executors are better at filters. */
+    public @Nullable PhysicalPlan compilePageScan(Plan plan, QueryExecutor executor) {
+        Plan input = plan;
+        while (input instanceof Plan.Project project) {
+            input = project.input();
         }
-        Supplier<PreparedQuery> wholeQuery = Suppliers.memoize(() -> delegate.prepareQuery(plan));
-        Supplier<PreparedQuery> sourceQuery = Suppliers.memoize(() -> prepareBulkQuery(keyJoin.source()));
-        return new PreparedQuery() {
-            @Override
-            public RowStream execute(ExecutionContext context) {
-                if (!isApplicable(plan, keyJoin, context.snapshot()) || !permits.tryAcquire()) {
-                    return wholeQuery.get().execute(context);
-                }
-                try {
-                    return startJoin(keyJoin, delegate, sourceQuery, context);
-                } catch (RuntimeException | StackOverflowError failure) {
-                    permits.release();
-                    throw failure;
-                }
-            }
-
-            @Override
-            public List<String> explainPlan(ExecutionContext context) {
-                if (!isApplicable(plan, keyJoin, context.snapshot())) {
-                    return wholeQuery.get().explainPlan(context);
-                }
-                List<String> lines = new ArrayList<>(
-                        List.of("Key join on " + keyJoin.target().table().name() + ", with the source:"));
-                lines.addAll(sourceQuery.get().explainPlan(context));
-                return lines;
-            }
-        };
+        return input instanceof Plan.TableScan scan && scan.rowAddress() == null && !RowProgram.hasSubquery(plan)
+                ? new PageScanQuery(scan, RowProgram.extractProgram(plan), files, executor, workers)
+                : null;
     }
 
-    /** Decodes a table that the plan only projects on all workers, which is several times faster than streaming it from DuckDB. */
-    @Override
-    public PreparedQuery prepareBulkQuery(Plan plan) {
-        Supplier<PreparedQuery> query = Suppliers.memoize(() -> delegate.prepareQuery(plan));
-        return new PreparedQuery() {
-            @Override
-            public RowStream execute(ExecutionContext context) {
-                SourceScan scan = SourceScan.createScan(plan, files, delegate, context);
-                return scan == null
-                        ? query.get().execute(context)
-                        : new TaskStream(scan, workers, context.cancellation());
-            }
-
-            @Override
-            public List<String> explainPlan(ExecutionContext context) {
-                return SourceScan.createScan(plan, files, delegate, context) == null
-                        ? query.get().explainPlan(context)
-                        : List.of("Parallel scan of all pages");
-            }
-        };
-    }
-
-    @Override
-    public void warmFiles(TableDefinition table, List<DataFile> newFiles) {
-        delegate.warmFiles(table, newFiles);
+    /** Returns null if the node already runs {@link #MAX_RUNNING_COUNT} joins. */
+    @Nullable
+    RowStream tryStartJoin(
+            KeyJoinPlan plan, QueryExecutor executor, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
+        if (!permits.tryAcquire()) {
+            return null;
+        }
+        try {
+            return startJoin(plan, executor, sourceQuery, context);
+        } catch (RuntimeException | StackOverflowError failure) {
+            permits.release();
+            throw failure;
+        }
     }
 
     @Override
@@ -153,7 +101,7 @@ public final class KeyJoinExecutor implements QueryExecutor, AutoCloseable {
         pool.shutdown();
     }
 
-    private boolean isApplicable(Plan plan, KeyJoinPlan keyJoin, DatabaseSnapshot snapshot) {
+    boolean isApplicable(Plan plan, KeyJoinPlan keyJoin, DatabaseSnapshot snapshot) {
         List<Plan> nodes = new ArrayList<>();
         Plans.forEachNode(plan, nodes::add);
         long rowCount = 0;

@@ -2,11 +2,7 @@ package io.wharf.executor.bulk;
 
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.executor.ExecutionContext;
-import io.wharf.executor.QueryExecutor;
-import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
-import io.wharf.table.DataFileCache;
 import io.wharf.table.DeletionMask;
 import io.wharf.table.Segment;
 import io.wharf.table.parquet.ParquetWriter;
@@ -27,7 +23,7 @@ final class SourceScan implements TaskStream.TaskSource {
     private int segmentIndex;
     private int position;
 
-    private SourceScan(
+    SourceScan(
             List<Segment> segments,
             SegmentColumns columns,
             List<Symbol> symbols,
@@ -36,28 +32,6 @@ final class SourceScan implements TaskStream.TaskSource {
         this.columns = columns;
         this.symbols = symbols;
         this.projection = projection;
-    }
-
-    /** Returns null unless {@code source} only projects a table in the paged layout. An executor is better at filters. */
-    static @Nullable SourceScan createScan(
-            Plan source, DataFileCache files, QueryExecutor executor, ExecutionContext context) {
-        Plan input = source;
-        while (input instanceof Plan.Project project) {
-            input = project.input();
-        }
-        if (!(input instanceof Plan.TableScan scan) || RowProgram.hasSubquery(source)) {
-            return null;
-        }
-        List<Segment> segments =
-                List.copyOf(context.snapshot().getTable(scan.table().id()).getSegments());
-        RowProgram program = RowProgram.extractProgram(source);
-        return SegmentColumns.allowRandomAccess(segments)
-                ? new SourceScan(
-                        segments,
-                        new SegmentColumns(scan, files),
-                        program.inputs(),
-                        program.prepareProgram(executor, context))
-                : null;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.wharf.executor.general;
 
 import io.wharf.data.SessionContext;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.ExecutionContext;
@@ -22,6 +23,7 @@ import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -45,6 +47,7 @@ final class BoundQuery {
     private final Map<String, List<RowBatch>> inputsByName = new HashMap<>();
     private final List<Plan.TableScan> scans = new ArrayList<>();
     private final Set<Plan.TableScan> streamedScans = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Map<String, TableDefinition> tablesByPath = new HashMap<>();
     private final DatabaseSnapshot snapshot;
     private double rowCount;
     private boolean callsSleep;
@@ -126,6 +129,11 @@ final class BoundQuery {
                 .toList();
     }
 
+    /** Returns the table of each file that {@link #printSql} has named. */
+    Map<String, TableDefinition> getTablesByPath() {
+        return tablesByPath;
+    }
+
     String printSql(QueryResources resources, LocalFiles files) {
         PrintTarget target = new PrintTarget() {
             @Override
@@ -133,7 +141,11 @@ final class BoundQuery {
                 ScanPrinter printer = new ScanPrinter(scan, symbols, resources);
                 return streamedScans.contains(scan)
                         ? printer.printStreamedSegments(getSegments(scan), files.getCache())
-                        : printer.printSegments(getSegments(scan), files::getPath);
+                        : printer.printSegments(getSegments(scan), file -> {
+                            Path path = files.getPath(file);
+                            tablesByPath.put(path.toAbsolutePath().toString(), scan.table());
+                            return path;
+                        });
             }
 
             @Override

@@ -12,6 +12,9 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.QueryProfile;
+import io.wharf.executor.explain.DuckDbPlanText;
+import io.wharf.executor.explain.PlanText;
 import io.wharf.executor.printer.ExactOutputs;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
@@ -27,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,15 +115,27 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             public List<String> explainPlan(ExecutionContext context) {
                 BoundQuery query = new BoundQuery(outputs.getPlan(), context);
 
-                RowBatch rows = startQuery(query, "EXPLAIN ", EXPLAIN_TYPES, context.cancellation())
+                try (LocalFiles files = new LocalFiles(fileCache)) {
+                    query.reserveFiles(files);
+                }
+                List<String> lines = new ArrayList<>(PlanText.describePlan(describeLane(query), plan, _ -> ""));
+                lines.addAll(1, query.describeScans());
+                return lines;
+            }
+
+            @Override
+            public QueryProfile profileRun(ExecutionContext context) {
+                BoundQuery query = new BoundQuery(outputs.getPlan(), context);
+                RowBatch rows = startQuery(
+                                query, "EXPLAIN (ANALYZE, FORMAT JSON) ", EXPLAIN_TYPES, context.cancellation())
                         .readAllBatches()
                         .getFirst();
-                List<String> lines = new ArrayList<>(
-                        List.of("General executor, " + (isLight(query) ? lightLane : heavyLane).getName() + " lane"));
-                lines.addAll(query.describeScans());
-                lines.addAll(
-                        String.valueOf(rows.getColumn(1).getValue(0)).lines().toList());
-                return lines;
+                return DuckDbPlanText.describeProfile(
+                        Stream.concat(Stream.of(describeLane(query)), query.describeScans().stream())
+                                .toList(),
+                        String.valueOf(rows.getColumn(1).getValue(0)),
+                        outputs.getPlan(),
+                        query.getTablesByPath());
             }
         };
     }
@@ -143,6 +159,10 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         timer.shutdown();
         lightLane.close();
         heavyLane.close();
+    }
+
+    private String describeLane(BoundQuery query) {
+        return "General executor, " + (isLight(query) ? lightLane : heavyLane).getName() + " lane";
     }
 
     private boolean isLight(BoundQuery query) {

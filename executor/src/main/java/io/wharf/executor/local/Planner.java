@@ -45,6 +45,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles one plan into local operators, pushing each condition down to its table. A node without a local form is delegated to the general executor. Anything else that is unsupported is a {@link FallbackException}. */
 final class Planner {
@@ -62,6 +63,7 @@ final class Planner {
     private final Fallibility fallibility;
     private final IdentityHashMap<Plan, Subquery> subqueries = new IdentityHashMap<>();
     private final Map<Integer, CommonTable> commonTables = new HashMap<>();
+    private @Nullable OperatorProfiler profiler;
 
     /** The parts of pushed conditions that read no column. If one fails, it must not matter which rows reach it. */
     private final Set<Expression> pushedConstants = new LinkedHashSet<>();
@@ -97,6 +99,15 @@ final class Planner {
 
     /** Returns an operator for the rows of {@code plan} that satisfy all {@code conditions}, none of which is volatile. */
     Operator compilePlan(Plan plan, List<Expression> conditions) {
+        Operator operator = compileNode(plan, conditions);
+        return profiler == null ? operator : profiler.measureOperator(plan, operator, plan.equals(root));
+    }
+
+    void setProfiler(OperatorProfiler profiler) {
+        this.profiler = profiler;
+    }
+
+    private Operator compileNode(Plan plan, List<Expression> conditions) {
         return switch (plan) {
             case Plan.TableScan scan -> compileScan(scan, conditions);
             case Plan.Filter filter -> compileFilter(filter, conditions);

@@ -204,16 +204,7 @@ final class ComparisonPrinter {
     }
 
     private static String printOperator(ComparisonOperator operator, Expression operand) {
-        String symbol = switch (operator) {
-            case EQUAL -> " = ";
-            case NOT_EQUAL -> " != ";
-            case LESS -> " < ";
-            case LESS_OR_EQUAL -> " <= ";
-            case GREATER -> " > ";
-            case GREATER_OR_EQUAL -> " >= ";
-            case DISTINCT -> " IS DISTINCT FROM ";
-            case NOT_DISTINCT -> " IS NOT DISTINCT FROM ";
-        };
+        String symbol = " " + operator.getSymbol() + " ";
         if (symbol.contains("<") || symbol.contains(">")) {
             ExpressionPrinter.checkOrdered(operand.type());
         }

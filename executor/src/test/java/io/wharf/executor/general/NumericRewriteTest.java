@@ -54,10 +54,10 @@ class NumericRewriteTest {
 
     @Test
     void multipliesInTheNarrowTypeOnlyWhereTheValuesFit() {
-        assertThat(String.join("", database.explainQuery("SELECT id FROM t WHERE price * rate > id")))
+        assertThat(database.profileQuery("SELECT id FROM t WHERE price * rate > id"))
                 .contains("*")
                 .doesNotContain("DECIMAL(19,2)");
-        assertThat(String.join("", database.explainQuery("SELECT id FROM t WHERE price * large > id")))
+        assertThat(database.profileQuery("SELECT id FROM t WHERE price * large > id"))
                 .contains("DECIMAL(19,2)");
         assertThat(database.runQuery("SELECT min(large * large * -1) FROM t"))
                 .isEqualTo("-999999999999999980000000000000.0001");
@@ -68,8 +68,9 @@ class NumericRewriteTest {
         String sql =
                 "SELECT sum(CASE WHEN id = 2 THEN price ELSE 0 END), sum(CASE WHEN id = 1 THEN price ELSE 0 END) FROM t";
         assertThat(database.runQuery(sql)).isEqualTo("-499.26|0");
-        assertThat(String.join("", database.explainQuery(sql)))
-                .contains("sum(#")
-                .doesNotContain("struct", "sum(#4");
+        assertThat(database.profileQuery(sql))
+                .contains("Aggregates: sum(")
+                .doesNotContain("struct")
+                .doesNotContainPattern("Aggregates:(.* sum\\(){5}");
     }
 }

@@ -178,4 +178,12 @@ final class TestDatabase implements AutoCloseable {
         storage.close();
         duckDb.close();
     }
+
+    String profileQuery(String sql) {
+        return String.join(
+                "\n",
+                prepareQuery(sql)
+                        .profileRun(createContext(List.of(), new Cancellation()))
+                        .lines());
+    }
 }

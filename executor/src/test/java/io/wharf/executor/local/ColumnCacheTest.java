@@ -12,6 +12,7 @@ import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.cache.ColumnUse;
 import io.wharf.executor.local.cache.TableCache;
+import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
@@ -175,7 +176,7 @@ class ColumnCacheTest {
     private void assertSameRows(LocalExecutor local, Plan plan, DatabaseSnapshot snapshot) {
         ExecutionContext context =
                 new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation());
-        assertThat(TestQueries.readRows(local.prepareQuery(plan), context, false))
+        assertThat(TestQueries.readRows(new PhysicalPlanner(local).prepareQuery(plan), context, false))
                 .isNotEmpty()
                 .isEqualTo(TestQueries.readRows(general.prepareQuery(plan), context, false));
     }

@@ -9,6 +9,7 @@ import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
 import java.nio.file.Path;
@@ -50,7 +51,8 @@ class LocalExecutorTest {
                     .limit(QUERY_COUNT)
                     .map(query -> {
                         Plan plan = TestQueries.bindQuery(query, database.getSnapshot());
-                        return new CheckedQuery(query, local.prepareQuery(plan), general.prepareQuery(plan));
+                        return new CheckedQuery(
+                                query, new PhysicalPlanner(local).prepareQuery(plan), general.prepareQuery(plan));
                     })
                     .toList();
             List<DatabaseSnapshot> history = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.wharf.server.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -19,13 +20,13 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.Engine;
 import io.wharf.engine.EngineOptions;
-import io.wharf.executor.ExecutorSwitch;
-import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.LocalExecutor;
 import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.maintenance.MaintenanceService;
 import io.wharf.pgwire.ProtocolOptions;
 import io.wharf.pgwire.ProtocolServer;
@@ -71,14 +72,13 @@ public record ComputeNode(
         Path cacheDirectory = Directories.resetDirectory(directory.resolve("cache"));
         TableStorage tableStorage = openTableStorage(store, cacheDirectory);
         GeneralExecutor general = openGeneralExecutor(tableStorage, cacheDirectory);
-        if (WarmupThread.isWarmupEnabled()) {
+        if (hasOptimizingCompiler()) {
             general.startWorkers();
         }
         KeyJoinExecutor keyJoins = runtime.addService(
-                new KeyJoinExecutor(general, tableStorage.getFileCache(), KeyJoinExecutor.Settings.createDefault()));
+                new KeyJoinExecutor(tableStorage.getFileCache(), KeyJoinExecutor.Settings.createDefault()));
         GroupScans scans = runtime.addService(new GroupScans(
                 general,
-                keyJoins,
                 tableStorage,
                 connection.getTransport(),
                 address,
@@ -91,7 +91,7 @@ public record ComputeNode(
                         computeCacheBytes(
                                 configuration.compute().columnCacheMb(), cacheDirectory, COLUMN_CACHE_DISK_DIVISOR))));
 
-        QueryExecutor executor = new ExecutorSwitch(keyJoins.withDelegate(localExecutor), scans.getExecutor());
+        PhysicalPlanner executor = new PhysicalPlanner(localExecutor, keyJoins);
 
         Catalog catalog = new Catalog(store);
         CommitEnvironment environment = CommitEnvironment.createDefault(store, tableStorage, connection.getTransport());
@@ -101,7 +101,11 @@ public record ComputeNode(
             return CommitService.start(address, environment);
         }));
         commits.setPrefetchListener(executor::warmFiles);
-        scans.joinGroup(commits, runtime.getMeterRegistry());
+        WriteSplitter writeSplitter = scans.joinGroup(
+                commits,
+                executor.withoutColumnCache(general),
+                localExecutor::canAnswerQuery,
+                runtime.getMeterRegistry());
         if (adminPasswordFile != null && catalog.findRole(ADMIN_USER).isEmpty()) {
             initializeCluster(catalog, commits, PrivateFiles.readOrCreateSecret(adminPasswordFile));
         }
@@ -113,9 +117,9 @@ public record ComputeNode(
                 catalog,
                 commits,
                 executor,
-                scans.createWriter(localExecutor::canAnswerQuery),
+                writeSplitter,
                 EngineOptions.createDefault(address.nodeId(), address.groupName())));
-        engine.runAfterFirstBulkStatement(() -> WarmupThread.startWarmup(cacheDirectory.resolve("warmup")));
+
         InetSocketAddress sqlAddress = new InetSocketAddress(listenHost, address.sqlPort());
         ProtocolServer server = runtime.addService(ProtocolServer.start(
                 engine,
@@ -128,6 +132,14 @@ public record ComputeNode(
         runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler));
         runtime.markStarted(() -> store.isAvailable() ? NodeState.UP : NodeState.UNAVAILABLE);
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
+    }
+
+    /** A JVM without it is set up for the quick start of a short-lived node. */
+    private static boolean hasOptimizingCompiler() {
+        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("TieredStopAtLevel")
+                .getValue()
+                .equals("4");
     }
 
     private TableStorage openTableStorage(ObjectStore store, Path cacheDirectory) throws IOException {
@@ -143,7 +155,7 @@ public record ComputeNode(
                 : Files.getFileStore(cacheDirectory).getUsableSpace() / diskDivisor;
     }
 
-    /** Opens the DuckDB instance that only encodes and decodes the Parquet files in {@code cacheDirectory}. */
+    /** Opens the DuckDB instance that only decodes the unpaged Parquet files in {@code cacheDirectory}. */
     public static DuckDbInstance openFileCodec(Path cacheDirectory) {
         return DuckDbInstance.open(new DuckDbSettings(
                 1, Runtime.getRuntime().maxMemory(), cacheDirectory.resolve("spill"), List.of(cacheDirectory), false));

@@ -27,23 +27,22 @@ import java.util.function.Supplier;
 /** Wires a compute node as the coordinator of its own large scans and writes, and as a worker for those of its group. */
 final class GroupScans implements AutoCloseable {
     private final ScanWorker worker;
-    private final WriteWorker writeWorker;
+    private final TableStorage tableStorage;
     private final ScanSettings settings;
     private final NodeAddress address;
     private final RpcTransport transport;
     private final QueryExecutor executor;
     private volatile Supplier<Topology> topologySupplier = () -> Topology.EMPTY;
 
-    /** {@code writeExecutor} runs the parts of writes, and must not split them again. Partial results arrive on a sibling of {@code nodeTransport}, so that they do not delay commits. */
+    /** Partial results arrive on a sibling of {@code nodeTransport}, so that they do not delay commits. */
     GroupScans(
             QueryExecutor singleNode,
-            QueryExecutor writeExecutor,
             TableStorage tableStorage,
             RpcTransport nodeTransport,
             NodeAddress address,
             long minRowCount) {
         this.worker = new ScanWorker(singleNode, tableStorage, address.groupName());
-        this.writeWorker = new WriteWorker(worker, writeExecutor, tableStorage);
+        this.tableStorage = tableStorage;
         this.settings = ScanSettings.createDefault(address.nodeId(), address.groupName(), minRowCount);
         this.address = address;
         this.transport = nodeTransport.createSibling("scan", 1);
@@ -54,19 +53,25 @@ final class GroupScans implements AutoCloseable {
         return executor;
     }
 
-    /** A write whose query passes {@code isQuickQuery} stays on this node. */
-    WriteSplitter createWriter(BiPredicate<Plan, ExecutionContext> isQuickQuery) {
-        return new DistributedWriter(writeWorker, this::listPeers, transport, settings, isQuickQuery);
-    }
-
-    /** Until this call, the node neither sends nor accepts parts. */
-    void joinGroup(CommitService commits, MeterRegistry registry) {
+    /**
+     * Until this call, the node neither sends nor accepts parts. Returns the splitter of this node's writes.
+     *
+     * @param writeExecutor runs the parts of writes, and must not split them again
+     * @param isQuickQuery a write whose query passes it stays on this node
+     */
+    WriteSplitter joinGroup(
+            CommitService commits,
+            QueryExecutor writeExecutor,
+            BiPredicate<Plan, ExecutionContext> isQuickQuery,
+            MeterRegistry registry) {
+        WriteWorker writeWorker = new WriteWorker(worker, writeExecutor, tableStorage);
         writeWorker.registerHandler(commits.getServer());
         worker.registerHandlers(commits.getServer());
         topologySupplier = commits::getTopology;
         FunctionCounter.builder("wharf.scan.parts", worker, source -> (double) source.getStartedPartCount())
                 .register(registry);
         Gauge.builder("wharf.scan.running.parts", worker::getRunningPartCount).register(registry);
+        return new DistributedWriter(writeWorker, this::listPeers, transport, settings, isQuickQuery);
     }
 
     private List<ScanPeer> listPeers() {

@@ -114,16 +114,22 @@ final class FloatMoments {
                 parts.getDouble(meanIndex),
                 parts.getDouble(meanIndex + 1),
                 varianceX,
-                varianceY, hasOnlyIntegers(parts, 1) && hasOnlyIntegers(parts, startY) ? roundMoment(covariance, parts) : covariance); }
+                varianceY,
+                hasOnlyIntegers(parts, 1) && hasOnlyIntegers(parts, startY)
+                        ? roundMoment(covariance, parts)
+                        : covariance);
+    }
 
-private static boolean hasOnlyIntegers(Arguments parts, int start) { return parts.getDouble(start + ARGUMENT_PART_COUNT - 1) == 0; }
+    private static boolean hasOnlyIntegers(Arguments parts, int start) {
+        return parts.getDouble(start + ARGUMENT_PART_COUNT - 1) == 0;
+    }
 
-/** Removes the rounding error from a second moment of integers, whose product with the squared count is an integer. */
-private static double roundMoment(double moment, Arguments parts) {
-double squaredCount = (double) getCount(parts) * (double) getCount(parts);
-double product = moment * squaredCount;
-return Math.ulp(product) < 1 ? Math.round(product) / squaredCount : moment;
-}
+    /** Removes the rounding error from a second moment of integers, whose product with the squared count is an integer. */
+    private static double roundMoment(double moment, Arguments parts) {
+        double squaredCount = (double) getCount(parts) * (double) getCount(parts);
+        double product = moment * squaredCount;
+        return Math.ulp(product) < 1 ? Math.round(product) / squaredCount : moment;
+    }
 
     private static long getCount(Arguments parts) {
         return parts.findValue(0) instanceof Long count ? count : 0;
@@ -133,7 +139,11 @@ return Math.ulp(product) < 1 ? Math.round(product) / squaredCount : moment;
     private static List<Part> createArgumentParts(String value, String guardFormat) {
         return Stream.concat(
                         Stream.of("min", "max").map(name -> createPart(name, guardFormat.formatted(value))),
-                        Stream.concat(listForms(value).stream().map(form -> createPart("var_pop", guardFormat.formatted(form))), Stream.of(createPart("max", guardFormat.formatted("abs(%1$s - trunc(%1$s))".formatted(value))))))
+                        Stream.concat(
+                                listForms(value).stream()
+                                        .map(form -> createPart("var_pop", guardFormat.formatted(form))),
+                                Stream.of(createPart(
+                                        "max", guardFormat.formatted("abs(%1$s - trunc(%1$s))".formatted(value))))))
                 .toList();
     }
 
@@ -163,9 +173,12 @@ return Math.ulp(product) < 1 ? Math.round(product) / squaredCount : moment;
 
     /** {@code start} is the index of the argument's first part. */
     private static double getVariance(Arguments parts, int start) {
-if (!Double.isFinite(parts.getDouble(start)) || !Double.isFinite(parts.getDouble(start + 1))) { return Double.NaN; }
-double variance = ArithmeticOperators.checkFloat(parts.getDouble(start + 2 + selectForm(parts, start)), false, true);
-return hasOnlyIntegers(parts, start) ? roundMoment(variance, parts) : variance;
+        if (!Double.isFinite(parts.getDouble(start)) || !Double.isFinite(parts.getDouble(start + 1))) {
+            return Double.NaN;
+        }
+        double variance =
+                ArithmeticOperators.checkFloat(parts.getDouble(start + 2 + selectForm(parts, start)), false, true);
+        return hasOnlyIntegers(parts, start) ? roundMoment(variance, parts) : variance;
     }
 
     /** Returns the index of the longest prefix that the minimum and the maximum of an argument share. */

@@ -21,4 +21,17 @@ public enum ComparisonOperator {
             case GREATER_OR_EQUAL -> order >= 0;
         };
     }
+
+    public String getSymbol() {
+        return switch (this) {
+            case EQUAL -> "=";
+            case NOT_EQUAL -> "<>";
+            case LESS -> "<";
+            case LESS_OR_EQUAL -> "<=";
+            case GREATER -> ">";
+            case GREATER_OR_EQUAL -> ">=";
+            case DISTINCT -> "IS DISTINCT FROM";
+            case NOT_DISTINCT -> "IS NOT DISTINCT FROM";
+        };
+    }
 }

@@ -1,4 +1,4 @@
-package io.wharf.executor.local;
+package io.wharf.executor.planner;
 
 import java.time.Duration;
 
@@ -7,7 +7,7 @@ import java.time.Duration;
  * summaries, which cost about ten runs on the general executor. A plan that the local executor has ever answered, or that
  * runs concurrently with itself, is a dashboard's and is never kept away. Thread-safe.
  */
-final class FallbackHistory {
+final class QueryStatistics {
     static final int BREAK_EVEN_RUN_COUNT = 10;
     private static final long MIN_SLOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final long MIN_TABLE_ROW_COUNT = 2_000_000;

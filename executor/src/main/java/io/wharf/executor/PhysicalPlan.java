@@ -1,0 +1,20 @@
+package io.wharf.executor;
+
+import io.wharf.data.vector.RowStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A way to run a plan that suits only some snapshots and parameters. Each method is that of {@link PreparedQuery}, but
+ * returns null, without any effect, if this way does not suit its context. Thread-safe.
+ */
+public interface PhysicalPlan {
+    @Nullable
+    RowStream tryExecute(ExecutionContext context);
+
+    @Nullable
+    List<String> tryExplain(ExecutionContext context);
+
+    @Nullable
+    QueryProfile tryProfile(ExecutionContext context);
+}

@@ -1,0 +1,5 @@
+/** The text of EXPLAIN. */
+@NullMarked
+package io.wharf.executor.explain;
+
+import org.jspecify.annotations.NullMarked;

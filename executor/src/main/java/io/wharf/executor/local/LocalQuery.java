@@ -1,0 +1,95 @@
+package io.wharf.executor.local;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowStream;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.PhysicalPlan;
+import io.wharf.executor.QueryProfile;
+import io.wharf.executor.explain.PlanText;
+import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.executor.local.runtime.Operator;
+import io.wharf.executor.local.runtime.Subquery;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A plan that is compiled into local operators. It suits a run that stays within its row budget. */
+final class LocalQuery implements PhysicalPlan {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalQuery.class);
+    private static final String TITLE = "Local executor";
+
+    private final Plan plan;
+    private final List<Symbol> outputs;
+    private final Supplier<Planner> plannerFactory;
+    private final Operator root;
+    private final IdentityHashMap<Plan, Subquery> subqueries;
+    private final ColumnCache columns;
+
+    /** Throws {@link FallbackException} if {@code plan} has no local form. */
+    LocalQuery(Plan plan, Supplier<Planner> plannerFactory, ColumnCache columns) {
+        Planner planner = plannerFactory.get();
+        this.plan = plan;
+        this.outputs = plan.outputs();
+        this.plannerFactory = plannerFactory;
+        this.root = planner.compileRoot();
+        this.subqueries = planner.getSubqueries();
+        this.columns = columns;
+    }
+
+    @Override
+    public @Nullable RowStream tryExecute(ExecutionContext context) {
+        long unmapCount = columns.getUnmapCount();
+        try {
+            return RowStream.of(
+                    List.of(root.execute(new Execution(context, subqueries)).getColumns(outputs)));
+        } catch (FallbackException e) {
+            LOGGER.debug("The general executor runs the query: {}", e.getMessage());
+        } catch (IllegalStateException | CompletionException e) {
+            if (columns.getUnmapCount() == unmapCount) {
+                throw e;
+            }
+            LOGGER.debug("The general executor runs the query, whose columns were evicted", e);
+        }
+        return null;
+    }
+
+    /** Only a run shows whether the budget suffices, so this runs a plan that has no side effects. */
+    @Override
+    public @Nullable List<String> tryExplain(ExecutionContext context) {
+        if (Plans.isVolatile(plan)) {
+            return PlanText.describePlan(TITLE + ", if its row budget suffices", plan, _ -> "");
+        }
+        return fitsBudget(context) ? PlanText.describePlan(TITLE, plan, _ -> "") : null;
+    }
+
+    @Override
+    public @Nullable QueryProfile tryProfile(ExecutionContext context) {
+        OperatorProfiler profiler = new OperatorProfiler();
+        Planner planner = plannerFactory.get();
+        planner.setProfiler(profiler);
+        RowStream rows = new LocalQuery(plan, () -> planner, columns).tryExecute(context);
+        return rows == null
+                ? null
+                : new QueryProfile(
+                        PlanText.describePlan(TITLE, plan, profiler::describeNode), QueryProfile.countRows(rows));
+    }
+
+    boolean fitsBudget(ExecutionContext context) {
+        try {
+            return tryExecute(context) != null;
+        } catch (WharfException e) {
+            // The error is the answer, which only the statement's own run may report.
+            context.cancellation().throwIfCancelled();
+            return true;
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.wharf.executor.planner;
+
+import com.google.common.base.Suppliers;
+import io.wharf.data.TableDefinition;
+import io.wharf.executor.PhysicalPlan;
+import io.wharf.executor.PreparedQuery;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.bulk.KeyJoinExecutor;
+import io.wharf.executor.local.LocalExecutor;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.table.DataFile;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles the physical plans that the form of a query allows. {@link PlannedQuery} chooses among them for each run. */
+public final class PhysicalPlanner implements QueryExecutor {
+    /** The name of the boolean session parameter that allows plans other than the general executor's. */
+    public static final String ENABLE_LOCAL_EXECUTOR = "enable_local_executor";
+
+    private final QueryExecutor general;
+    private final LocalExecutor local;
+    private final @Nullable KeyJoinExecutor keyJoins;
+    private final boolean usesColumnCache;
+
+    /** Plans without key joins and page scans. */
+    public PhysicalPlanner(LocalExecutor local) {
+        this(local, null);
+    }
+
+    public PhysicalPlanner(LocalExecutor local, @Nullable KeyJoinExecutor keyJoins) {
+        this(local.getGeneralExecutor(), local, keyJoins, true);
+    }
+
+    private PhysicalPlanner(
+            QueryExecutor general, LocalExecutor local, @Nullable KeyJoinExecutor keyJoins, boolean usesColumnCache) {
+        this.general = general;
+        this.local = local;
+        this.keyJoins = keyJoins;
+        this.usesColumnCache = usesColumnCache;
+    }
+
+    /** Returns a planner for rows that are read once: it scans tables on {@code otherGeneral}, not in the column cache. */
+    public PhysicalPlanner withoutColumnCache(QueryExecutor otherGeneral) {
+        return new PhysicalPlanner(otherGeneral, local, keyJoins, false);
+    }
+
+    @Override
+    public PreparedQuery prepareQuery(Plan plan) {
+        return createQuery(plan, keyJoins == null ? null : keyJoins.compileKeyJoin(plan, withoutColumnCache(general)));
+    }
+
+    @Override
+    public PreparedQuery prepareBulkQuery(Plan plan) {
+        return createQuery(plan, keyJoins == null ? null : keyJoins.compilePageScan(plan, this));
+    }
+
+    @Override
+    public void warmFiles(TableDefinition table, List<DataFile> files) {
+        local.warmFiles(table, files);
+    }
+
+    private PreparedQuery createQuery(Plan plan, @Nullable PhysicalPlan bulkPlan) {
+        boolean mayRunLocally = usesColumnCache || !Plans.containsNode(plan, Plan.TableScan.class::isInstance);
+        return new PlannedQuery(
+                plan,
+                bulkPlan,
+                mayRunLocally ? local.compileQuery(plan) : null,
+                Suppliers.memoize(() -> general.prepareQuery(plan)),
+                usesColumnCache ? local.createUsageRecorder(plan) : null);
+    }
+}
