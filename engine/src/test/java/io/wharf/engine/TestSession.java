@@ -80,6 +80,26 @@ final class TestSession implements SessionClient, AutoCloseable {
         });
     }
 
+    /** Runs {@code statement} for each of {@code parameterRows} in one pipeline. */
+    List<Result> executeBatch(PreparedStatement statement, List<List<Object>> parameterRows) {
+        return abortOnError(() -> {
+            List<StatementResult> batchResults = session.canBatch(statement, statement)
+                    ? session.tryExecuteBatch(
+                            parameterRows.stream()
+                                    .map(row -> new SqlSession.Execution(statement, row))
+                                    .toList(),
+                            true)
+                    : List.of();
+            List<Result> results = batchResults.isEmpty()
+                    ? parameterRows.stream()
+                            .map(row -> runStatement(statement, row, false))
+                            .toList()
+                    : batchResults.stream().map(TestSession::readResult).toList();
+            session.finishImplicitTransaction();
+            return results;
+        });
+    }
+
     void sync() {
         session.finishImplicitTransaction();
     }

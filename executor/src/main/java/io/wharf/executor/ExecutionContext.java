@@ -19,4 +19,9 @@ public record ExecutionContext(
         List<@Nullable Object> parameters,
         Function<String, List<RowBatch>> inputs,
         SessionContext session,
-        Cancellation cancellation) {}
+        Cancellation cancellation) {
+    /** Returns this context with {@code rows} as every input relation. */
+    public ExecutionContext withInput(RowBatch rows) {
+        return new ExecutionContext(snapshot, parameters, _ -> List.of(rows), session, cancellation);
+    }
+}

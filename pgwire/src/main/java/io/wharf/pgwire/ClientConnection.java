@@ -165,20 +165,7 @@ final class ClientConnection implements SessionClient {
     /** Returns false if it reported an error. */
     private boolean handleMessage(char type, QueryHandler sessionHandler) {
         try {
-            switch (type) {
-                case 'Q' -> sessionHandler.handleSimpleQuery();
-                case 'P' -> sessionHandler.handleParse();
-                case 'B' -> sessionHandler.handleBind();
-                case 'D' -> sessionHandler.handleDescribe();
-                case 'E' -> sessionHandler.handleExecute();
-                case 'C' -> sessionHandler.handleClose();
-                case 'S' -> sessionHandler.finishRequest();
-                case 'H' -> writer.flushMessages();
-                case 'F' -> throw WharfException.createUnsupported("the function call message");
-                // The client may still be sending the data of a COPY that has failed.
-                case 'd', 'c', 'f' -> {}
-                default -> throw reader.loseFraming("invalid frontend message type " + (int) type);
-            }
+            sessionHandler.handleMessage(type);
             return true;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
             WharfException error = convertFailure(failure);

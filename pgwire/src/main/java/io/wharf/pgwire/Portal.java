@@ -23,6 +23,7 @@ final class Portal implements AutoCloseable {
     private RowBatch batch = EMPTY_BATCH;
     private int nextRowIndex;
     private boolean describesOnStart;
+    private boolean deferred;
 
     /** {@code statement} is null for an empty query. */
     Portal(@Nullable PreparedStatement statement, List<@Nullable Object> parameters, FormatCodes resultFormats) {
@@ -40,6 +41,24 @@ final class Portal implements AutoCloseable {
 
     boolean isStarted() {
         return result != null;
+    }
+
+    /** Returns what an Execute with {@code maxRowCount} runs to completion, or null if it may do anything else. */
+    SqlSession.@Nullable Execution findWholeExecution(int maxRowCount) {
+        return statement == null || deferred || isStarted() || (maxRowCount > 0 && statement.getResultColumns() != null)
+                ? null
+                : new SqlSession.Execution(statement, parameters);
+    }
+
+    void markDeferred() {
+        deferred = true;
+    }
+
+    /** Writes all of {@code batchResult}, which a batch has produced for this portal. */
+    void writeResult(StatementResult batchResult, ZoneId timeZone, MessageWriter writer) {
+        result = batchResult;
+        rows = batchResult.getRows();
+        writeRows(batchResult, Long.MAX_VALUE, timeZone, writer);
     }
 
     void writeDescription(MessageWriter writer) {
@@ -68,7 +87,10 @@ final class Portal implements AutoCloseable {
         } else if (statement.getResultColumns() == null) {
             throw new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
         }
-        ZoneId timeZone = session.getTimeZone();
+        writeRows(result, maxRowCount, session.getTimeZone(), writer);
+    }
+
+    private void writeRows(StatementResult result, long maxRowCount, ZoneId timeZone, MessageWriter writer) {
         long sentRowCount = 0;
         for (; sentRowCount < maxRowCount && hasNextRow(); sentRowCount++) {
             writer.writeDataRow(batch, nextRowIndex++, resultFormats, timeZone);
@@ -89,16 +111,6 @@ final class Portal implements AutoCloseable {
         if (openRows != null) {
             openRows.close();
         }
-    }
-
-    private void writeResult(StatementResult withheld, ZoneId timeZone, MessageWriter writer) {
-        long sentRowCount = 0;
-        for (RowBatch resultBatch : withheld.getRows().readAllBatches()) {
-            for (int rowIndex = 0; rowIndex < resultBatch.rowCount(); rowIndex++, sentRowCount++) {
-                writer.writeDataRow(resultBatch, rowIndex, resultFormats, timeZone);
-            }
-        }
-        writer.writeMessage('C', withheld.getCommandTag(sentRowCount));
     }
 
     private boolean hasNextRow() {

@@ -31,6 +31,7 @@ final class QueryHandler implements AutoCloseable {
     private final SqlSession session;
     private final MessageReader reader;
     private final MessageWriter writer;
+    private final PortalBatch batch;
     /** An empty value is a statement without text. */
     private final NamedObjects<Optional<PreparedStatement>> statements =
             new NamedObjects<>("prepared statements", MAX_STATEMENT_COUNT, _ -> {});
@@ -41,13 +42,47 @@ final class QueryHandler implements AutoCloseable {
         this.session = session;
         this.reader = reader;
         this.writer = writer;
+        this.batch = new PortalBatch(session, writer);
     }
 
     SqlSession getSession() {
         return session;
     }
 
-    void handleSimpleQuery() {
+    /** Handles the message that the reader has just read. */
+    void handleMessage(char type) {
+        if (type == 'P' || type == 'B' || type == 'D' || type == 'E') {
+            batch.countMessage(reader.getRemainingLength());
+        } else {
+            batch.executePortals(type == 'S');
+        }
+        try {
+            dispatchMessage(type);
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+            // The earlier messages are answered first, and an error of theirs replaces this one.
+            batch.executePortals(false);
+            throw failure;
+        }
+    }
+
+    private void dispatchMessage(char type) {
+        switch (type) {
+            case 'Q' -> handleSimpleQuery();
+            case 'P' -> handleParse();
+            case 'B' -> handleBind();
+            case 'D' -> handleDescribe();
+            case 'E' -> handleExecute();
+            case 'C' -> handleClose();
+            case 'S' -> finishRequest();
+            case 'H' -> writer.flushMessages();
+            case 'F' -> throw WharfException.createUnsupported("the function call message");
+            // The client may still be sending the data of a COPY that has failed.
+            case 'd', 'c', 'f' -> {}
+            default -> throw reader.loseFraming("invalid frontend message type " + (int) type);
+        }
+    }
+
+    private void handleSimpleQuery() {
         String sql = reader.readString();
         reader.expectEnd();
         statements.removeObject(UNNAMED);
@@ -62,7 +97,7 @@ final class QueryHandler implements AutoCloseable {
         finishRequest();
     }
 
-    void handleParse() {
+    private void handleParse() {
         String name = reader.readString();
         String sql = reader.readString();
         List<SqlType> parameterTypes = new ArrayList<>();
@@ -95,10 +130,10 @@ final class QueryHandler implements AutoCloseable {
                 name,
                 Optional.ofNullable(statement),
                 () -> session.retainStatement(statement, (long) name.length() + sql.length()));
-        writer.writeMessage('1');
+        batch.writeResponse(() -> writer.writeMessage('1'));
     }
 
-    void handleBind() {
+    private void handleBind() {
         long portalBytes = BYTES_PER_PORTAL + BYTES_PER_MESSAGE_BYTE * reader.getRemainingLength();
         String portalName = reader.readString();
         String statementName = reader.readString();
@@ -118,34 +153,40 @@ final class QueryHandler implements AutoCloseable {
                 portalName,
                 new Portal(statement, parameters, resultFormats),
                 () -> session.retainStatement(statement, portalBytes));
-        writer.writeMessage('2');
+        batch.writeResponse(() -> writer.writeMessage('2'));
     }
 
-    void handleDescribe() {
+    private void handleDescribe() {
         if (readTargetsPortal()) {
             String name = reader.readString();
             List<ResultColumn> cursorColumns =
                     portals.findObject(name) != null ? null : session.findCursorColumns(name);
             if (cursorColumns == null) {
-                getPortal(name).writeDescription(writer);
+                Portal portal = getPortal(name);
+                batch.writeResponse(() -> portal.writeDescription(writer));
             } else {
-                writer.writeRowDescription(cursorColumns, FormatCodes.ALL_TEXT);
+                batch.writeResponse(() -> writer.writeRowDescription(cursorColumns, FormatCodes.ALL_TEXT));
             }
         } else {
             PreparedStatement statement = getStatement(reader.readString());
-            writer.writeParameterDescription(statement == null ? List.of() : statement.getParameterTypes());
-            writer.writeRowDescription(statement == null ? null : statement.getResultColumns(), FormatCodes.ALL_TEXT);
+            batch.writeResponse(() -> {
+                writer.writeParameterDescription(statement == null ? List.of() : statement.getParameterTypes());
+                writer.writeRowDescription(
+                        statement == null ? null : statement.getResultColumns(), FormatCodes.ALL_TEXT);
+            });
         }
     }
 
-    void handleExecute() {
+    private void handleExecute() {
         Portal portal = getPortal(reader.readString());
         int maxRowCount = reader.readInt();
         reader.expectEnd();
-        executePortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, reader.isNextMessage('S'));
+        if (!batch.tryAddPortal(portal, maxRowCount)) {
+            executePortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, reader.isNextMessage('S'));
+        }
     }
 
-    void handleClose() {
+    private void handleClose() {
         if (readTargetsPortal()) {
             portals.removeObject(reader.readString());
         } else {
@@ -155,7 +196,7 @@ final class QueryHandler implements AutoCloseable {
     }
 
     /** Ends the implicit transaction, at Sync or after a simple query. */
-    void finishRequest() {
+    private void finishRequest() {
         if (session.getTransactionStatus() == TransactionStatus.IDLE) {
             closePortals();
         }

@@ -178,6 +178,17 @@ final class ScriptedService implements SqlService {
         }
 
         @Override
+        public boolean canBatch(PreparedStatement previous, PreparedStatement next) {
+            return false;
+        }
+
+        @Override
+        public List<StatementResult> tryExecuteBatch(
+                List<SqlSession.Execution> executions, boolean endsImplicitTransaction) {
+            return List.of();
+        }
+
+        @Override
         public void finishImplicitTransaction() {
             events.add("finish");
         }

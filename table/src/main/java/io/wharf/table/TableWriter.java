@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * its deletes. A small write stays in memory and is committed inline; a large one is uploaded as files.
  */
 public final class TableWriter implements AutoCloseable {
-    private static final long INLINE_BYTE_LIMIT = 1 << 20;
+    static final long INLINE_BYTE_LIMIT = 1 << 20;
 
     /** Nodes prefetch a small announcement whole, so the files of a very large write must not arrive one by one. */
     private static final int MAX_EARLY_ANNOUNCEMENT_COUNT = 16;

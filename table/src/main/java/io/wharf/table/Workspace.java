@@ -85,6 +85,24 @@ public final class Workspace {
         return false;
     }
 
+    /** Returns about how many more rows of the table, like those staged so far, can be updated before a file is uploaded. */
+    public int estimateInlineCapacity(long tableId) {
+        TableState table = view.findTableState(tableId);
+        TableSegment chunk = table == null ? null : table.findLastChunk(RowIdSpace.STAGED);
+        TableStorage.Options options = scope.storage().getOptions();
+        int rowCapacity = options.inlineRowLimit();
+        if (chunk != null) {
+            long rowBytes = ((MemoryChunk) chunk.getRows()).getSizeBytes() / chunk.getRowCount() + 1;
+            // The margin is for wider rows, and for the deleted rows that the chunk keeps until it is full.
+            rowCapacity = (int) Math.min(rowCapacity, TableWriter.INLINE_BYTE_LIMIT / rowBytes) * 7 / 8
+                    - chunk.getLiveRowCount();
+        }
+        return Math.min(
+                rowCapacity,
+                options.inlineDeleteSlotLimit()
+                        - getStagedTable(tableId).deletes().inlineSlotCount());
+    }
+
     /** Applies one DDL statement. An added NOT NULL or primary key is checked against the rows: 23502 or 23505. */
     public Workspace applySchemaChanges(List<SchemaChange> changes) {
         DatabaseState newView = view.applySchemaChanges(changes);

@@ -18,6 +18,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
@@ -233,6 +234,33 @@ class ClientProtocolTest {
             }
         }
         await().ignoreExceptions().until(() -> cluster.queryLong(NODE, "SELECT 1") == 1);
+    }
+
+    @Test
+    void reportsEachStatementOfBatchWithVaryingParameterTypes() throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(
+                    "CREATE TABLE digits (id bigint PRIMARY KEY, value bigint CHECK (value > 0), position serial)");
+        }
+        try (PreparedStatement upsert = connection.prepareStatement("INSERT INTO digits VALUES (?, ?) ON CONFLICT (id)"
+                + " DO UPDATE SET value = 10 * digits.value + excluded.value WHERE excluded.value <> 4")) {
+            for (int digit = 1; digit <= 7; digit++) {
+                upsert.setObject(1, digit % 2, digit % 3 == 0 ? Types.BIGINT : Types.SMALLINT);
+                upsert.setInt(2, digit);
+                upsert.addBatch();
+            }
+            assertThat(upsert.executeBatch()).containsExactly(1, 1, 1, 0, 1, 1, 1);
+            // The second statement fails in its execution, and the third already in its Bind message.
+            for (String value : List.of("1", "-1", "x")) {
+                upsert.setObject(2, value, Types.OTHER);
+                upsert.addBatch();
+            }
+            assertSqlState("23514", upsert::executeBatch);
+        }
+        assertThat(cluster.queryLong(NODE, "SELECT value FROM digits WHERE id = 1 AND position = 1"))
+                .isEqualTo(1357);
+        assertThat(cluster.queryLong(NODE, "SELECT value FROM digits WHERE id = 0 AND position = 2"))
+                .isEqualTo(26);
     }
 
     private int[] insertBatch(int... ids) throws SQLException {

@@ -44,6 +44,9 @@ public interface SqlSession extends AutoCloseable {
         }
     }
 
+    /** A statement with the values of its parameters. */
+    record Execution(PreparedStatement statement, List<@Nullable Object> parameters) {}
+
     /** Heap that counts against a limit of the node until this is closed, once. */
     interface Retention extends AutoCloseable {
         @Override
@@ -70,6 +73,16 @@ public interface SqlSession extends AutoCloseable {
      */
     StatementResult executeStatement(
             PreparedStatement statement, List<@Nullable Object> parameters, boolean endsImplicitTransaction);
+
+    /** Returns whether {@link #tryExecuteBatch} takes an execution of {@code next} after one of {@code previous}. */
+    boolean canBatch(PreparedStatement previous, PreparedStatement next);
+
+    /**
+     * Runs {@code executions} with the effect of one {@link #executeStatement} for each, but faster.
+     *
+     * @return the result of each; or none, without any effect, if one fails. The caller then runs them one by one
+     */
+    List<StatementResult> tryExecuteBatch(List<Execution> executions, boolean endsImplicitTransaction);
 
     /** Commits the implicit transaction, if there is one. Called at Sync and after a simple query. */
     void finishImplicitTransaction();

@@ -3,8 +3,8 @@ package io.wharf.engine.session;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.util.Arrays;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ final class ActiveStatement {
     private final ScheduledExecutorService timer;
     private volatile @Nullable StatementRun run;
     private volatile @Nullable StatementRun resumedRun;
-    private @Nullable Future<?> timeout;
+    private @Nullable ScheduledFuture<?> timeout;
 
     ActiveStatement(ScheduledExecutorService timer) {
         this.timer = timer;
@@ -43,6 +43,10 @@ final class ActiveStatement {
         if (currentRun != null) {
             currentRun.getCancellation().throwIfCancelled();
         }
+    }
+
+    boolean hasTimedOut() {
+        return timeout != null && timeout.getDelay(TimeUnit.NANOSECONDS) <= 0;
     }
 
     void deactivateRun() {

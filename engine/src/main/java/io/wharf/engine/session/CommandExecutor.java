@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -82,7 +83,7 @@ final class CommandExecutor {
         return Plans.usesParameters(point)
                 ? new SchemaHistory.PastCatalog(0, catalog)
                 : new StatementVersions(session, session.transactions.getTransaction())
-                        .openVersion(point, new StatementContext(session, List.of()));
+                        .openVersion(point, new StatementContext(session, List.of(), new Cancellation()));
     }
 
     StatementResult executeStatement(

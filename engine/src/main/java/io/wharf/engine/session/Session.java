@@ -93,6 +93,24 @@ public final class Session implements SqlSession {
     }
 
     @Override
+    public boolean canBatch(PreparedStatement previous, PreparedStatement next) {
+        return previous instanceof StatementHandle first
+                && next instanceof StatementHandle second
+                && BatchExecutor.canBatch(first, second);
+    }
+
+    @Override
+    public List<StatementResult> tryExecuteBatch(
+            List<SqlSession.Execution> executions, boolean endsImplicitTransaction) {
+        try {
+            return new BatchExecutor(state)
+                    .tryExecuteBatch(executions, endsImplicitTransaction && !state.transactions.isInBlock());
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        }
+    }
+
+    @Override
     public void finishImplicitTransaction() {
         try {
             if (!state.transactions.isInBlock()) {

@@ -36,11 +36,12 @@ final class StatementContext implements SessionContext {
     private final SettingValues settingValues;
     private final long transactionStartMicros;
     private final long statementStartMicros = TransactionManager.readClockMicros();
-    private final Cancellation cancellation = new Cancellation();
+    private final Cancellation cancellation;
     private @Nullable SchemaCatalog lastCatalog;
     private volatile boolean settingsFrozen;
 
-    StatementContext(SessionState session, List<@Nullable Object> parameters) {
+    StatementContext(SessionState session, List<@Nullable Object> parameters, Cancellation cancellation) {
+        this.cancellation = cancellation;
         this.session = session;
         this.parameters = parameters;
         this.settingValues = session.settings.getValues();
@@ -55,6 +56,10 @@ final class StatementContext implements SessionContext {
     /** Hides from a later run what was set after the statement started. */
     void freezeSettings() {
         settingsFrozen = true;
+    }
+
+    List<@Nullable Object> getParameters() {
+        return parameters;
     }
 
     Cancellation getCancellation() {

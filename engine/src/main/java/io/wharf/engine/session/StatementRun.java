@@ -36,9 +36,17 @@ final class StatementRun implements StatementScope, SchemaHistory {
     private List<PastTable> pastTables = List.of();
 
     StatementRun(SessionState session, StatementHandle statement, List<@Nullable Object> parameters) {
+        this(session, statement, parameters, new Cancellation());
+    }
+
+    StatementRun(
+            SessionState session,
+            StatementHandle statement,
+            List<@Nullable Object> parameters,
+            Cancellation cancellation) {
         this.session = session;
         this.statement = statement;
-        this.context = new StatementContext(session, parameters);
+        this.context = new StatementContext(session, parameters, cancellation);
         this.transaction = session.transactions.getTransaction();
     }
 
@@ -109,6 +117,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
             versions = new StatementVersions(session, transaction);
         }
         return versions.openVersion(point, context);
+    }
+
+    @Override
+    public List<@Nullable Object> getParameters() {
+        return context.getParameters();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.point.PointWrite;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
 import io.wharf.sql.command.Write;
@@ -14,7 +15,7 @@ import io.wharf.sql.plan.ConstantChecker;
 import io.wharf.sql.plan.Plan;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +25,15 @@ public final class CommandQueries {
 
     private final Command command;
     private final Supplier<PreparedQuery> mainQuery;
-    private final Supplier<OptionalInt> pointWriteRowCount;
+    private final Supplier<Optional<PointWrite>> pointWrite;
     private volatile boolean constantsAreChecked;
 
-    CommandQueries(Command command, QueryExecutor executor) {
+    CommandQueries(Command command, List<SqlType> parameterTypes, QueryExecutor executor) {
         this.command = command;
         this.mainQuery = Suppliers.memoize(() -> executor.prepareQuery(Objects.requireNonNull(findMainPlan(command))));
-        this.pointWriteRowCount = Suppliers.memoize(
-                () -> command instanceof Write write ? PointWrites.findMaxRowCount(write) : OptionalInt.empty());
+        this.pointWrite = Suppliers.memoize(() -> command instanceof Write write
+                ? PointWrite.prepareWrite(write, parameterTypes, executor)
+                : Optional.empty());
     }
 
     /** Returns the write that {@code command} runs, or null if it has none. */
@@ -111,9 +113,8 @@ public final class CommandQueries {
         return mainQuery.get();
     }
 
-    /** Returns the result of {@link PointWrites#findMaxRowCount}; empty if the command is not a write. */
-    public OptionalInt findPointWriteRowCount() {
-        return pointWriteRowCount.get();
+    public Optional<PointWrite> findPointWrite() {
+        return pointWrite.get();
     }
 
     /** Returns null if the command returns no rows. */

@@ -87,7 +87,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
 
     private BoundPlan bindPlan(BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history) {
         BoundStatement bound = Binder.bindStatement(syntax, environment, declaredTypes, history);
-        BoundPlan plan = new BoundPlan(environment, declaredTypes, bound, findOrCreateQueries(bound.command()));
+        BoundPlan plan = new BoundPlan(environment, declaredTypes, bound, findOrCreateQueries(bound));
         if (bound.cacheable()) {
             plans = Stream.concat(Stream.of(plan), plans.stream().limit(MAX_PLAN_COUNT - 1))
                     .toList();
@@ -96,12 +96,13 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
     }
 
     /** Keeps the prepared queries, and what the executor cached in them, across DDL on unrelated relations. */
-    private CommandQueries findOrCreateQueries(Command command) {
+    private CommandQueries findOrCreateQueries(BoundStatement bound) {
         for (BoundPlan plan : plans) {
-            if (plan.getCommand().equals(command)) {
+            if (plan.getBoundStatement().parameterTypes().equals(bound.parameterTypes())
+                    && plan.getCommand().equals(bound.command())) {
                 return plan.getQueries();
             }
         }
-        return new CommandQueries(command, executor);
+        return new CommandQueries(bound.command(), bound.parameterTypes(), executor);
     }
 }

@@ -32,6 +32,9 @@ public final class Transaction {
     /** The SQLSTATE classes of the errors that depend on the rows and the catalog. */
     private static final Set<String> STATEMENT_ERROR_CLASSES = Set.of("21", "22", "23", "2B", "3F", "42");
 
+    /** Later statements free the rows that they have read, which no budget counts. */
+    private static final int MAX_PREFETCHED_STATEMENT_COUNT = 64;
+
     private final SessionDatabase database;
     private final SessionSettings settings;
     private final long startMicros;
@@ -45,6 +48,7 @@ public final class Transaction {
     private final Map<Long, PinnedSnapshot> pastPins = new HashMap<>(0);
 
     private int openStreamCount;
+    private int writeCount;
     private boolean triedCombining;
     private boolean snapshotReused;
     private boolean stagedOnlyAccessEdits = true;
@@ -204,6 +208,9 @@ public final class Transaction {
             recordReads(statement.getPlan());
             reservation = statement.getReservation().transferTo(reservation);
         }
+        if (++writeCount > MAX_PREFETCHED_STATEMENT_COUNT) {
+            statement.releaseRows();
+        }
     }
 
     /** Returns the changes so far, for {@link #restoreChanges}. */
@@ -223,7 +230,11 @@ public final class Transaction {
         if (workspace == null || !workspace.hasChanges()) {
             return;
         }
-        if (!triedCombining && isCombinable(log.getWrites())) {
+        if (!triedCombining
+                && isCombinable(log.getWrites())
+                && log.allowsRerun()
+                && (!inBlock || database.getCatalog(false).equals(getBase().getCatalog()))) {
+            log.getWrites().forEach(WriteStatement::resumeStatement);
             if (database.commitCombined(log.getWrites(), workspace)) {
                 return;
             }
@@ -259,7 +270,7 @@ public final class Transaction {
     }
 
     private boolean isCombinable(List<WriteStatement> statements) {
-        return isImplicitWriteBatch()
+        return log.hasOnlyWrites()
                 && isolationLevel != IsolationLevel.SERIALIZABLE
                 && WriteCombiners.canCombine(statements);
     }
@@ -329,7 +340,7 @@ public final class Transaction {
             advanceSnapshot(false);
             try {
                 Workspace changed = statement.runStatement(getWorkspace());
-                if (statement.getOutcome().rowCount() > 0) {
+                if (statement.hasChangedRows()) {
                     return changed;
                 }
             } catch (WharfException e) {

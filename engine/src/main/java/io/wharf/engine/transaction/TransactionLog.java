@@ -50,6 +50,20 @@ final class TransactionLog {
         return isEnabled() && statements.size() == writes.size();
     }
 
+    /** Returns whether the statements, which are all point writes, may run again although they have met no conflict. */
+    boolean allowsRerun() {
+        boolean returnsGeneratedValues =
+                writes.stream().anyMatch(write -> write.getPlan().getQueries().getResultColumns() != null)
+                        && writes.stream()
+                                .anyMatch(write -> write.getPlan()
+                                        .getQueries()
+                                        .findPointWrite()
+                                        .orElseThrow()
+                                        .isVolatile());
+        return !returnsGeneratedValues
+                && statements.stream().allMatch(statement -> ((LoggedWrite) statement).canAlwaysCatchUp());
+    }
+
     List<WriteStatement> getWrites() {
         return writes;
     }

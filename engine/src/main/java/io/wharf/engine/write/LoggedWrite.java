@@ -35,7 +35,7 @@ public final class LoggedWrite implements LoggedStatement {
     private @Nullable Run run;
     private @Nullable SnapshotChange change;
     private @Nullable KeyRecomputation recomputation;
-    private Predicate<DatabaseState> rowsAreLive = _ -> true;
+    private @Nullable Predicate<DatabaseState> rowsAreLive;
     private int slowRerunCount;
 
     /** {@code statement} has turned {@code before} into {@code after}. Without {@code keepsRun}, it retains neither and always runs again. */
@@ -56,7 +56,12 @@ public final class LoggedWrite implements LoggedStatement {
 
     /** Returns false if this is a block's update or delete by key, and another transaction has changed its row first. */
     public boolean canCatchUp(DatabaseState newer) {
-        return rowsAreLive.test(newer);
+        return rowsAreLive == null || rowsAreLive.test(newer);
+    }
+
+    /** Returns whether {@link #canCatchUp} holds for every state. */
+    public boolean canAlwaysCatchUp() {
+        return rowsAreLive == null;
     }
 
     @Override
@@ -66,7 +71,7 @@ public final class LoggedWrite implements LoggedStatement {
 
     @Override
     public Workspace catchUp(Workspace before, boolean catalogChanged) {
-        statement.getScope().resumeStatement();
+        statement.resumeStatement();
         boolean rebound =
                 catalogChanged && statement.rebindPlan(before.getSnapshot().getCatalog());
         Command command = statement.getPlan().getCommand();
@@ -76,7 +81,11 @@ public final class LoggedWrite implements LoggedStatement {
         }
         Write write = CommandQueries.findWrite(command);
         // A small statement is quicker to run again, but must keep its generated values.
-        if (rebound || write == null || run == null || (statement.isSmall() && !Plans.isVolatile(write.changes()))) {
+        if (rebound
+                || write == null
+                || run == null
+                || statement.isBatch()
+                || (statement.isSmall() && !Plans.isVolatile(write.changes()))) {
             return rerunStatement(before, null, "uses an altered relation");
         }
         if (change == null) {
@@ -167,7 +176,7 @@ public final class LoggedWrite implements LoggedStatement {
         boolean changesOneRow = statement.getOutcome().rowCount() == 1;
         return switch (write.kind()) {
             case INSERT -> false;
-            case MERGE -> statement.isSmall() && changesOneRow;
+            case MERGE -> statement.isBatch() || (statement.isSmall() && changesOneRow);
             case UPDATE, DELETE -> statement.isSmall() || changesOneRow;
         };
     }

@@ -26,6 +26,8 @@ public interface StatementScope {
     /** Returns the state of a past version that the last {@link #bindPlan} has resolved. */
     DatabaseState getPastState(long version);
 
+    List<@Nullable Object> getParameters();
+
     Cancellation getCancellation();
 
     /** Makes cancel requests and the timeout apply to the statement again, and throws if it is cancelled. The session's thread calls it. */

@@ -17,17 +17,19 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Combines one node's small implicit transactions on one table. Those that arrive while the allowed number of commits is
  * in flight run in sequence on one workspace and share the next commit. With one commit in flight they never conflict
  * with each other, and a hot key is not limited to one update per commit latency. The thread of the first waiting
- * transaction, the leader, does the work.
+ * transaction, the leader, runs the batch. Each transaction has evaluated its rows and read their targets on its own
+ * thread, so the leader reads only the rows that have changed since. See journal/point-writes.md.
  */
 final class WriteCombiner {
-    /** Keeps a combined commit small enough to travel inline. */
-    static final int MAX_BATCH_ROW_COUNT = 5000;
+    /** Bounds the time for which the first transaction of a batch waits for the others. */
+    private static final int MAX_BATCH_ROW_COUNT = 20_000;
 
     /** A statement leaves the queue after this time, so that it is not queued silently behind a stalled owner. */
     private static final Duration MAX_QUEUE_DURATION = Duration.ofSeconds(1);
@@ -59,17 +61,24 @@ final class WriteCombiner {
     }
 
     private final Database database;
+    private final long tableId;
     private final ReentrantLock lock = new ReentrantLock();
     private final ArrayDeque<Request> queue = new ArrayDeque<>();
     private int freeLeaderCount;
 
-    WriteCombiner(Database database, int maxCommitsInFlight) {
+    WriteCombiner(Database database, long tableId, int maxCommitsInFlight) {
+        this.tableId = tableId;
         this.database = database;
         this.freeLeaderCount = maxCommitsInFlight;
     }
 
     /** See {@link WriteCombiners#commitStatements}. {@code rowCount} bounds the rows that the statements change. */
     long commitStatements(List<WriteStatement> statements, @Nullable Workspace changes, int rowCount, long minVersion) {
+        try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
+            if (!tryPrefetchRows(statements, pin.getState())) {
+                return NOT_COMBINED;
+            }
+        }
         Request request = new Request(statements, changes, rowCount, minVersion);
         Signal signal = enqueueRequest(request) ? awaitSignal(request) : new Lead();
         if (signal instanceof Lead) {
@@ -82,6 +91,15 @@ final class WriteCombiner {
                 throw new WharfException(
                         SqlState.STATEMENT_COMPLETION_UNKNOWN, "the thread that committed this statement failed");
         };
+    }
+
+    private static boolean tryPrefetchRows(List<WriteStatement> statements, DatabaseState state) {
+        try {
+            statements.forEach(statement -> statement.prefetchRows(state));
+            return true;
+        } catch (WharfException _) {
+            return false;
+        }
     }
 
     /** Returns false, and makes the caller a leader, if another commit may start. */
@@ -119,7 +137,7 @@ final class WriteCombiner {
     }
 
     private Signal leadBatch(Request leader) {
-        List<Request> batch = takeBatch(leader);
+        List<Request> batch = new ArrayList<>(List.of(leader));
         Signal signal = new LeaderFailed();
         try {
             signal = new Finished(commitBatch(batch));
@@ -134,19 +152,14 @@ final class WriteCombiner {
         return leader.signal.remove();
     }
 
-    private List<Request> takeBatch(Request leader) {
-        List<Request> batch = new ArrayList<>(List.of(leader));
-        int rowCount = leader.rowCount;
+    /** Removes the first waiting request if {@code filter} accepts it. */
+    private @Nullable Request pollRequest(Predicate<Request> filter) {
         lock.lock();
         try {
-            while (!queue.isEmpty() && rowCount + queue.getFirst().rowCount <= MAX_BATCH_ROW_COUNT) {
-                batch.add(queue.removeFirst());
-                rowCount += batch.getLast().rowCount;
-            }
+            return !queue.isEmpty() && filter.test(queue.getFirst()) ? queue.removeFirst() : null;
         } finally {
             lock.unlock();
         }
-        return batch;
     }
 
     private void passLeadership() {
@@ -163,51 +176,63 @@ final class WriteCombiner {
     }
 
     private long commitBatch(List<Request> batch) {
-        long minVersion = 0;
-        for (Request request : batch) {
-            minVersion = Math.max(minVersion, request.minVersion);
-        }
-        try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
-            Workspace changes = batch.size() == 1 ? batch.getFirst().changes : null;
-            Workspace workspace = changes == null
-                    ? runStatements(batch, pin.getState())
-                    : rebaseBatch(batch, changes, pin.getState());
-            if (!workspace.hasChanges()) {
-                return pin.getState().getVersion();
-            }
-            return database.commitTransaction(workspace, (staged, newer) -> rebaseBatch(batch, staged, newer));
+        try (PinnedSnapshot pin = database.acquireSnapshot(batch.getFirst().minVersion, false)) {
+            Workspace workspace = stageBatch(batch, batch.getFirst().changes, pin.getState());
+            return workspace.hasChanges()
+                    ? database.commitTransaction(workspace, (staged, newer) -> stageBatch(batch, staged, newer))
+                    : pin.getState().getVersion();
         }
     }
 
-    private static Workspace rebaseBatch(List<Request> batch, Workspace workspace, DatabaseState newer) {
+    /** Returns the changes of {@code batch} on {@code state}, after extending it with the waiting requests that fit one inline commit. */
+    private Workspace stageBatch(List<Request> batch, @Nullable Workspace earlierChanges, DatabaseState state) {
+        Workspace workspace = earlierChanges == null ? null : tryRebase(earlierChanges, state);
+        if (workspace == null) {
+            workspace = Workspace.begin(state);
+            for (Request request : batch) {
+                workspace = runRequest(request, workspace);
+            }
+        }
+        int rowCount = batch.stream().mapToInt(request -> request.rowCount).sum();
+        while (true) {
+            int capacity = Math.min(MAX_BATCH_ROW_COUNT - rowCount, workspace.estimateInlineCapacity(tableId));
+            Request request = pollRequest(next -> next.rowCount <= capacity && next.minVersion <= state.getVersion());
+            if (request == null) {
+                return workspace;
+            }
+            batch.add(request);
+            rowCount += request.rowCount;
+            workspace = runRequest(request, workspace);
+        }
+    }
+
+    private static @Nullable Workspace tryRebase(Workspace workspace, DatabaseState newer) {
         try {
             return workspace.rebase(newer);
         } catch (WharfException e) {
             if (!WriteStatement.isConflict(e)) {
                 throw e;
             }
-            return runStatements(batch, newer);
+            return null;
         }
     }
 
-    private static Workspace runStatements(List<Request> batch, DatabaseState state) {
-        Workspace workspace = Workspace.begin(state);
-        for (Request request : batch) {
-            if (!request.staged) {
-                continue;
-            }
-            try {
-                Workspace changed = workspace;
-                for (WriteStatement statement : request.statements) {
-                    changed = statement.runStatement(changed);
-                }
-                WriteStatement last = request.statements.getLast();
-                request.staged = last.isReported() || last.getOutcome().rowCount() > 0;
-                workspace = request.staged ? changed : workspace;
-            } catch (WharfException _) {
-                request.staged = false;
-            }
+    /** A request that fails leaves the batch, and its own thread runs it again and reports the error. */
+    private static Workspace runRequest(Request request, Workspace workspace) {
+        if (!request.staged) {
+            return workspace;
         }
-        return workspace;
+        try {
+            Workspace changed = workspace;
+            for (WriteStatement statement : request.statements) {
+                changed = statement.runStatement(changed);
+            }
+            WriteStatement last = request.statements.getLast();
+            request.staged = last.isReported() || last.getOutcome().rowCount() > 0;
+            return request.staged ? changed : workspace;
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError _) {
+            request.staged = false;
+            return workspace;
+        }
     }
 }

@@ -14,6 +14,9 @@ public final class WriteCombiners {
     /** What {@link #commitStatements} returns for statements that it did not apply. */
     public static final long NOT_COMBINED = -1;
 
+    /** A larger transaction does not travel inline, and its upload would delay the others. */
+    private static final int MAX_COMBINED_ROW_COUNT = 8192;
+
     /** A larger insert already spreads the cost of its commit over enough rows. */
     private static final int MAX_COMBINED_INSERT_ROW_COUNT = 16;
 
@@ -29,9 +32,7 @@ public final class WriteCombiners {
     public static boolean canCombine(List<WriteStatement> statements) {
         long rowCount = countRows(statements);
         return rowCount
-                <= (findReadingWrite(statements) == null
-                        ? MAX_COMBINED_INSERT_ROW_COUNT
-                        : WriteCombiner.MAX_BATCH_ROW_COUNT);
+                <= (findReadingWrite(statements) == null ? MAX_COMBINED_INSERT_ROW_COUNT : MAX_COMBINED_ROW_COUNT);
     }
 
     /**
@@ -51,7 +52,8 @@ public final class WriteCombiners {
                 .getCommand();
         WriteCombiner combiner = combiners.get(
                 new Key(database, write.table().id(), readingWrite == null),
-                key -> new WriteCombiner(key.database(), key.onlyInserts() ? MAX_INSERT_COMMITS_IN_FLIGHT : 1));
+                key -> new WriteCombiner(
+                        key.database(), key.tableId(), key.onlyInserts() ? MAX_INSERT_COMMITS_IN_FLIGHT : 1));
         return combiner.commitStatements(statements, changes, (int) countRows(statements), minVersion);
     }
 
@@ -59,8 +61,7 @@ public final class WriteCombiners {
     private static long countRows(List<WriteStatement> statements) {
         long rowCount = 0;
         for (WriteStatement statement : statements) {
-            rowCount +=
-                    statement.getPlan().getQueries().findPointWriteRowCount().orElse(Integer.MAX_VALUE);
+            rowCount += statement.findPointRowCount().orElse(Integer.MAX_VALUE);
         }
         return rowCount;
     }

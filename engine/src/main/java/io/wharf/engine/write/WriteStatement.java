@@ -11,19 +11,24 @@ import io.wharf.engine.incremental.ResultRows;
 import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
+import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.point.PointWrite;
+import io.wharf.executor.point.SourceRows;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +44,8 @@ public final class WriteStatement {
     private BoundPlan plan;
     private @Nullable WriteOutcome outcome;
     private boolean reported;
+    private @Nullable StatementBatch batch;
+    private @Nullable SourceRows sourceRows;
 
     /** {@code plan} may be stale. {@code copyInput} is present for COPY FROM. */
     public WriteStatement(
@@ -54,6 +61,11 @@ public final class WriteStatement {
         this.reservation = reservation;
         this.executor = executor;
         this.splitter = splitter;
+    }
+
+    /** Makes this statement, which has not run, stand for all executions of {@code executions}. */
+    public void setBatch(StatementBatch executions) {
+        batch = executions;
     }
 
     public static boolean isConflict(WharfException exception) {
@@ -86,11 +98,69 @@ public final class WriteStatement {
 
     /** Returns whether a run takes little time, whatever the size of the tables. */
     public boolean isSmall() {
-        return copyInput == null ? plan.getQueries().findPointWriteRowCount().isPresent() : copyInput.isFullyBuffered();
+        return copyInput == null ? findPointRowCount().isPresent() : copyInput.isFullyBuffered();
+    }
+
+    /** Returns whether the last run changed a row; for a batch, whether each execution did. */
+    public boolean hasChangedRows() {
+        return getOutcome().rowCount() >= (batch == null ? 1 : batch.getExecutionCount());
+    }
+
+    /** Frees the rows that make another run of a point write cheaper. */
+    public void releaseRows() {
+        sourceRows = null;
+        if (batch != null) {
+            batch.releaseRows();
+        }
+    }
+
+    /** Returns the most rows that the statement changes, or empty if it is no point write. */
+    OptionalInt findPointRowCount() {
+        return batch != null
+                ? OptionalInt.of(batch.getExecutionCount())
+                : plan.getQueries()
+                        .findPointWrite()
+                        .map(write -> write.findMaxRowCount(scope.getParameters()))
+                        .orElse(OptionalInt.empty());
+    }
+
+    /** Does the work of a point write that later runs need not repeat: evaluates its rows, and reads their targets in {@code state}. */
+    void prefetchRows(DatabaseState state) {
+        plan = scope.bindPlan(state.getCatalog());
+        prefetchTargets(state);
+    }
+
+    private void prefetchTargets(DatabaseState state) {
+        if (batch != null) {
+            batch.prefetchTargets(state);
+        } else if (findPointRowCount().isPresent()) {
+            ExecutionContext context = scope.createContext(state, Map.of());
+            getSourceRows(context).prefetchTargets(state, context);
+        }
+    }
+
+    private SourceRows getSourceRows(ExecutionContext context) {
+        PointWrite write = plan.getQueries().findPointWrite().orElseThrow();
+        if (sourceRows == null || sourceRows.getWrite() != write) {
+            sourceRows = write.readSource(context);
+        }
+        return sourceRows;
     }
 
     StatementScope getScope() {
         return scope;
+    }
+
+    boolean isBatch() {
+        return batch != null;
+    }
+
+    /** See {@link StatementScope#resumeStatement}. */
+    public void resumeStatement() {
+        if (batch != null) {
+            batch.resumeExecutions();
+        }
+        scope.resumeStatement();
     }
 
     boolean isReported() {
@@ -123,6 +193,15 @@ public final class WriteStatement {
                             && !schemaChange.changes().isEmpty()
                     ? cloneRows(clone, changed)
                     : changed;
+        }
+        if (!changed.hasChanges()) {
+            prefetchTargets(changed.getBase());
+        }
+        if (batch != null) {
+            StatementBatch.Result result = batch.runExecutions(write, changed, reservation);
+            scope.reportProgress(result.outcome().rowCount());
+            setOutcome(result.outcome());
+            return result.workspace();
         }
         DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
         Optional<WriteSplitter.SplitWrite> split = copyInput != null || changes != null || isSmall()
@@ -206,6 +285,11 @@ public final class WriteStatement {
     }
 
     private void applyChanges(Command command, ChangeApplier applier, DatabaseSnapshot snapshot) {
+        if (findPointRowCount().isPresent()) {
+            ExecutionContext context = scope.createContext(snapshot, Map.of());
+            applier.applyBatch(getSourceRows(context).computeChanges(context));
+            return;
+        }
         PreparedQuery query = plan.getQueries().getMainQuery();
         if (copyInput == null) {
             applier.applyChanges(query.execute(scope.createContext(snapshot, Map.of())));

@@ -1,6 +1,5 @@
 package io.wharf.executor.bulk;
 
-import io.wharf.data.VectorKind;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -19,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param keys for each column of the target's primary key, the expression over the source that it must equal
  * @param others the remaining conjuncts
  */
-record JoinCondition(List<Expression> keys, List<Expression> others) {
+public record JoinCondition(List<Expression> keys, List<Expression> others) {
     /** Returns null unless {@code conjuncts} equate every key column of {@code target} with an expression over {@code source}. */
-    static @Nullable JoinCondition splitConjuncts(List<Expression> conjuncts, Plan source, Plan.TableScan target) {
+    public static @Nullable JoinCondition splitConjuncts(
+            List<Expression> conjuncts, Plan source, Plan.TableScan target) {
         List<Expression> others = new ArrayList<>(conjuncts);
         // A constant stands for a key column only if no column of the source does.
         List<Expression> candidates = conjuncts.stream()
@@ -33,13 +33,13 @@ record JoinCondition(List<Expression> keys, List<Expression> others) {
             Optional<Expression> equality = candidates.stream()
                     .filter(conjunct -> findPartner(conjunct, column, source) != null)
                     .findFirst();
-            if (equality.isEmpty() || column.type().getVectorKind() == VectorKind.OBJECT) {
+            if (equality.isEmpty()) {
                 return null;
             }
             keys.add(Objects.requireNonNull(findPartner(equality.get(), column, source)));
             others.remove(equality.get());
         }
-        return keys.stream().allMatch(key -> refersOnlyTo(key, target)) ? null : new JoinCondition(keys, others);
+        return new JoinCondition(keys, others);
     }
 
     static boolean refersOnlyTo(Expression expression, Plan plan) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param matchedPrograms each runs on the source rows whose key the target has, beside their target rows
  * @param unmatchedPrograms each runs on the other source rows
  */
-record KeyJoinPlan(
+public record KeyJoinPlan(
         Plan.TableScan target, Plan source, List<RowProgram> matchedPrograms, List<RowProgram> unmatchedPrograms) {
     /** Returns null if {@code plan} has another form, or if its source is a list of values. */
     static @Nullable KeyJoinPlan analyzePlan(Plan plan) {
@@ -46,7 +46,11 @@ record KeyJoinPlan(
         List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(join.condition()));
         Plan rowPlan = inner ? removeJoinFilter(changes, conjuncts) : changes;
         JoinCondition condition = JoinCondition.splitConjuncts(conjuncts, source, target);
-        if (condition == null || RowProgram.hasSubquery(rowPlan)) {
+        if (condition == null
+                || condition.keys().stream().allMatch(key -> JoinCondition.refersOnlyTo(key, target))
+                || target.table().primaryKey().stream()
+                        .anyMatch(index -> target.columns().get(index).type().getVectorKind() == VectorKind.OBJECT)
+                || RowProgram.hasSubquery(rowPlan)) {
             return null;
         }
         List<Expression> residual = new ArrayList<>(condition.others());
@@ -87,7 +91,8 @@ record KeyJoinPlan(
                 .anyMatch(symbol -> findWindowIndex(symbol) < 0 && !symbol.equals(target.rowAddress()));
     }
 
-    private static KeyJoinPlan createPlan(
+    /** Specializes {@code rowPlan} for the rows of {@code source} that match a row of {@code target}, and for the others. */
+    public static KeyJoinPlan createPlan(
             Plan rowPlan,
             Plan source,
             Plan.TableScan target,
@@ -149,7 +154,7 @@ record KeyJoinPlan(
         return new Plan.Assignment(symbol, new Expression.Column(symbol));
     }
 
-    private static boolean isTarget(Plan plan) {
+    public static boolean isTarget(Plan plan) {
         return plan instanceof Plan.TableScan scan
                 && scan.rowAddress() != null
                 && !scan.table().primaryKey().isEmpty();
@@ -163,7 +168,7 @@ record KeyJoinPlan(
     }
 
     /** Moves the condition of a filter directly above the join to {@code conjuncts}. */
-    private static Plan removeJoinFilter(Plan plan, List<Expression> conjuncts) {
+    public static Plan removeJoinFilter(Plan plan, List<Expression> conjuncts) {
         if (plan instanceof Plan.Filter filter && filter.input() instanceof Plan.Join) {
             conjuncts.addAll(Expressions.splitConjuncts(filter.condition()));
             return filter.input();
@@ -172,7 +177,7 @@ record KeyJoinPlan(
     }
 
     /** Moves those of {@code conjuncts} that read only {@code source} to a filter on it. */
-    private static Plan pushConditions(Plan source, List<Expression> conjuncts) {
+    public static Plan pushConditions(Plan source, List<Expression> conjuncts) {
         conjuncts.removeIf(Expressions.TRUE::equals);
         List<Expression> pushed = conjuncts.stream()
                 .filter(conjunct -> JoinCondition.refersOnlyTo(conjunct, source)

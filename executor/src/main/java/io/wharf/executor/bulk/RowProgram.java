@@ -18,11 +18,11 @@ import java.util.function.Function;
  *
  * @param inputs the columns that the batch needs, in order
  */
-record RowProgram(Plan plan, List<Symbol> inputs) {
+public record RowProgram(Plan plan, List<Symbol> inputs) {
     private static final String INPUT_NAME = "program_input";
 
     /** Returns the input below the filters and projections at the top of {@code plan}. */
-    static Plan findInput(Plan plan) {
+    public static Plan findInput(Plan plan) {
         return switch (plan) {
             case Plan.Filter filter -> findInput(filter.input());
             case Plan.Project project -> findInput(project.input());
@@ -31,7 +31,7 @@ record RowProgram(Plan plan, List<Symbol> inputs) {
     }
 
     /** Returns {@code plan} with {@code input} instead of its {@link #findInput}. */
-    static Plan replaceInput(Plan plan, Plan input) {
+    public static Plan replaceInput(Plan plan, Plan input) {
         return plan instanceof Plan.Filter || plan instanceof Plan.Project
                 ? Plans.mapInputs(plan, node -> replaceInput(node, input))
                 : input;
@@ -44,7 +44,7 @@ record RowProgram(Plan plan, List<Symbol> inputs) {
     }
 
     /** Returns whether a filter or projection at the top of {@code plan} has a subquery, which each batch would repeat. */
-    static boolean hasSubquery(Plan plan) {
+    public static boolean hasSubquery(Plan plan) {
         return (plan instanceof Plan.Filter || plan instanceof Plan.Project)
                 && (Plans.getExpressions(plan).stream()
                                 .anyMatch(expression ->
@@ -55,13 +55,7 @@ record RowProgram(Plan plan, List<Symbol> inputs) {
     /** Returns the thread-safe function from a batch of {@link #inputs} to the outputs. */
     Function<RowBatch, List<RowBatch>> prepareProgram(QueryExecutor executor, ExecutionContext context) {
         PreparedQuery query = executor.prepareQuery(plan);
-        return batch -> query.execute(new ExecutionContext(
-                        context.snapshot(),
-                        context.parameters(),
-                        _ -> List.of(batch),
-                        context.session(),
-                        context.cancellation()))
-                .readAllBatches();
+        return batch -> query.execute(context.withInput(batch)).readAllBatches();
     }
 
     private static Plan pruneColumns(Plan plan, Set<Symbol> needed) {

@@ -117,7 +117,7 @@ final class Planner {
             case Plan.Sort sort -> compileSort(sort, conditions);
             case Plan.Limit limit -> appendFilters(compileLimit(limit), conditions);
             case Plan.Values values -> {
-                values.rows().forEach(row -> row.forEach(this::prepareExpression));
+                Plans.getExpressions(values).forEach(this::prepareExpression);
                 yield appendFilters(ListOperators.compileValues(values), conditions);
             }
             case Plan.InputRelation input -> appendFilters(ListOperators.compileInput(input), conditions);

@@ -5,8 +5,6 @@ import io.wharf.data.TypeKind;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.printer.SelectBlock.Clause;
 import io.wharf.executor.rewrite.EvaluationBarriers;
-import io.wharf.sql.function.FunctionCatalog;
-import io.wharf.sql.function.SetFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -178,22 +176,18 @@ public final class PlanPrinter {
 
     /** Repeats each row of {@code input} for each row of {@code function}. Unlike a lateral join, this keeps the order. */
     private SelectBlock expandRows(SelectBlock input, Plan.TableFunction function) {
-        List<Expression> arguments = function.arguments();
-        List<SetFunction.Column> columns = FunctionCatalog.resolveTableFunction(
-                        function.name(),
-                        arguments.stream().map(Expression::type).toList())
-                .columns();
+        List<Expression> columns = function.listColumnArrays();
         List<String> arrays = new ArrayList<>(List.of("*"));
         List<String> items = new ArrayList<>(List.of("*"));
+        List<String> lengths = new ArrayList<>();
         for (int index = 0; index < function.outputs().size(); index++) {
             Symbol output = function.outputs().get(index);
             String array = "a" + output.id();
             if (index < columns.size()) {
-                arrays.add(expressions.printExpression(
-                                new Expression.Call(columns.get(index).values(), arguments)) + " AS " + array);
+                arrays.add(expressions.printExpression(columns.get(index)) + " AS " + array);
+                lengths.add("len(" + array + ")");
             } else {
-                array = "generate_series(1, len(a"
-                        + function.outputs().getFirst().id() + "))";
+                array = "generate_series(1, greatest(" + joinItems(lengths) + "))";
             }
             items.add("unnest(" + array + ") AS " + ExpressionPrinter.printSymbol(output));
         }

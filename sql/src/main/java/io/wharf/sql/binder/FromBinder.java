@@ -15,6 +15,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -205,14 +206,18 @@ final class FromBinder {
     }
 
     private Plan unnestArrays(List<Expression> arrays, boolean withOrdinality) {
-        if (withOrdinality) {
-            throw WharfException.createUnsupported("unnest of several arrays WITH ORDINALITY");
+        List<Expression> arguments = new ArrayList<>();
+        List<Symbol> outputs = new ArrayList<>();
+        for (Expression array : arrays) {
+            Plan.TableFunction function =
+                    SetReturningCalls.createTableFunction(context, "unnest", List.of(array), false);
+            arguments.addAll(function.listColumnArrays());
+            outputs.addAll(function.outputs());
         }
-        SetReturningCalls calls = new SetReturningCalls(context);
-        List<Expression> elements = arrays.stream()
-                .map(array -> calls.addCall("unnest", List.of(array)))
-                .toList();
-        return Projection.projectOutputs(context, calls.buildPlan(SINGLE_ROW, elements, null), elements);
+        if (withOrdinality) {
+            outputs.add(context.createSymbol(SqlType.BIGINT));
+        }
+        return new Plan.TableFunction("unnest", arguments, withOrdinality, outputs);
     }
 
     private Source bindJoin(TableSyntax.JoinedTable join, Namespace preceding) {

@@ -7,13 +7,9 @@ import io.wharf.sql.function.SetFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
-import io.wharf.sql.plan.Plans;
-import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.CatalogVectors;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +28,7 @@ final class SetReturningCalls {
         this.context = context;
     }
 
-    static Plan createTableFunction(
+    static Plan.TableFunction createTableFunction(
             BindContext context, String name, List<Expression> arguments, boolean withOrdinality) {
         SetFunction function = resolveFunction(name, arguments);
         List<SqlType> types = Stream.concat(
@@ -109,42 +105,15 @@ final class SetReturningCalls {
                 name, arguments, ordinality != null, ordinality == null ? List.of(value) : List.of(value, ordinality));
     }
 
-    private Plan zipCalls(Plan input, Map<Call, Symbol> used, @Nullable Symbol ordinality) {
-        CallBinder builder = new CallBinder(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));
-        Projection projection = Projection.extendInput(context, input);
-        List<Expression> arrays = Field.referenceSymbols(projection.addAll(used.keySet().stream()
-                .<Expression>map(call ->
-                        new Expression.Call(call.function().columns().getFirst().values(), call.arguments()))
-                .toList()));
-        Expression rowCount = builder.createFunctionCall(
-                "greatest",
-                arrays.stream()
-                        .map(array -> builder.createFunctionCall("cardinality", List.of(array)))
-                        .toList());
-        Plan positions = createNumberedFunction(
-                "generate_series",
-                List.of(new Expression.Constant(SqlType.INTEGER, 1L), rowCount),
-                context.createSymbol(SqlType.INTEGER),
-                ordinality);
-        List<Plan.Assignment> assignments =
-                new ArrayList<>(Plans.passSymbols(Stream.concat(input.outputs().stream(), Stream.ofNullable(ordinality))
-                        .toList()));
-        Iterator<Expression> array = arrays.iterator();
-        for (Symbol symbol : used.values()) {
-            assignments.add(new Plan.Assignment(
-                    symbol,
-                    builder.createFunctionCall(
-                            "array_subscript",
-                            List.of(
-                                    array.next(),
-                                    new Expression.Column(positions.outputs().getFirst())))));
-        }
-        Plan rows = FromBinder.createCrossJoin(projection.build(), positions);
-        return new Plan.Project(
-                input.outputs().isEmpty()
-                        ? new Plan.Sort(
-                                rows, List.of(new SortKey(positions.outputs().getFirst(), false, false)))
-                        : rows,
-                assignments);
+    private static Plan zipCalls(Plan input, Map<Call, Symbol> used, @Nullable Symbol ordinality) {
+        List<Expression> arrays = used.keySet().stream()
+                .map(call -> call.function().name().equals("unnest")
+                        ? call.arguments().getFirst()
+                        : new Expression.Call(
+                                call.function().columns().getFirst().values(), call.arguments()))
+                .toList();
+        List<Symbol> outputs = Stream.concat(used.values().stream(), Stream.ofNullable(ordinality))
+                .toList();
+        return FromBinder.createCrossJoin(input, new Plan.TableFunction("unnest", arrays, ordinality != null, outputs));
     }
 }

@@ -3,6 +3,7 @@ package io.wharf.sql.plan;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.FunctionCatalog;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +55,23 @@ public sealed interface Plan {
     /** A SELECT without FROM reads one row with no outputs. */
     record Values(List<Symbol> outputs, List<List<Expression>> rows) implements Plan {}
 
-    /** A set-returning function. With {@code withOrdinality}, the last output is the 1-based row number. */
+    /** A set-returning function; {@code unnest} takes several arrays, and pads the shorter ones with NULL. With {@code withOrdinality}, the last output is the 1-based row number. */
     record TableFunction(String name, List<Expression> arguments, boolean withOrdinality, List<Symbol> outputs)
-            implements Plan {}
+            implements Plan {
+        /** Returns, for each output but the row number, the expression that computes the array of its values. */
+        public List<Expression> listColumnArrays() {
+            if (name.equals("unnest")) {
+                return arguments;
+            }
+            return FunctionCatalog.resolveTableFunction(
+                            name, arguments.stream().map(Expression::type).toList())
+                    .columns()
+                    .stream()
+                    .limit(outputs.size() - (withOrdinality ? 1L : 0L))
+                    .<Expression>map(column -> new Expression.Call(column.values(), arguments))
+                    .toList();
+        }
+    }
 
     record Filter(Plan input, Expression condition) implements PassThrough {}
 

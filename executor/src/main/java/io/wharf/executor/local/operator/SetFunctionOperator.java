@@ -4,14 +4,12 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
-import io.wharf.sql.function.FunctionCatalog;
-import io.wharf.sql.function.ScalarFunction;
-import io.wharf.sql.function.SetFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import java.util.ArrayList;
@@ -35,36 +33,36 @@ public final class SetFunctionOperator implements Operator {
 
     /** Returns for each column the expression that computes the array of its values, or null if one has no Java form. */
     public static @Nullable List<Expression> listArrays(Plan.TableFunction plan) {
-        if (plan.name().equals("unnest")) {
-            return plan.arguments();
-        }
-        List<ScalarFunction> functions = FunctionCatalog.resolveTableFunction(
-                        plan.name(),
-                        plan.arguments().stream().map(Expression::type).toList())
-                .columns()
-                .stream()
-                .limit(plan.outputs().size())
-                .map(SetFunction.Column::values)
-                .toList();
-        return functions.stream().anyMatch(function -> function.implementation() == null)
+        List<Expression> arrays = plan.listColumnArrays();
+        return arrays.stream()
+                        .anyMatch(array -> array instanceof Expression.Call call
+                                && call.function().implementation() == null)
                 ? null
-                : functions.stream()
-                        .<Expression>map(function -> new Expression.Call(function, plan.arguments()))
-                        .toList();
+                : arrays;
     }
 
     @Override
     public Rows execute(Execution execution) {
-        List<ColumnVector> columns = new ArrayList<>();
+        List<List<?>> valueLists = new ArrayList<>();
+        int rowCount = 0;
         for (Expression array : arrays) {
-            List<?> values =
-                    Evaluator.evaluateScalar(array, execution) instanceof List<?> elements ? elements : List.of();
-            if (values.size() > MAX_ROW_COUNT) {
-                throw FallbackException.createCostLimit("a function returns too many rows");
-            }
-            columns.add(ColumnVector.of(plan.outputs().get(columns.size()).type(), values));
+            valueLists.add(
+                    Evaluator.evaluateScalar(array, execution) instanceof List<?> elements ? elements : List.of());
+            rowCount = Math.max(rowCount, valueLists.getLast().size());
         }
-        int rowCount = columns.getFirst().size();
+        if (rowCount > MAX_ROW_COUNT) {
+            throw FallbackException.createCostLimit("a function returns too many rows");
+        }
+        List<ColumnVector> columns = new ArrayList<>();
+        for (List<?> values : valueLists) {
+            VectorBuilder builder =
+                    new VectorBuilder(plan.outputs().get(columns.size()).type(), rowCount);
+            values.forEach(builder::appendValue);
+            while (builder.size() < rowCount) {
+                builder.appendNull();
+            }
+            columns.add(builder.build());
+        }
         execution.chargeRows(rowCount);
         if (plan.withOrdinality()) {
             columns.add(new LongVector(

@@ -1,0 +1,72 @@
+package io.wharf.engine.session;
+
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.api.SqlSession.StatementResult;
+import io.wharf.engine.statement.BoundPlan;
+import io.wharf.engine.statement.StatementHandle;
+import io.wharf.engine.write.StatementBatch;
+import io.wharf.engine.write.WriteStatement;
+import io.wharf.executor.point.PointWrite;
+import io.wharf.sql.command.Write;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Executes a session's pipeline of single-row writes as one {@link StatementBatch}. */
+record BatchExecutor(SessionState session) {
+    /** See {@link SqlSession#canBatch}. */
+    static boolean canBatch(StatementHandle previous, StatementHandle next) {
+        return findBatchableWrite(next).isPresent()
+                && previous.getText().equals(next.getText())
+                && Objects.equals(previous.getResultColumns(), next.getResultColumns());
+    }
+
+    /** See {@link SqlSession#tryExecuteBatch}. */
+    List<StatementResult> tryExecuteBatch(List<SqlSession.Execution> executions, boolean endsTransaction) {
+        StatementRun run = createRun(executions.getFirst(), new Cancellation());
+        session.activeStatement.activateRun(run);
+        BoundPlan plan = run.getStatement().getLastPlan();
+        session.transactions.requireWritable(((Write) plan.getCommand()).kind().name());
+        StatementBatch batch = new StatementBatch();
+        for (SqlSession.Execution execution : executions) {
+            batch.addExecution(
+                    findBatchableWrite((StatementHandle) execution.statement()).orElseThrow(),
+                    execution.parameters(),
+                    () -> createRun(execution, run.getCancellation()));
+        }
+        WriteStatement statement = new WriteStatement(
+                plan,
+                run,
+                null,
+                session.services.admission().createReservation(),
+                session.services.executor(),
+                session.services.writeSplitter());
+        statement.setBatch(batch);
+        try {
+            session.transactions.getTransaction().stageStatement(statement, false);
+        } catch (WharfException e) {
+            // statement_timeout applies to each execution, whereas a cancel request ends them all.
+            if (e.getSqlState() == SqlState.QUERY_CANCELED && !session.activeStatement.hasTimedOut()) {
+                throw e;
+            }
+            return List.of();
+        }
+        if (endsTransaction) {
+            session.transactions.commitTransaction();
+        }
+        return batch.splitOutcome((Write) statement.getPlan().getCommand(), statement.reportOutcome()).stream()
+                .map(outcome -> Results.createBuffered(outcome.commandTag(), outcome.listReturnedRows()))
+                .toList();
+    }
+
+    private static Optional<PointWrite> findBatchableWrite(StatementHandle statement) {
+        return statement.getLastPlan().getQueries().findPointWrite().filter(PointWrite::isBatchable);
+    }
+
+    private StatementRun createRun(SqlSession.Execution execution, Cancellation cancellation) {
+        return new StatementRun(session, (StatementHandle) execution.statement(), execution.parameters(), cancellation);
+    }
+}

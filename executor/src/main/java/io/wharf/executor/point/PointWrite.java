@@ -1,0 +1,110 @@
+package io.wharf.executor.point;
+
+import com.google.common.base.Suppliers;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write that lists its rows or keys and reads its target only by primary key, so that its time does not depend on the
+ * size of the table. Thread-safe.
+ */
+public final class PointWrite {
+    private static final String PARAMETERS_NAME = "parameters";
+
+    private final RowCountBound bound;
+    private final boolean batchable;
+    private final Supplier<Boolean> volatileSource;
+    private final Supplier<Boolean> volatileChanges;
+    private final List<SqlType> parameterTypes;
+    private final Supplier<PointProgram> singleProgram;
+    private final Supplier<PointProgram> batchProgram;
+
+    private PointWrite(
+            Write write,
+            PointWritePlan plan,
+            RowCountBound bound,
+            List<SqlType> parameterTypes,
+            QueryExecutor executor) {
+        this.bound = bound;
+        this.parameterTypes = parameterTypes;
+        this.batchable = plan.hasSingleRow() && (plan.lookup() == null || write.replacesKeys());
+        this.volatileSource = Suppliers.memoize(() -> Plans.isVolatile(plan.source()));
+        this.volatileChanges = Suppliers.memoize(() -> Plans.isVolatile(write.changes()));
+        this.singleProgram = Suppliers.memoize(() -> new PointProgram(plan.numberRows(), executor));
+        this.batchProgram = Suppliers.memoize(
+                () -> new PointProgram(plan.readParametersFrom(PARAMETERS_NAME, parameterTypes), executor));
+    }
+
+    /** Returns empty if {@code write} is no point write. */
+    public static Optional<PointWrite> prepareWrite(Write write, List<SqlType> parameterTypes, QueryExecutor executor) {
+        PointWritePlan plan = PointWritePlan.analyzeWrite(write);
+        return plan == null
+                ? Optional.empty()
+                : Optional.ofNullable(RowCountBound.findBound(plan.source()))
+                        .map(bound -> new PointWrite(write, plan, bound, parameterTypes, executor));
+    }
+
+    /** Returns the most rows that an execution changes, or empty if {@code parameters} make it a bulk write. */
+    public OptionalInt findMaxRowCount(List<@Nullable Object> parameters) {
+        long rowCount = bound.computeBound(parameters);
+        return rowCount > RowCountBound.MAX_ROW_COUNT ? OptionalInt.empty() : OptionalInt.of((int) rowCount);
+    }
+
+    /** Returns whether an execution reads and changes at most the row with one key, as {@link #readBatchSource} requires. */
+    public boolean isBatchable() {
+        return batchable;
+    }
+
+    /** Returns whether the values of an execution's row depend on the executions before it, as an identity column does. */
+    public boolean hasVolatileSource() {
+        return volatileSource.get();
+    }
+
+    /** Returns whether two runs on one snapshot can yield different rows. */
+    public boolean isVolatile() {
+        return volatileChanges.get();
+    }
+
+    /** Evaluates the rows that the execution {@code context} lists. */
+    public SourceRows readSource(ExecutionContext context) {
+        PointProgram program = singleProgram.get();
+        RowBatch rows = program.readSource(List.of(context));
+        List<ColumnVector> columns = new ArrayList<>(rows.columns());
+        columns.set(columns.size() - 1, createRowNumbers(IntStream.range(0, rows.rowCount())));
+        return new SourceRows(this, program, new RowBatch(columns, rows.rowCount()));
+    }
+
+    /** Evaluates the rows of the executions with {@code executionIndexes}, which become their row numbers. */
+    public SourceRows readBatchSource(
+            List<List<@Nullable Object>> parameterRows, int[] executionIndexes, ExecutionContext context) {
+        List<ColumnVector> columns =
+                new ArrayList<>(RowBatch.of(parameterTypes, parameterRows).columns());
+        columns.add(createRowNumbers(IntStream.of(executionIndexes)));
+        RowBatch parameters = new RowBatch(columns, parameterRows.size());
+        Stream<RowBatch> inputs = hasVolatileSource()
+                ? IntStream.range(0, parameters.rowCount()).mapToObj(index -> parameters.gather(new int[] {index}, 1))
+                : Stream.of(parameters);
+        PointProgram program = batchProgram.get();
+        return new SourceRows(
+                this, program, program.readSource(inputs.map(context::withInput).toList()));
+    }
+
+    private static ColumnVector createRowNumbers(IntStream numbers) {
+        long[] values = numbers.asLongStream().toArray();
+        return new LongVector(SqlType.BIGINT, values.length, null, values);
+    }
+}

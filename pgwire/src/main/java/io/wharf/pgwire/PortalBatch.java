@@ -1,0 +1,97 @@
+package io.wharf.pgwire;
+
+import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.api.SqlSession.StatementResult;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Consecutive Execute messages that the session can run at once, and the responses that follow each. A client expects no
+ * response before its Sync or Flush, so they wait for the first message that does not belong to the batch.
+ */
+final class PortalBatch {
+    private static final int MAX_PORTAL_COUNT = 4096;
+
+    /** Bounds the parameter values and the responses that wait. */
+    private static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+    /** {@code responseIndex} is the number of deferred responses that precede the portal's result. */
+    private record Entry(Portal portal, SqlSession.Execution execution, int responseIndex) {}
+
+    private final SqlSession session;
+    private final MessageWriter writer;
+    private List<Entry> entries = new ArrayList<>();
+    private List<Runnable> responses = new ArrayList<>();
+    private long messageBytes;
+
+    PortalBatch(SqlSession session, MessageWriter writer) {
+        this.session = session;
+        this.writer = writer;
+    }
+
+    /** Defers {@code portal} and returns true, or executes the earlier portals so that the caller can execute it. */
+    boolean tryAddPortal(Portal portal, int maxRowCount) {
+        SqlSession.Execution execution = portal.findWholeExecution(maxRowCount);
+        if (execution == null
+                || entries.size() == MAX_PORTAL_COUNT
+                || (!entries.isEmpty()
+                        && !session.canBatch(entries.getLast().execution.statement(), execution.statement()))) {
+            executePortals(false);
+        }
+        if (execution == null
+                || (entries.isEmpty() && !session.canBatch(execution.statement(), execution.statement()))) {
+            return false;
+        }
+        portal.markDeferred();
+        return entries.add(new Entry(portal, execution, responses.size()));
+    }
+
+    /** Accounts for a received message of {@code sizeBytes}. */
+    void countMessage(int sizeBytes) {
+        messageBytes += sizeBytes;
+        if (messageBytes > MAX_MESSAGE_BYTES) {
+            executePortals(false);
+        }
+    }
+
+    /** Runs {@code response}, which writes messages, after the results of the deferred portals. */
+    void writeResponse(Runnable response) {
+        if (entries.isEmpty()) {
+            response.run();
+        } else {
+            responses.add(response);
+        }
+    }
+
+    /** Executes the deferred portals and writes their results. An error discards the portals and responses after it. */
+    void executePortals(boolean endsImplicitTransaction) {
+        messageBytes = 0;
+        if (entries.isEmpty()) {
+            return;
+        }
+        List<Entry> batch = entries;
+        List<Runnable> batchResponses = responses;
+        entries = new ArrayList<>();
+        responses = new ArrayList<>();
+        long startNanos = System.nanoTime();
+        List<StatementResult> results = batch.size() == 1
+                ? List.of()
+                : session.tryExecuteBatch(batch.stream().map(Entry::execution).toList(), endsImplicitTransaction);
+        long sharedNanos = (System.nanoTime() - startNanos) / batch.size();
+        for (int index = 0; index < batch.size(); index++) {
+            Entry entry = batch.get(index);
+            boolean isLast = index == batch.size() - 1;
+            if (results.isEmpty()) {
+                startNanos = System.nanoTime();
+                entry.portal.executePortal(session, Long.MAX_VALUE, endsImplicitTransaction && isLast, writer);
+                StatementMetrics.recordStatement(System.nanoTime() - startNanos);
+            } else {
+                entry.portal.writeResult(results.get(index), session.getTimeZone(), writer);
+                StatementMetrics.recordStatement(sharedNanos);
+            }
+            batchResponses
+                    .subList(entry.responseIndex, isLast ? batchResponses.size() : batch.get(index + 1).responseIndex)
+                    .forEach(Runnable::run);
+        }
+    }
+}
