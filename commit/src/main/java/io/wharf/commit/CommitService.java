@@ -26,6 +26,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.DatabaseSnapshot;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -41,6 +42,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -166,6 +168,18 @@ public final class CommitService implements AutoCloseable {
 
     public void setPrefetchListener(PrefetchListener listener) {
         prefetcher.setListener(listener);
+    }
+
+    /** Passes {@code listener} the predicted snapshot after each announced bulk write. The writer waits for it for a bounded time. */
+    public void setPreviewListener(Consumer<DatabaseSnapshot> listener) {
+        prefetcher.setPreviewListener(listener);
+    }
+
+    /** Returns the newest known snapshot of each database that this node follows. They are neither confirmed nor pinned. */
+    public List<DatabaseSnapshot> listFollowedSnapshots() {
+        return node.replicas().getReplicas().values().stream()
+                .<DatabaseSnapshot>map(replica -> replica.getHead().state())
+                .toList();
     }
 
     /** Answers {@link #fetchActivityReport} with the result of {@code reportSupplier}, which may block. */

@@ -26,6 +26,11 @@ public final class TableSubsets {
         return state.withTable(state.getTableState(tableId).withTree(tree));
     }
 
+    /** Returns {@code snapshot} with {@code table} in place of its own version of that table. */
+    public static DatabaseSnapshot replaceTable(DatabaseSnapshot snapshot, TableSnapshot table) {
+        return ((DatabaseState) snapshot).withTable((TableState) table);
+    }
+
     /** Returns {@code snapshot} with the table {@code tableId} of {@code source} added under {@code scanId}, but not to its catalog. */
     public static DatabaseSnapshot addTable(
             DatabaseSnapshot snapshot, DatabaseState source, long tableId, long scanId) {

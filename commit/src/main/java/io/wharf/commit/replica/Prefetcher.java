@@ -3,9 +3,12 @@ package io.wharf.commit.replica;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.log.Messages;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.table.CommitPreview;
+import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +21,7 @@ public final class Prefetcher {
     private final CommitEnvironment environment;
     private final Executor executor;
     private volatile PrefetchListener listener = (table, files) -> {};
+    private volatile Consumer<DatabaseSnapshot> previewListener = _ -> {};
 
     public Prefetcher(Replicas replicas, CommitEnvironment environment, Executor executor) {
         this.replicas = replicas;
@@ -27,6 +31,10 @@ public final class Prefetcher {
 
     public void setListener(PrefetchListener newListener) {
         listener = newListener;
+    }
+
+    public void setPreviewListener(Consumer<DatabaseSnapshot> newListener) {
+        previewListener = newListener;
     }
 
     /** The future completes normally, also after a failure. */
@@ -47,6 +55,10 @@ public final class Prefetcher {
                     environment.tableStorage().prefetchKeyIndexes(newFiles.files());
                 }
                 listener.prefetchFiles(newFiles.table(), newFiles.files());
+            }
+            if (changes.getWritesCount() > 0) {
+                previewListener.accept(
+                        CommitPreview.applyFiles(replica.getHead().state(), changes));
             }
         } catch (RuntimeException e) {
             LOG.info("cannot prefetch announced files of database {}: {}", databaseId, e.toString());

@@ -76,7 +76,7 @@ public final class Replicas {
                 Comparators.min(PIN_AGE_PER_DATABASE.multipliedBy(replicas.size()), PIN_RENEWAL_INTERVAL));
     }
 
-    Map<String, Replica> getReplicas() {
+    public Map<String, Replica> getReplicas() {
         return replicas;
     }
 

@@ -7,28 +7,25 @@ import io.wharf.executor.PhysicalPlan;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.cache.TableCache;
-import io.wharf.executor.local.operator.SummaryCache;
 import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.executor.local.summary.SummaryCache;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers selective and recurring queries in Java, on the caller's thread, from cached columns, indexes and zone
+ * Answers selective and recurring queries in Java, on the caller's thread, from cached columns, indexes and
  * summaries.
  */
 public final class LocalExecutor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalExecutor.class);
 
     private final QueryExecutor general;
-    private final ExecutorService workers;
 
     private final ColumnCache columns;
     private final SummaryCache summaries;
@@ -38,16 +35,17 @@ public final class LocalExecutor implements AutoCloseable {
     public LocalExecutor(QueryExecutor general, DataFileCache files, ColumnCache.Settings cacheSettings) {
         this.general = general;
         this.maxWarmedBytes = files.getCapacityBytes() / 2;
-        this.workers = Executors.newFixedThreadPool(
-                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
-                Thread.ofPlatform().name("local-executor-", 0).daemon().factory());
         this.columns = new ColumnCache(files, cacheSettings);
-        this.summaries = new SummaryCache(HeapBudget.SUMMARY_CACHE.getSizeBytes(), workers);
+        this.summaries = new SummaryCache(HeapBudget.SUMMARY_CACHE.getSizeBytes());
     }
 
     /** Returns the executor of the plan nodes that have no local form. */
     public QueryExecutor getGeneralExecutor() {
         return general;
+    }
+
+    public SummaryCache getSummaries() {
+        return summaries;
     }
 
     /** Returns null if {@code plan} has no local form. */
@@ -91,7 +89,7 @@ public final class LocalExecutor implements AutoCloseable {
 
     @Override
     public void close() {
-        workers.shutdownNow();
+        summaries.close();
         columns.close();
     }
 }

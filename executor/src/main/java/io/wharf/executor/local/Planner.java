@@ -14,7 +14,6 @@ import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.RowOrder;
 import io.wharf.executor.local.operator.SetFunctionOperator;
 import io.wharf.executor.local.operator.Step;
-import io.wharf.executor.local.operator.SummaryCache;
 import io.wharf.executor.local.operator.WindowOperator;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -23,6 +22,8 @@ import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.executor.local.scan.TableAccess;
+import io.wharf.executor.local.summary.SummaryCache;
+import io.wharf.executor.local.summary.SummaryPlanner;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.executor.rewrite.LenientConditions;
@@ -57,7 +58,7 @@ final class Planner {
 
     private final Plan root;
     private final ColumnCache columns;
-    private final SummaryCache summaries;
+    private final SummaryPlanner summaries;
     private final QueryExecutor general;
     private final Set<Symbol> liveSymbols;
     private final Fallibility fallibility;
@@ -71,9 +72,9 @@ final class Planner {
     Planner(Plan root, ColumnCache columns, SummaryCache summaries, QueryExecutor general) {
         this.root = root;
         this.columns = columns;
-        this.summaries = summaries;
         this.general = general;
         this.liveSymbols = LiveSymbols.findLiveSymbols(root);
+        this.summaries = new SummaryPlanner(summaries, columns, liveSymbols);
         this.fallibility = new Fallibility(root);
     }
 
@@ -291,8 +292,12 @@ final class Planner {
                 commonKeys,
                 conditions,
                 pushed -> AggregateOperator.isSupported(aggregate)
-                        ? new AggregateOperator(aggregate, compilePlan(aggregate.input(), pushed), summaries)
+                        ? compileLocalAggregate(aggregate, compilePlan(aggregate.input(), pushed))
                         : delegateNode(aggregate, pushed));
+    }
+
+    private Operator compileLocalAggregate(Plan.Aggregate aggregate, Operator input) {
+        return summaries.compileAggregate(aggregate, input, new AggregateOperator(aggregate, input));
     }
 
     private Operator compileWindow(Plan.Window window, List<Expression> conditions) {
@@ -362,7 +367,7 @@ final class Planner {
                 limit,
                 keys,
                 compilePlan(limit.input() instanceof Plan.Sort sort ? sort.input() : limit.input(), List.of()),
-                summaries);
+                (pipeline, search) -> summaries.compileTopRows(pipeline, keys, limit, search));
     }
 
     private Operator compileSetOperation(Plan.SetOperation set, List<Expression> conditions) {

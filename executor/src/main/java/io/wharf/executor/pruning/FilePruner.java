@@ -66,7 +66,12 @@ public final class FilePruner {
 
     /** Returns, in order, the segments of {@code table} that may hold a live row for which the condition is true. */
     public List<Segment> selectSegments(TableSnapshot table, ValueSource values, ZoneId timeZone) {
-        return table.selectSegments(template.bindValues(value -> findValue(values, value), timeZone));
+        return table.selectSegments(bindTest(values, timeZone));
+    }
+
+    /** Returns a test of whether a file may hold a row for which the condition is true. */
+    public Predicate<StatisticsSource> bindTest(ValueSource values, ZoneId timeZone) {
+        return template.bindValues(value -> findValue(values, value), timeZone);
     }
 
     /** An expression that fails prunes nothing, because it may be in a branch that no row takes. */

@@ -11,6 +11,7 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.table.Changes;
+import io.wharf.table.CommitPreview;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
@@ -48,7 +49,8 @@ public final class MutatingDatabase implements AutoCloseable {
                     "shipped",
                     "flag",
                     "note",
-                    "amount"),
+                    "amount",
+                    "attributes"),
             List.of(
                     SqlType.BIGINT,
                     SqlType.INTEGER,
@@ -60,7 +62,8 @@ public final class MutatingDatabase implements AutoCloseable {
                     SqlType.DATE,
                     SqlType.BOOLEAN,
                     SqlType.TEXT,
-                    SqlType.NUMERIC));
+                    SqlType.NUMERIC,
+                    SqlType.JSONB));
     private static final TableDefinition CUSTOMERS = createTable(
             2, "customers", List.of("id", "name", "tier"), List.of(SqlType.BIGINT, SqlType.TEXT, SqlType.INTEGER));
 
@@ -69,6 +72,7 @@ public final class MutatingDatabase implements AutoCloseable {
     private final TableStorage storage;
     private DatabaseState state;
     private long nextId;
+    private Consumer<DatabaseSnapshot> previewListener = _ -> {};
 
     public MutatingDatabase(Path directory, long seed) {
         random = new Random(seed);
@@ -105,6 +109,25 @@ public final class MutatingDatabase implements AutoCloseable {
         return state;
     }
 
+    public long getNextId() {
+        return nextId;
+    }
+
+    /** Shows {@code listener} the {@link CommitPreview} of each commit. */
+    public void setPreviewListener(Consumer<DatabaseSnapshot> listener) {
+        previewListener = listener;
+    }
+
+    public void deleteFacts(long startId, long endId) {
+        commitChanges(writeRows(FACTS, LongStream.range(startId, endId).toArray(), false)
+                .toChanges());
+    }
+
+    /** Deletes a customer and, if {@code inserts}, inserts one with the same id. */
+    public void changeCustomer(long id, boolean inserts) {
+        commitChanges(writeRows(CUSTOMERS, new long[] {id}, inserts).toChanges());
+    }
+
     /** Returns a snapshot with updates that never commit. */
     public DatabaseSnapshot createUncommittedSnapshot() {
         return writeRows(FACTS, chooseIds(300), true).getSnapshot();
@@ -116,9 +139,7 @@ public final class MutatingDatabase implements AutoCloseable {
             case 3, 4, 5 -> commitChanges(writeRows(FACTS, chooseIds(500), true).toChanges());
             case 6 -> commitChanges(writeRows(FACTS, chooseIds(500), false).toChanges());
             case 7 -> commitChanges(writeRows(FACTS, chooseIds(12_000), true).toChanges());
-            case 8 ->
-                commitChanges(writeRows(CUSTOMERS, new long[] {random.nextInt(4)}, true)
-                        .toChanges());
+            case 8 -> changeCustomer(random.nextInt(4), true);
             default -> flushTail();
         }
     }
@@ -186,7 +207,8 @@ public final class MutatingDatabase implements AutoCloseable {
                 orNull(FIRST_DAY + id / 20_000),
                 orNull(random.nextBoolean()),
                 "note " + random.nextInt(100_000),
-                orNull(BigDecimal.valueOf(random.nextInt(1000), random.nextInt(3))));
+                orNull(BigDecimal.valueOf(random.nextInt(1000), random.nextInt(3))),
+                "{\"dock\": \"d%d\", \"pieces\": %d}".formatted((id + customer) % 8, customer % 5));
     }
 
     private Object orNull(Object value) {
@@ -194,6 +216,7 @@ public final class MutatingDatabase implements AutoCloseable {
     }
 
     private void commitChanges(TransactionChanges changes) {
+        previewListener.accept(CommitPreview.applyFiles(state, changes));
         state = state.applyChanges(changes).withVersion(state.getVersion() + 1);
     }
 

@@ -106,6 +106,8 @@ public record ComputeNode(
                 executor.withoutColumnCache(general),
                 localExecutor::canAnswerQuery,
                 runtime.getMeterRegistry());
+        commits.setPreviewListener(localExecutor.getSummaries()::prepareCommit);
+        localExecutor.getSummaries().followDatabases(commits::listFollowedSnapshots);
         if (adminPasswordFile != null && catalog.findRole(ADMIN_USER).isEmpty()) {
             initializeCluster(catalog, commits, PrivateFiles.readOrCreateSecret(adminPasswordFile));
         }

@@ -41,11 +41,6 @@ public final class SegmentReader {
         return new SegmentReader(new Segment(rows, rows), SegmentStructures.createForBuffer());
     }
 
-    /** Returns a number that identifies the rows. Of two segments with the same number, one is a prefix of the other. */
-    public long getContentId() {
-        return structures.getContentId();
-    }
-
     public long getRowAddress(int position) {
         return data.getFirstRowId() + (data instanceof GatheredRows rows ? rows.getFilePosition(position) : position);
     }

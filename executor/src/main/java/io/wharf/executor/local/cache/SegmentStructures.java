@@ -4,7 +4,6 @@ import io.wharf.data.ColumnDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link ColumnStructures} of one file or tail buffer. Thread-safe. */
@@ -12,10 +11,6 @@ abstract class SegmentStructures<C extends ColumnStructures> {
     /** A linked list of the columns that have one id but not {@link ColumnDefinition#hasSameValues the same values}. */
     private record Entry<C>(
             ColumnDefinition column, C structures, @Nullable Entry<C> next) {}
-
-    private static final AtomicLong NEXT_CONTENT_ID = new AtomicLong();
-
-    private final long contentId = NEXT_CONTENT_ID.incrementAndGet();
 
     /** Indexed by column id, and copied on write. */
     private volatile List<@Nullable Entry<C>> columns = new ArrayList<>();
@@ -30,10 +25,6 @@ abstract class SegmentStructures<C extends ColumnStructures> {
     }
 
     abstract C createColumn(ColumnDefinition column);
-
-    final long getContentId() {
-        return contentId;
-    }
 
     final C getColumn(ColumnDefinition column) {
         C structures = findColumn(column);

@@ -21,11 +21,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The groups and accumulators of one GROUP BY over some rows. */
-final class Aggregation implements Summarizer.Summary {
+final class Aggregation {
     /** Beyond this, DuckDB's parallel and spilling aggregation is the better choice. */
     private static final int MAX_GROUP_COUNT = 250_000;
-
-    private static final int BYTES_PER_CELL = 32;
 
     private final Plan.Aggregate plan;
     private final GroupTable groups;
@@ -54,23 +52,8 @@ final class Aggregation implements Summarizer.Summary {
         reserveGroups();
     }
 
-    /** Returns the number of groups and distinct values. */
-    int getEntryCount() {
-        int entryCount = getGroupCount();
-        for (DistinctValues values : distinctValues.values()) {
-            entryCount += values.getPairCount();
-        }
-        return entryCount;
-    }
-
     private int getGroupCount() {
         return groups.getGroupCount();
-    }
-
-    @Override
-    public int getSizeBytes() {
-        return BYTES_PER_CELL
-                * ((getGroupCount() + 8) * (plan.keys().size() + accumulators.length) + 2 * getEntryCount());
     }
 
     /** Adds ({@code sign} 1) or removes ({@code sign} -1) rows. Returns false, leaving the state invalid, if it cannot remove them. */
@@ -132,24 +115,6 @@ final class Aggregation implements Summarizer.Summary {
                 callIndex,
                 _ -> new DistinctValues(
                         plan.calls().get(callIndex).arguments().getFirst().type()));
-    }
-
-    /** Adds the rows of {@code other}, which it does not modify.  */
-    void mergeAggregation(Aggregation other) {
-        int[] groupIds = groups.addGroups(other.groups.getKeys());
-        reserveGroups();
-        for (int otherId = 0; otherId < groupIds.length; otherId++) {
-            rowCounts[groupIds[otherId]] += other.rowCounts[otherId];
-        }
-        for (int index = 0; index < accumulators.length; index++) {
-            DistinctValues otherValues = other.distinctValues.get(index);
-            if (otherValues == null) {
-                accumulators[index].mergeGroups(groupIds, other.accumulators[index]);
-            } else {
-                accumulators[index].applyValues(
-                        getDistinctValues(index).mergeValues(groupIds, otherValues), otherValues.getValues(), 1);
-            }
-        }
     }
 
     /** Returns a row for each group that has rows; without keys, always one. */

@@ -66,6 +66,18 @@ public final class JoinStep implements Step {
         }
     }
 
+    public Operator getRight() {
+        return right;
+    }
+
+    public List<Expression> getLeftKeys() {
+        return leftKeys;
+    }
+
+    public List<Expression> getRightKeys() {
+        return rightKeys;
+    }
+
     @Override
     public List<Object> getDefinition() {
         return definition;

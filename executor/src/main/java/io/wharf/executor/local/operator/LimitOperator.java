@@ -10,6 +10,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** LIMIT and OFFSET, together with the sort below them, if there is one. */
@@ -20,21 +21,28 @@ public final class LimitOperator implements Operator {
     private final Plan.Limit plan;
     private final List<SortKey> keys;
     private final Operator input;
-    private final SummaryCache cache;
-    private final @Nullable Pipeline searchable;
-    private final @Nullable SummaryShape shape;
+    private final @Nullable TopRowSource topRows;
 
-    public LimitOperator(Plan.Limit plan, List<SortKey> keys, Operator input, SummaryCache cache) {
+    /** {@code addSummary} returns a source that answers from a summary of the pipeline, or else from the given search. */
+    public LimitOperator(
+            Plan.Limit plan,
+            List<SortKey> keys,
+            Operator input,
+            BiFunction<Pipeline, TopRowSource, TopRowSource> addSummary) {
         this.plan = plan;
         this.keys = keys;
         this.input = input;
-        this.cache = cache;
         // The search passes a row through the steps more than once, which a volatile function would notice.
-        this.searchable = input instanceof Pipeline pipeline && !pipeline.isVolatile()
-                ? pipeline.removeRedundantSteps(
-                        keys.stream().map(SortKey::symbol).toList())
+        this.topRows = input instanceof Pipeline pipeline && !pipeline.isVolatile()
+                ? addSummary.apply(pipeline, createSearch(pipeline, keys))
                 : null;
-        this.shape = searchable != null && !keys.isEmpty() ? SummaryShape.findShape(searchable, keys, cache) : null;
+    }
+
+    private static TopRowSource createSearch(Pipeline pipeline, List<SortKey> keys) {
+        Pipeline searchable =
+                pipeline.removeRedundantSteps(keys.stream().map(SortKey::symbol).toList());
+        return (limit, execution) ->
+                pipeline.applySteps(new TopRowSearch(searchable, keys, limit).findRows(execution), execution);
     }
 
     @Override
@@ -42,11 +50,8 @@ public final class LimitOperator implements Operator {
         long offset = evaluateCount(plan.offset(), 0, execution);
         long end = offset + evaluateCount(plan.count(), Integer.MAX_VALUE, execution);
 
-        Rows rows = searchable != null && end > 0 && end <= MAX_TOP_ROW_COUNT
-                ? ((Pipeline) input)
-                        .applySteps(
-                                new TopRowSearch(searchable, keys, (int) end).findRows(execution, cache, shape),
-                                execution)
+        Rows rows = topRows != null && end > 0 && end <= MAX_TOP_ROW_COUNT
+                ? topRows.findRows((int) end, execution)
                 : input.execute(execution);
         int[] indexes = RowOrder.findFirstRows(rows, keys, end);
         int start = (int) Math.min(offset, indexes.length);

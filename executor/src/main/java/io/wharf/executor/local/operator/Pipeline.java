@@ -84,7 +84,7 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
         return new Pipeline(access, retained);
     }
 
-    Rows applySteps(Rows tableRows, Execution execution) {
+    public Rows applySteps(Rows tableRows, Execution execution) {
         Rows rows = tableRows;
         for (Step step : steps) {
             rows = step.transformRows(rows, execution);

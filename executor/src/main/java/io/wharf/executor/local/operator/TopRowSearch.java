@@ -5,7 +5,6 @@ import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Bounds;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Rows;
@@ -16,7 +15,6 @@ import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,24 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the table rows that yield the first {@code limit} output rows of a pipeline. If the first sort key is a LONG
- * column, it visits zones by their best bound and stops when no zone can improve the result. A large zone whose bounds
- * do not help contributes its cached first rows.
+ * column, it visits zones by their best bound and stops when no zone can improve the result.
  */
-final class TopRowSearch implements Summarizer<TopRowSearch.TopPositions> {
-    /** The positions of the rows of one zone that yield its first output rows. */
-    static final class TopPositions implements Summarizer.Summary {
-        private final IntArrayList positions;
-
-        TopPositions(IntArrayList positions) {
-            this.positions = positions;
-        }
-
-        @Override
-        public int getSizeBytes() {
-            return Integer.BYTES * positions.size();
-        }
-    }
-
+final class TopRowSearch {
     /** A zone and the best rank that any of its rows can have. A lower rank sorts earlier. */
     private record Candidate(ZoneScan zone, long bestRank) {}
 
@@ -73,11 +56,9 @@ final class TopRowSearch implements Summarizer<TopRowSearch.TopPositions> {
         this.rankColumn = hasRanks ? column : null;
     }
 
-    TableRows findRows(Execution execution, SummaryCache cache, @Nullable SummaryShape shape) {
+    TableRows findRows(Execution execution) {
         BoundScan scan = pipeline.access().bindScan(execution, null);
         execution.extendBudget(scan.getGeneralCost());
-        ZoneSummaries<TopPositions> summaries =
-                new ZoneSummaries<>(cache, shape == null ? null : shape.addValue(limit), this, execution);
         PriorityQueue<Candidate> queue = new PriorityQueue<>(Comparator.comparingLong(Candidate::bestRank));
         scan.listZones().forEach(zone -> queue.add(createCandidate(zone)));
         Result result = new Result(pipeline.access().createBuilder().build(), false, Long.MAX_VALUE);
@@ -98,28 +79,20 @@ final class TopRowSearch implements Summarizer<TopRowSearch.TopPositions> {
             pendingZones.add(zone);
             pendingRowCount += Math.min(limit, zone.getCandidateCount());
             if (pendingRowCount >= batchRowCount) {
-                result = addZones(result, pendingZones, summaries, execution);
+                result = addZones(result, pendingZones, execution);
                 pendingZones.clear();
                 pendingRowCount = 0;
                 batchRowCount *= 4;
             }
         }
-        return addZones(result, pendingZones, summaries, execution).rows();
+        return addZones(result, pendingZones, execution).rows();
     }
 
-    private Result addZones(
-            Result result, List<ZoneScan> zones, ZoneSummaries<TopPositions> summaries, Execution execution) {
+    private Result addZones(Result result, List<ZoneScan> zones, Execution execution) {
         if (zones.isEmpty()) {
             return result;
         }
-        TableRows.Builder known = pipeline.access().createBuilder().addRows(result.rows());
-        List<ZoneScan> directZones =
-                summaries.summarizeZones(zones, (zone, summary) -> known.addRows(zone.getReader(), summary.positions));
-        return addDirectZones(known, directZones, execution);
-    }
-
-    private Result addDirectZones(TableRows.Builder known, List<ZoneScan> zones, Execution execution) {
-        TableRows.Builder[] pending = {known};
+        TableRows.Builder[] pending = {pipeline.access().createBuilder().addRows(result.rows())};
         pipeline.access().readChunks(zones, execution, chunk -> {
             if (pending[0].getRowCount() > 2 * limit + chunk.getRowCount() / 2) {
                 pending[0] = pipeline.access()
@@ -169,43 +142,5 @@ final class TopRowSearch implements Summarizer<TopRowSearch.TopPositions> {
         Bounds bounds = zone.getReader().getZoneMap(rankColumn).getBounds(zone.zone());
         long bestRank = key.descending() ? ~bounds.maximum() : bounds.minimum();
         return new Candidate(zone, bounds.hasNull() && key.nullsFirst() ? Long.MIN_VALUE : bestRank);
-    }
-
-    @Override
-    public Class<TopPositions> getSummaryClass() {
-        return TopPositions.class;
-    }
-
-    @Override
-    public TopPositions summarizeZone(ZoneScan zone, Execution execution) {
-        return new TopPositions(addDirectZones(pipeline.access().createBuilder(), List.of(zone), execution)
-                .rows()
-                .copyPositions());
-    }
-
-    @Override
-    public TopPositions combineSummaries(List<TopPositions> parts, SegmentReader reader, Execution execution) {
-        TableRows.Builder rows = pipeline.access().createBuilder();
-        parts.forEach(part -> rows.addRows(reader, part.positions));
-        return new TopPositions(selectFirstRows(rows.build(), execution).rows().copyPositions());
-    }
-
-    @Override
-    public @Nullable TopPositions updateSummary(
-            TopPositions summary,
-            SegmentReader reader,
-            IntArrayList addedPositions,
-            IntArrayList removedPositions,
-            Execution execution) {
-        for (int index = 0; index < summary.positions.size(); index++) {
-            if (Arrays.binarySearch(
-                            removedPositions.elements(), 0, removedPositions.size(), summary.positions.getInt(index))
-                    >= 0) {
-                return null;
-            }
-        }
-        return addedPositions.isEmpty()
-                ? summary
-                : combineSummaries(List.of(summary, new TopPositions(addedPositions)), reader, execution);
     }
 }

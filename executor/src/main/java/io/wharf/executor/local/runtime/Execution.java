@@ -1,6 +1,5 @@
 package io.wharf.executor.local.runtime;
 
-import io.wharf.common.Cancellation;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.plan.Plan;
@@ -20,6 +19,7 @@ public final class Execution {
 
     private static final class Budget {
         long remainingRowCount = BASE_ROW_BUDGET;
+        long chargedRowCount;
         long rowsSinceYield;
     }
 
@@ -50,12 +50,9 @@ public final class Execution {
         return context;
     }
 
-    /** Returns an execution with its own budget and {@code cancellation}, for another thread. */
-    public Execution forkExecution(Cancellation cancellation) {
-        return new Execution(
-                new ExecutionContext(
-                        context.snapshot(), context.parameters(), context.inputs(), context.session(), cancellation),
-                subqueries);
+    /** Returns an execution on {@code forkContext} with the same outer values and its own budget, for any thread. */
+    public Execution forkExecution(ExecutionContext forkContext) {
+        return new Execution(forkContext, subqueries, outerValues, null);
     }
 
     /** Returns an execution that shares this one's budget and sees {@code values} as its outer columns. */
@@ -88,6 +85,10 @@ public final class Execution {
         return type.cast(value);
     }
 
+    public long getChargedRowCount() {
+        return budget.chargedRowCount;
+    }
+
     public void extendBudget(long rowCount) {
         budget.remainingRowCount += rowCount;
     }
@@ -103,6 +104,7 @@ public final class Execution {
     public void chargeRows(long rowCount) {
         requireBudget(rowCount);
         budget.remainingRowCount -= rowCount;
+        budget.chargedRowCount += rowCount;
         budget.rowsSinceYield += rowCount;
         if (budget.rowsSinceYield > ROWS_BETWEEN_YIELDS) {
             budget.rowsSinceYield = 0;

@@ -4,10 +4,7 @@ import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Bounds;
 import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.column.Zone;
-import io.wharf.table.DeletionMask;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a scan that falls in one segment. A set of the scan's ranges is a bit mask of their indexes. */
@@ -15,7 +12,6 @@ public final class SegmentScan {
     private final SegmentReader reader;
     private final List<ColumnRange> ranges;
     private final @Nullable Positions candidates;
-    private final Map<List<DeletionMask>, int[]> differences = new HashMap<>();
 
     /** {@code candidates} is null if every position is one. */
     SegmentScan(SegmentReader reader, List<ColumnRange> ranges, @Nullable Positions candidates) {
@@ -57,10 +53,5 @@ public final class SegmentScan {
 
     ColumnRange getFirstRange(int rangeSet) {
         return ranges.get(Integer.numberOfTrailingZeros(rangeSet));
-    }
-
-    /** The zones of a segment usually need the same differences. */
-    int[] subtractMasks(DeletionMask mask, DeletionMask otherMask) {
-        return differences.computeIfAbsent(List.of(mask, otherMask), _ -> mask.subtractMask(otherMask));
     }
 }

@@ -83,11 +83,6 @@ public final class TableRows extends Rows {
         this.positions = positions;
     }
 
-    /** Returns a copy of each row's position in its segment. */
-    public IntArrayList copyPositions() {
-        return new IntArrayList(positions, 0, getRowCount());
-    }
-
     @Override
     public TableRows selectRows(int[] indexes, int count) {
         List<SegmentReader> selectedReaders = new ArrayList<>();

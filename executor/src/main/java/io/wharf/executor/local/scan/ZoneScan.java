@@ -83,15 +83,6 @@ public record ZoneScan(
         return false;
     }
 
-    /** Returns the open ranges: with the residual conditions, they determine which rows of the zone match. */
-    public List<ColumnRange> listOpenRanges() {
-        List<ColumnRange> ranges = new ArrayList<>(Integer.bitCount(openRanges));
-        for (int remaining = openRanges; remaining != 0; remaining &= remaining - 1) {
-            ranges.add(segment.getFirstRange(remaining));
-        }
-        return ranges;
-    }
-
     /** Returns the live candidates from {@code start} up to {@code end}, both within the zone, that are in all ranges. */
     public IntArrayList findMatches(int start, int end) {
         IntArrayList positions;
@@ -104,15 +95,6 @@ public record ZoneScan(
         }
         retainInRanges(positions);
         retainLive(positions);
-        return positions;
-    }
-
-    /** Returns, ascending, the zone's positions before {@code end} that are in all ranges, in {@code mask} and not in {@code otherMask}. */
-    public IntArrayList findMatchesInDifference(DeletionMask mask, DeletionMask otherMask, int end) {
-        int[] difference = segment.subtractMasks(mask, otherMask);
-        IntArrayList positions = new IntArrayList();
-        Positions.of(difference).selectRange(zone.getStart(), end).appendTo(positions);
-        retainInRanges(positions);
         return positions;
     }
 

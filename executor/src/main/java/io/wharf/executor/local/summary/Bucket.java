@@ -1,0 +1,36 @@
+package io.wharf.executor.local.summary;
+
+import java.util.List;
+
+/** The summary of the {@code rowCount} rows in a {@link ValueRange}, and bounds on their values of the window column. */
+record Bucket(Summary summary, long rowCount, long minimum, long maximum) {
+    static Bucket createEmpty(Summary summary) {
+        return new Bucket(summary, 0, Long.MAX_VALUE, Long.MIN_VALUE);
+    }
+
+    /** Returns this bucket with the rows of {@code added} and without those of {@code removed}. */
+    Bucket applyChanges(List<Bucket> added, List<Bucket> removed) {
+        if (added.isEmpty() && removed.isEmpty()) {
+            return this;
+        }
+        Summary changed = summary.createCopy();
+        long newRowCount = rowCount;
+        long newMinimum = minimum;
+        long newMaximum = maximum;
+        for (Bucket other : added) {
+            changed.addSummary(other.summary);
+            newRowCount += other.rowCount;
+            newMinimum = Math.min(newMinimum, other.minimum);
+            newMaximum = Math.max(newMaximum, other.maximum);
+        }
+        for (Bucket other : removed) {
+            changed.subtractSummary(other.summary);
+            newRowCount -= other.rowCount;
+        }
+        return new Bucket(changed, newRowCount, newMinimum, newMaximum);
+    }
+
+    Bucket withBounds(long newMinimum, long newMaximum) {
+        return new Bucket(summary, rowCount, newMinimum, newMaximum);
+    }
+}

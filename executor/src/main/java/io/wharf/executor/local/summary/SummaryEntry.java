@@ -1,0 +1,166 @@
+package io.wharf.executor.local.summary;
+
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The versions of one summary, and the costs that decide whether it is worth keeping. Costs are in rows. Thread-safe. */
+final class SummaryEntry {
+    /** The cost of a query that is too large for a local scan. */
+    static final long UNLIMITED_COST = Long.MAX_VALUE / 4;
+
+    /** A query that runs once or twice leaves no summary behind. */
+    private static final int INITIAL_REQUIRED_SCAN_COUNT = 2;
+
+    private static final int BACKOFF_FACTOR = 8;
+    private static final int OVERHEAD_BYTES = 600;
+
+    /** Lets one query do work that concurrent ones would repeat. */
+    static final class WorkLock {
+        private final AtomicReference<@Nullable CompletableFuture<Void>> release = new AtomicReference<>();
+
+        /** Takes the lock and returns null, or returns a future for its release. */
+        @Nullable
+        CompletableFuture<Void> tryAcquire() {
+            return release.compareAndExchange(null, new CompletableFuture<>());
+        }
+
+        void releaseLock() {
+            Objects.requireNonNull(release.getAndSet(null)).complete(null);
+        }
+    }
+
+    final WorkLock differenceLock = new WorkLock();
+    final WorkLock scanLock = new WorkLock();
+    final WindowClusters clusters = new WindowClusters();
+
+    /** What the queries have cost, or would have cost without the summary, less what the summary's large scans have. */
+    private final AtomicLong credit = new AtomicLong();
+
+    private final AtomicLong directCost = new AtomicLong();
+    private final AtomicLong buildCost = new AtomicLong();
+    private final AtomicLong remainingScanCount = new AtomicLong(INITIAL_REQUIRED_SCAN_COUNT);
+    private volatile long requiredCredit;
+    private volatile SummaryVersions versions = SummaryVersions.EMPTY;
+    private volatile long lastUseSeconds = SummaryCache.getClockSeconds();
+    private volatile boolean usedSinceSweep;
+    private volatile @Nullable SummaryRequest backgroundRequest;
+    private volatile int weightBytes = OVERHEAD_BYTES;
+    private long requiredScanCount = INITIAL_REQUIRED_SCAN_COUNT;
+    private long idleCost;
+
+    SummaryVersions getVersions() {
+        return versions;
+    }
+
+    /** Returns a request that outlives its session, or null if there is no version. */
+    @Nullable
+    SummaryRequest getBackgroundRequest() {
+        return backgroundRequest;
+    }
+
+    int getWeightBytes() {
+        return weightBytes;
+    }
+
+    long getLastUseSeconds() {
+        return lastUseSeconds;
+    }
+
+    /** Returns the cost of the most expensive query that ran without the summary. */
+    long getDirectCost() {
+        return directCost.get();
+    }
+
+    /** Returns the cost of the largest scan that has computed buckets. */
+    long getBuildCost() {
+        return buildCost.get();
+    }
+
+    /** Records a query, and returns whether it should use the summary. */
+    boolean admitQuery(long clockSeconds) {
+        if (!usedSinceSweep || lastUseSeconds != clockSeconds) {
+            usedSinceSweep = true;
+            lastUseSeconds = clockSeconds;
+        }
+        return remainingScanCount.get() <= 0 && (!versions.recent().isEmpty() || credit.get() >= requiredCredit);
+    }
+
+    /** Records a query that ran without the summary. */
+    void recordDirectScan(long cost) {
+        directCost.accumulateAndGet(cost, Math::max);
+        addCredit(cost);
+        remainingScanCount.decrementAndGet();
+    }
+
+    void recordAnswer() {
+        addCredit(directCost.get());
+    }
+
+    private void addCredit(long cost) {
+        if (credit.get() < UNLIMITED_COST) {
+            credit.updateAndGet(value -> Math.min(UNLIMITED_COST, value + cost));
+        }
+    }
+
+    void recordScan(long cost) {
+        if (cost > buildCost.get()) {
+            buildCost.accumulateAndGet(cost, Math::max);
+        }
+    }
+
+    /** Returns whether the queries so far repay a scan of {@code cost} rows, and if so deducts it. */
+    boolean trySpendCredit(long cost) {
+        if (credit.get() < cost) {
+            requiredCredit = cost;
+            return false;
+        }
+        credit.addAndGet(-cost);
+        return true;
+    }
+
+    /** Returns whether a sweep may spend {@code cost}: since the last query, the total must stay below twice the cost of a scan. */
+    synchronized boolean admitSweep(long cost) {
+        idleCost = usedSinceSweep ? cost : idleCost + cost;
+        usedSinceSweep = false;
+        return idleCost <= 2 * Math.min(directCost.get(), buildCost.get());
+    }
+
+    /** Applies {@code change}, and returns whether {@link #getWeightBytes} has changed. */
+    synchronized boolean changeVersions(SummaryRequest request, UnaryOperator<SummaryVersions> change) {
+        SummaryVersions changed = change.apply(versions);
+        versions = changed;
+        if (changed.recent().isEmpty()) {
+            backgroundRequest = null;
+        } else if (backgroundRequest == null) {
+            backgroundRequest = request.detachFromSession();
+        }
+        long sizeBytes = OVERHEAD_BYTES + changed.getSizeBytes();
+        if (sizeBytes <= weightBytes && sizeBytes > weightBytes / 2) {
+            return false;
+        }
+        weightBytes = Ints.saturatedCast(sizeBytes + sizeBytes / 4);
+        return true;
+    }
+
+    /** Moves the background request to the newest snapshot, so that it retains no older one. */
+    synchronized void renewBackgroundRequest() {
+        SummaryRequest request = backgroundRequest;
+        if (request != null) {
+            backgroundRequest = request.withSnapshot(versions.recent().getLast().snapshot());
+        }
+    }
+
+    /** After a failure, requires exponentially more scans before the next attempt. */
+    synchronized void delayNextAttempt() {
+        if (remainingScanCount.get() <= 0) {
+            requiredScanCount = LongMath.saturatedMultiply(requiredScanCount, BACKOFF_FACTOR);
+            remainingScanCount.set(requiredScanCount);
+        }
+    }
+}

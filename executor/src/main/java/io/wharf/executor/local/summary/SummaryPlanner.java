@@ -1,0 +1,52 @@
+package io.wharf.executor.local.summary;
+
+import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.executor.local.operator.Pipeline;
+import io.wharf.executor.local.operator.TopRowSource;
+import io.wharf.executor.local.runtime.Operator;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Lets the operators of one plan answer from summaries.
+ *
+ * @param liveSymbols the symbols whose values the query needs
+ */
+public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol> liveSymbols) {
+    /** Returns an operator for {@code plan} that runs {@code scan}, which aggregates {@code input}, until a summary is worthwhile. */
+    public Operator compileAggregate(Plan.Aggregate plan, Operator input, Operator scan) {
+        List<Supplier<Measure>> factories = new ArrayList<>();
+        for (Plan.AggregateCall call : plan.calls()) {
+            Supplier<Measure> factory = Measure.findFactory(call);
+            if (factory == null) {
+                return scan;
+            }
+            factories.add(factory);
+        }
+        if (!(input instanceof Pipeline pipeline)) {
+            return scan;
+        }
+        AggregateSummary.Layout layout =
+                new AggregateSummary.Layout(plan.keys(), plan.calls(), factories, SummarizedAggregate.MAX_GROUP_COUNT);
+        SummaryShape shape =
+                SummaryShape.findShape(pipeline, List.of(plan.keys(), plan.calls()), layout.hasExtremum(), this);
+        return shape == null
+                ? scan
+                : new SummarizedAggregate(
+                        cache, shape, layout, PartialAggregation.splitPipeline(pipeline, layout, this), scan);
+    }
+
+    /** Like {@link #compileAggregate} for the first rows of {@code pipeline}, which is the unsorted input of {@code plan}. */
+    public TopRowSource compileTopRows(Pipeline pipeline, List<SortKey> keys, Plan.Limit plan, TopRowSource search) {
+        return keys.isEmpty() ? search : SummarizedTopRows.compileSource(pipeline, keys, plan, search, this);
+    }
+
+    boolean readsRowAddress(Plan.TableScan scan) {
+        return scan.rowAddress() != null && liveSymbols.contains(scan.rowAddress());
+    }
+}

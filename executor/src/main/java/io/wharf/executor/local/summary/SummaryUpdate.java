@@ -1,0 +1,288 @@
+package io.wharf.executor.local.summary;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.executor.local.scan.KeyFilter;
+import io.wharf.executor.local.scan.TableAccess;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.TableDifference;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableSubsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to derive a summary's version for a snapshot from the closest known version, and to publish it. Small
+ * updates take no lock, so concurrent queries may repeat them.
+ */
+final class SummaryUpdate implements AutoCloseable {
+    /** Concurrent queries wait for a larger difference, but only once: a second wait could cost more than the work. */
+    private static final int MAX_UNSHARED_DIFFERENCE_COST = 2048;
+
+    /** How often a query waits for the difference from a distant version. */
+    private static final int MAX_WAIT_COUNT = 4;
+
+    private static final int MAX_UNSHARED_SCAN_COST = 2 * RowSummarizer.TASK_COST;
+
+    /** Adding a bucket with more groups or distinct values takes about as long as the rest of a query. */
+    private static final int MAX_ADDED_ENTRY_COUNT = 2048;
+
+    /** A changed row that a range condition rejects costs this many times less than one that is summarized. */
+    private static final int RANGE_TEST_DISCOUNT = 8;
+
+    /** Another query holds a lock that the update needs. */
+    static final class LockedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final transient CompletableFuture<Void> release;
+
+        LockedException(CompletableFuture<Void> release) {
+            super(null, null, false, false);
+            this.release = release;
+        }
+
+        CompletableFuture<Void> getRelease() {
+            return release;
+        }
+    }
+
+    /** The queries so far do not repay a scan that the update needs. */
+    private static final class InsufficientCreditException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        InsufficientCreditException() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final SummaryRequest request;
+    private final SummaryEntry entry;
+    private final int waitCount;
+    private final DatabaseSnapshot snapshot;
+    private final SummaryVersions versions;
+    private final SummaryVersions.@Nullable Match closest;
+    private final RowSummarizer rows;
+    private boolean holdsDifferenceLock;
+    private boolean holdsScanLock;
+    private long scanCost;
+    private SummaryRequest.ScanCause scanCause;
+
+    /** {@code waitCount} is how often the query has already waited for a lock. */
+    SummaryUpdate(SummaryRequest request, SummaryEntry entry, int waitCount) {
+        this.request = request;
+        this.entry = entry;
+        this.waitCount = waitCount;
+        this.snapshot = request.getSnapshot();
+        this.versions = entry.getVersions();
+        this.closest = versions.findClosest(snapshot, request.shape().getTableId());
+        this.scanCause = closest == null ? SummaryRequest.ScanCause.FIRST_BUILD : SummaryRequest.ScanCause.OTHER;
+        this.rows = new RowSummarizer(request, this::admitScan);
+    }
+
+    /** Returns whether later queries are likely to have snapshots near this one. */
+    boolean isCurrent() {
+        return !TableDifference.hasUncommittedRows(
+                        snapshot.getTable(request.shape().getTableId()))
+                && !(isDistant() && versions.startsAfter(snapshot));
+    }
+
+    /** Returns whether the closest version differs by many rows. */
+    boolean isDistant() {
+        return closest != null && closest.rowCount() > SummaryVersions.MAX_NEAR_ROW_COUNT;
+    }
+
+    long estimateDifferenceCost() {
+        return closest == null
+                ? 0
+                : closest.rowCount()
+                        / (request.shape().pipeline().access().hasRangeCondition() ? RANGE_TEST_DISCOUNT : 1);
+    }
+
+    /** Returns the summary of the request's window, or null if a scan is cheaper. */
+    @Nullable
+    Summary answerQuery() {
+        if (closest == null ? !isCurrent() : closest.version().buckets().isCheaperToScan(request.window())) {
+            return null;
+        }
+        try {
+            BucketList buckets = Objects.requireNonNullElseGet(advanceBuckets(), BucketList::new);
+            long clockSeconds = SummaryCache.getClockSeconds();
+            Summary summary = buckets.summarizeWindow(request.window(), rows, clockSeconds);
+            recordAddedBuckets(buckets.listAddedBuckets(request.window()));
+            buckets.removeUnusedBoundaries(
+                    request.window(),
+                    clockSeconds - SummaryCache.EXPIRY_SECONDS,
+                    request.cache().getMaxSummaryBytes());
+            publishVersion(buckets, isCurrent());
+            return summary;
+        } catch (InsufficientCreditException e) {
+            return null;
+        }
+    }
+
+    private void recordAddedBuckets(List<Bucket> added) {
+        long entryCount = 0;
+        double valueCount = 0;
+        for (Bucket bucket : added) {
+            entryCount = Math.max(entryCount, bucket.summary().getEntryCount());
+            valueCount += (double) bucket.maximum() - bucket.minimum();
+        }
+        if (entryCount > MAX_ADDED_ENTRY_COUNT) {
+            entry.clusters.recordCostlyQuery(valueCount);
+        }
+    }
+
+    /** Publishes the buckets for the request's snapshot, as a recent version if {@code current}. Returns false if the summary is not worth keeping. */
+    @CanIgnoreReturnValue
+    boolean prepareVersion(boolean current) {
+        try {
+            BucketList buckets = advanceBuckets();
+            ValueRange covered =
+                    closest == null ? null : closest.version().buckets().findCoveredRange();
+            if (buckets == null && covered != null && !current) {
+                buckets = new BucketList();
+                var _ = buckets.summarizeWindow(covered, rows, SummaryCache.getClockSeconds());
+            }
+            if (buckets != null) {
+                publishVersion(buckets, current);
+            }
+            return buckets != null;
+        } catch (InsufficientCreditException e) {
+            return false;
+        }
+    }
+
+    /** Returns the closest version's buckets as of the snapshot, or null if they must be computed again. */
+    private @Nullable BucketList advanceBuckets() {
+        if (closest == null
+                || estimateDifferenceCost() > Math.max(MAX_UNSHARED_DIFFERENCE_COST, entry.getBuildCost())) {
+            return null;
+        }
+        DatabaseSnapshot source = closest.version().snapshot();
+        BucketList buckets = closest.version().buckets().createCopy();
+        ValueRange covered = source.equals(snapshot) ? null : buckets.findCoveredRange();
+        if (covered == null) {
+            return buckets;
+        }
+        if (estimateDifferenceCost() > MAX_UNSHARED_DIFFERENCE_COST && waitCount < (isDistant() ? MAX_WAIT_COUNT : 1)) {
+            acquireLock(entry.differenceLock);
+            holdsDifferenceLock = true;
+        }
+
+        Map<Long, KeyFilter> changedKeysByTable = new LinkedHashMap<>();
+        for (Dimension dimension : request.shape().dimensions()) {
+            Dimension.AffectedRows affected = dimension.findAffectedRows(source, request.execution());
+            if (!(affected instanceof Dimension.AffectedRows.None)) {
+                scanCause = SummaryRequest.ScanCause.DIMENSION_CHANGE;
+                // The rows that two scans of one table affect could overlap.
+                if (!(affected instanceof Dimension.AffectedRows.Keys(KeyFilter keys))
+                        || changedKeysByTable.put(
+                                        dimension.access().getScan().table().id(), keys)
+                                != null) {
+                    return null;
+                }
+            }
+        }
+        applyDifferences(buckets, covered, source, changedKeysByTable);
+        return buckets;
+    }
+
+    /** Applies the table's difference under the old dimensions, and then the change of one dimension after the other. */
+    private void applyDifferences(
+            BucketList buckets, ValueRange covered, DatabaseSnapshot source, Map<Long, KeyFilter> changedKeysByTable) {
+        TableSnapshot sourceTable = source.getTable(request.shape().getTableId());
+        TableSnapshot targetTable = snapshot.getTable(request.shape().getTableId());
+        if (sourceTable.equals(targetTable) && changedKeysByTable.isEmpty()) {
+            return;
+        }
+        TableAccess access = rows.restrictAccess(covered);
+        long[] starts = buckets.getStarts();
+        TableDifference difference = TableDifference.findDifference(sourceTable, targetTable);
+        DatabaseSnapshot joined = snapshot;
+        for (long tableId : changedKeysByTable.keySet()) {
+            joined = TableSubsets.replaceTable(joined, source.getTable(tableId));
+        }
+        List<BucketBuilder> added =
+                new ArrayList<>(List.of(rows.summarizePositions(access, difference.added(), starts, joined)));
+        List<BucketBuilder> removed =
+                new ArrayList<>(List.of(rows.summarizePositions(access, difference.removed(), starts, joined)));
+        for (Map.Entry<Long, KeyFilter> change : changedKeysByTable.entrySet()) {
+            DatabaseSnapshot changed = TableSubsets.replaceTable(joined, snapshot.getTable(change.getKey()));
+            List<BucketBuilder> results =
+                    rows.summarizeScan(access.withoutHints(), change.getValue(), starts, List.of(joined, changed));
+            removed.add(results.getFirst());
+            added.add(results.getLast());
+            joined = changed;
+        }
+        buckets.applyChanges(added, removed);
+    }
+
+    private void admitScan(long cost) {
+        scanCost += cost;
+        if (scanCost > MAX_UNSHARED_SCAN_COST) {
+            if (!holdsScanLock) {
+                acquireLock(entry.scanLock);
+                holdsScanLock = true;
+                releaseDifferenceLock();
+                if (entry.getVersions().generation() != versions.generation()) {
+                    throw new LockedException(CompletableFuture.completedFuture(null));
+                }
+            }
+            if (!entry.trySpendCredit(cost)) {
+                throw new InsufficientCreditException();
+            }
+        }
+        entry.recordScan(cost);
+    }
+
+    private void publishVersion(BucketList buckets, boolean current) {
+        if (closest != null
+                && closest.version().snapshot().equals(snapshot)
+                && closest.version().buckets().hasSameRanges(buckets)) {
+            return;
+        }
+        if (!current && !holdsScanLock && !isDistant()) {
+            return;
+        }
+        SummaryVersions.Version version = new SummaryVersions.Version(snapshot, buckets);
+        request.cache().checkSize(version.sizeBytes(), version.sizeBytes());
+        request.cache().changeVersions(request, entry, latest -> {
+            if (!current) {
+                return latest.addDistant(version);
+            }
+            if (holdsScanLock) {
+                return latest.startGeneration(version);
+            }
+            return latest.generation() == versions.generation() ? latest.addRecent(version) : latest;
+        });
+        if (holdsScanLock) {
+            request.largeScanListener().accept(scanCause);
+        }
+    }
+
+    private static void acquireLock(SummaryEntry.WorkLock lock) {
+        CompletableFuture<Void> release = lock.tryAcquire();
+        if (release != null) {
+            throw new LockedException(release);
+        }
+    }
+
+    private void releaseDifferenceLock() {
+        if (holdsDifferenceLock) {
+            holdsDifferenceLock = false;
+            entry.differenceLock.releaseLock();
+        }
+    }
+
+    @Override
+    public void close() {
+        releaseDifferenceLock();
+        if (holdsScanLock) {
+            entry.scanLock.releaseLock();
+        }
+    }
+}

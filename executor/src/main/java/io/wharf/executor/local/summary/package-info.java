@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.local.summary;
+
+import org.jspecify.annotations.NullMarked;

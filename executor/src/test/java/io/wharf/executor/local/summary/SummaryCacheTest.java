@@ -1,0 +1,163 @@
+package io.wharf.executor.local.summary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.executor.local.MutatingDatabase;
+import io.wharf.table.DatabaseSnapshot;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks how many rows summaries read. The table starts with 50,000. */
+class SummaryCacheTest {
+    private static final String TOTALS =
+            "SELECT status, count(*), sum(amount), sum(weight), max(price) FROM facts WHERE {time} GROUP BY 1";
+
+    private SummaryFixture fixture;
+    private MutatingDatabase database;
+
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        fixture = new SummaryFixture(directory, 1);
+        database = fixture.getDatabase();
+    }
+
+    @AfterEach
+    void closeFixture() {
+        fixture.close();
+    }
+
+    private static String formatQuery(String template, long start) {
+        return SummaryFixture.formatQuery(template, start, Long.MAX_VALUE);
+    }
+
+    @Test
+    void readsOnlyRowsThatEnterOrLeaveTheWindow() {
+        fixture.repeatQuery(formatQuery(TOTALS, 1000));
+        database.insertFacts(200);
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1100))).isBetween(250L, 350L);
+
+        database.flushTail();
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1100)))
+                .as("a flush inserts one row")
+                .isEqualTo(1);
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1100), database.createUncommittedSnapshot()))
+                .isBetween(500L, 600L);
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1110))).isBetween(1L, 30L);
+    }
+
+    @Test
+    void preparesBulkWritesAndFollowsIdleTables() {
+        fixture.repeatQuery(formatQuery(TOTALS, 1000));
+        database.insertFacts(70_000);
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1010))).isBetween(1L, 30L);
+
+        database.insertFacts(2000);
+        fixture.sweepSummaries();
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1020))).isBetween(1L, 30L);
+    }
+
+    @Test
+    void recomputesOnlyPartOfTheWindowWhenItsMinimumLeaves() {
+        String template = "SELECT min(created), count(*) FROM facts WHERE {time}";
+        for (int start = 1000; start < 2000; start += 100) {
+            fixture.checkQuery(formatQuery(template, start));
+        }
+        for (int start = 2000; start < 5000; start += 100) {
+            assertThat(fixture.checkQuery(formatQuery(template, start))).isLessThan(4000);
+        }
+        assertThat(fixture.getStatistics().answerCount()).isGreaterThan(35);
+    }
+
+    @Test
+    void recomputesOnlyPartOfTheTableWhenItsFirstRowsAreDeleted() {
+        String query = "SELECT id FROM facts WHERE status = 'open' ORDER BY id + 1 LIMIT 5";
+        fixture.repeatQuery(query);
+        database.deleteFacts(0, 400);
+        fixture.checkQuery(query);
+
+        database.deleteFacts(400, 800);
+        assertThat(fixture.checkQuery(query)).isBetween(1000L, 4000L);
+    }
+
+    @Test
+    void readsOnlyTheRowsOfChangedDimensionKeys() {
+        String join = " FROM facts JOIN customers c ON c.id = customer WHERE {time} GROUP BY 1";
+        String byName = formatQuery("SELECT c.name, count(*)" + join, 1000);
+        String byStatus = formatQuery("SELECT status, count(*)" + join, 1000);
+        fixture.repeatQuery(byName);
+        fixture.repeatQuery(byStatus);
+
+        database.changeCustomer(100, true);
+        database.insertFacts(1);
+        assertThat(fixture.checkQuery(byStatus)).isEqualTo(1);
+        assertThat(fixture.checkQuery(byName)).isBetween(100L, 1000L);
+    }
+
+    @Test
+    void sharesOneSummaryAmongTheValuesOfAFilter() {
+        String template =
+                formatQuery("SELECT count(*) FROM facts WHERE attributes ->> 'dock' = 'd%d' AND {time}", 1000);
+        for (int dock = 0; dock < 4; dock++) {
+            fixture.repeatQuery(template.formatted(dock));
+        }
+        database.insertFacts(1);
+        assertThat(fixture.checkQuery(template.formatted(5))).isEqualTo(1);
+        database.insertFacts(1);
+        assertThat(fixture.checkQuery(template.formatted(99))).isEqualTo(1);
+    }
+
+    @Test
+    void separatesWindowsThatHaveManyDistinctValues() {
+        String template = "SELECT count(DISTINCT note) FROM facts WHERE {time}";
+        for (int shift = 0; shift < 15; shift++) {
+            fixture.checkQuery(formatQuery(template, 1000 + shift));
+            fixture.checkQuery(formatQuery(template, 30_000 + shift));
+        }
+        database.insertFacts(1);
+        assertThat(fixture.checkQuery(formatQuery(template, 1014))).isEqualTo(1);
+        assertThat(fixture.checkQuery(formatQuery(template, 30_014)))
+                .as("a shared summary has the new row already")
+                .isEqualTo(1);
+    }
+
+    @Test
+    void reportsOnlyErrorsOfRowsInTheWindow() {
+        String template = "SELECT sum(1000000 / (id - 50100)) FROM facts WHERE {ids}";
+        fixture.repeatQuery(formatQuery(template, 0));
+        database.insertFacts(200);
+
+        fixture.repeatQuery(SummaryFixture.formatQuery(template, 0, 50_050));
+        assertThatThrownBy(() -> fixture.runLocally(formatQuery(template, 0), database.getSnapshot()))
+                .hasMessageContaining("division by zero");
+    }
+
+    @Test
+    void concurrentQueriesShareTheBuildAndSeeTheirOwnSnapshots() {
+        String template =
+                "SELECT id / 500, count(*), count(DISTINCT quantity), max(price) FROM facts WHERE {time} GROUP BY 1";
+        List<DatabaseSnapshot> snapshots = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            database.insertFacts(40);
+            snapshots.add(database.getSnapshot());
+        }
+        try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
+            IntStream.range(0, 64)
+                    .mapToObj(index -> CompletableFuture.runAsync(
+                            () -> fixture.checkQuery(formatQuery(template, 1000 + index), snapshots.get(index % 8)),
+                            threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        assertThat(fixture.getStatistics().rowCount()).isBetween(48_000L, 75_000L);
+    }
+}

@@ -1,0 +1,102 @@
+package io.wharf.executor.local.summary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.FixedSession;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.general.GeneralExecutor;
+import io.wharf.executor.general.GeneralExecutorSettings;
+import io.wharf.executor.local.LocalExecutor;
+import io.wharf.executor.local.MutatingDatabase;
+import io.wharf.executor.local.QueryGenerator;
+import io.wharf.executor.local.TestQueries;
+import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.executor.planner.PhysicalPlanner;
+import io.wharf.table.DatabaseSnapshot;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A {@link MutatingDatabase} with both executors. Every query is planned anew, as a statement with literals is. */
+final class SummaryFixture implements AutoCloseable {
+    private final MutatingDatabase database;
+    private final GeneralExecutor general;
+    private final LocalExecutor local;
+
+    SummaryFixture(Path directory, long seed) {
+        database = new MutatingDatabase(directory, seed);
+        general = new GeneralExecutor(
+                database.getFileCache(),
+                GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
+        local = new LocalExecutor(
+                general,
+                database.getFileCache(),
+                ColumnCache.Settings.createDefault(directory.resolve("columns"), 1 << 30));
+        database.setPreviewListener(local.getSummaries()::prepareCommit);
+    }
+
+    /** Fills in a window from the id {@code start} up to {@code end}, or their times. {@link Long#MAX_VALUE} is no bound. */
+    static String formatQuery(String template, long start, long end) {
+        String time = "timestamp '2026-03-07' + interval '%d seconds'";
+        boolean hasEnd = end != Long.MAX_VALUE;
+        return template.replace(
+                        "{time}",
+                        "created > " + time.formatted(start) + (hasEnd ? " AND created <= " + time.formatted(end) : ""))
+                .replace("{ids}", "id >= " + start + (hasEnd ? " AND id < " + end : ""));
+    }
+
+    MutatingDatabase getDatabase() {
+        return database;
+    }
+
+    SummaryCache.Statistics getStatistics() {
+        return local.getSummaries().getStatistics();
+    }
+
+    void sweepSummaries() {
+        local.getSummaries().sweepSummaries(List.of(database.getSnapshot()), System.nanoTime());
+    }
+
+    /** Compares the executors' results, and returns the number of rows that summaries read. */
+    @CanIgnoreReturnValue
+    long checkQuery(String sql, DatabaseSnapshot snapshot) {
+        long previousRowCount = getStatistics().rowCount();
+        assertThat(runQuery(new PhysicalPlanner(local), sql, snapshot))
+                .as("%s at version %d", sql, snapshot.getVersion())
+                .isEqualTo(runQuery(general, sql, snapshot));
+        return getStatistics().rowCount() - previousRowCount;
+    }
+
+    @CanIgnoreReturnValue
+    long checkQuery(String sql) {
+        return checkQuery(sql, database.getSnapshot());
+    }
+
+    /** Runs {@code sql} often enough for it to get a summary. */
+    void repeatQuery(String sql) {
+        for (int run = 0; run < 5; run++) {
+            checkQuery(sql);
+        }
+    }
+
+    List<String> runLocally(String sql, DatabaseSnapshot snapshot) {
+        return runQuery(new PhysicalPlanner(local), sql, snapshot);
+    }
+
+    private static List<String> runQuery(QueryExecutor executor, String sql, DatabaseSnapshot snapshot) {
+        QueryGenerator.Query query = new QueryGenerator.Query(sql, List.of(), sql.contains("ORDER BY"));
+        return TestQueries.readRows(
+                executor.prepareQuery(TestQueries.bindQuery(query, snapshot)),
+                new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation()),
+                query.ordered());
+    }
+
+    @Override
+    public void close() {
+        local.close();
+        general.close();
+        database.close();
+    }
+}
