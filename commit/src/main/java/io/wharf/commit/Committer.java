@@ -10,6 +10,7 @@ import io.wharf.common.WharfException;
 import io.wharf.table.ChangeCheck;
 import io.wharf.table.Changes;
 import io.wharf.table.DatabaseState;
+import io.wharf.table.ReservedKeys;
 import io.wharf.table.Workspace;
 import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
@@ -138,6 +139,16 @@ final class Committer {
                 .setReserve(OwnerRequest.Reserve.newBuilder()
                         .setToken(reservationToken)
                         .addAllTableIds(Changes.listValidatedTableIds(changes)));
+        ReservedKeys.findKeyRanges(workspace, changes)
+                .forEach((tableId, range) -> request.getReserveBuilder()
+                        .putKeyRanges(
+                                tableId,
+                                OwnerRequest.KeyBounds.newBuilder()
+                                        .setLowerHigh(range.lowerHigh())
+                                        .setLowerLow(range.lowerLow())
+                                        .setUpperHigh(range.upperHigh())
+                                        .setUpperLow(range.upperLow())
+                                        .build()));
         DatabaseState state = awaitState(ownerClient
                 .sendRequest(request, node.getOptions().responseTimeout())
                 .response()

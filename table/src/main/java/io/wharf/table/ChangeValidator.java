@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import io.wharf.common.WharfException;
 import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.proto.RelationPrecondition;
@@ -11,7 +12,9 @@ import io.wharf.table.proto.TableRead;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The owner's check of a commit against the newest state. It needs no history and reads no file or key index. */
@@ -22,6 +25,9 @@ final class ChangeValidator {
     private static final String STALE_READ = "read/write dependencies among transactions";
     private static final ChangeCheck VALID = new ChangeCheck.Valid();
     private static final ChangeCheck REVALIDATE = new ChangeCheck.Revalidate();
+
+    /** Bounds the owner's work for one chunk. The writer compares more keys itself. */
+    private static final int MAX_COMPARED_KEY_COUNT = 30_000;
 
     private ChangeValidator() {}
 
@@ -117,17 +123,36 @@ final class ChangeValidator {
     }
 
     private static boolean mayFilesOverlapNewRows(TableState table, TableWrite write, RowIdCounters validated) {
+        Map<TableSegment, KeyLookup> newKeys = new HashMap<>(0);
         for (SegmentRecord file : write.getFilesList()) {
             KeyRange range = StoredFile.getKeyRange(file.getFile(), table.getKeyColumns());
             for (RowIdSpace space : RowIdSpace.COMMITTED) {
-                if (!table.getTree()
-                        .listSegments(validated.getNextId(space), space.endId, range)
-                        .isEmpty()) {
-                    return true;
+                for (TableSegment segment :
+                        table.getTree().listSegments(validated.getNextId(space), space.endId, range)) {
+                    int firstPosition = segment.findFirstPositionAddedSince(validated);
+                    if (segment.getRows() instanceof StoredFile
+                            || segment.getRowCount() - firstPosition > MAX_COMPARED_KEY_COUNT) {
+                        return true;
+                    }
+                    KeyLookup keys = newKeys.computeIfAbsent(
+                            segment,
+                            _ -> new KeyLookup(
+                                    KeyBatch.encodeKeys(segment.loadLiveRows(table.getKeyColumns(), firstPosition))));
+                    if (keys.findFirstRank(range, 0, keys.getRankCount())
+                            < keys.findEndRank(range, 0, keys.getRankCount())) {
+                        return true;
+                    }
                 }
             }
         }
         return false;
+    }
+
+    static KeyBatch decodeInlineKeys(TableState table, TableWrite write) {
+        return table.encodeKeys(RowBatchEncoding.decodeFirstColumns(
+                write.getInlineRows(),
+                table.getColumnTypes(),
+                Collections.max(table.getDefinition().primaryKey()) + 1));
     }
 
     private static ChangeCheck checkInlineKeys(TableState table, TableWrite write, RowIdCounters validated) {
@@ -135,10 +160,7 @@ final class ChangeValidator {
         if (addedSegments.isEmpty()) {
             return VALID;
         }
-        KeyLookup lookup = new KeyLookup(table.encodeKeys(RowBatchEncoding.decodeFirstColumns(
-                write.getInlineRows(),
-                table.getColumnTypes(),
-                Collections.max(table.getDefinition().primaryKey()) + 1)));
+        KeyLookup lookup = new KeyLookup(decodeInlineKeys(table, write));
         for (TableSegment segment : addedSegments) {
             KeyRange range = segment.getRows().getKeyRange();
             int firstRank = lookup.findFirstRank(range, 0, lookup.getRankCount());

@@ -13,12 +13,14 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.TableWriter.RepeatedKeyPolicy;
+import io.wharf.table.key.KeyRange;
 import io.wharf.table.proto.TransactionChanges;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,6 +141,32 @@ class TableWriterTest {
                 .isInstanceOf(ChangeCheck.Valid.class);
         WharfException conflict = assertFails(SqlState.SERIALIZATION_FAILURE, () -> duplicate.rebase(database.head));
         assertThat(conflict.getCause()).hasFieldOrPropertyWithValue("sqlState", SqlState.UNIQUE_VIOLATION);
+    }
+
+    @Test
+    void insertsOutsideReservedKeysLeaveCommitValid() {
+        database.commitRows(LongStream.of(1, 2));
+        Workspace bulk = insertRows(
+                database.beginTransaction(),
+                createRows(LongStream.range(100, 2100).map(key -> 2 * key)));
+        KeyRange range = ReservedKeys.findKeyRanges(bulk, bulk.toChanges()).get(TABLE_ID);
+        Predicate<Workspace> isAdmitted = other -> ReservedKeys.insertsOutside(
+                database.head, other.toChanges(), other.toChanges().getWrites(0), range);
+        assertThat(bulk.isBulk()).isTrue();
+        assertThat(isAdmitted)
+                .rejects(
+                        insertRows(database.beginTransaction(), createRows(LongStream.of(301))),
+                        deleteKeys(database.beginTransaction(), LongStream.of(1)));
+        for (long key : List.of(50L, 9000L)) {
+            Workspace insert = insertRows(database.beginTransaction(), createRows(LongStream.of(key)));
+            assertThat(isAdmitted).accepts(insert);
+            database.commitWorkspace(insert);
+        }
+        assertThat(database.head.checkChanges(bulk.toChanges())).isInstanceOf(ChangeCheck.Valid.class);
+        database.commitRows(LongStream.of(300));
+        assertThat(database.head.checkChanges(bulk.toChanges())).isInstanceOf(ChangeCheck.Revalidate.class);
+        Workspace reader = bulk.recordRead(TABLE_ID);
+        assertThat(ReservedKeys.findKeyRanges(reader, reader.toChanges())).isEmpty();
     }
 
     @Test
