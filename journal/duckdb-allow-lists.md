@@ -53,8 +53,7 @@ length limit between the rows.
 | Rule allow-list only | 18,706 | 8 | 95 |
 | With lowering | 17,524 | 0 | 3 |
 
-The three have several conditions on outer columns around a set operation, grouping sets or an outer join. `deliminator` is
-suspected. A scalar subquery with two rows can also raise 21000 where PostgreSQL never evaluates it.
+The three have several conditions on outer columns around a set operation, grouping sets or an outer join. See below. A scalar subquery with two rows can also raise 21000 where PostgreSQL never evaluates it.
 
 Best of 4 runs on 200,000 and 2 million rows, in ms. The machine was saturated, the builds did not alternate, and the second
 has other changes too, so only large ratios mean anything.
@@ -70,3 +69,18 @@ has other changes too, so only large ratios mean anything.
 
 Open: an aggregate in an inner lateral join, `FROM c, LATERAL (SELECT max(v) FROM o WHERE cid = c.id)`, takes either about
 0.4 s or 6 to 8 s, with 10 s of CPU time. The slow case occurred in 1 of 12 runs before, and in 5 of 8 after. The cause is unknown.
+After DuckDB moved to worker processes, 56 runs on three pairs of tables took 0.09 to 0.8 s, so it is not reproduced, and not fixed.
+
+## The deliminator
+
+A second generator, which concentrates on several outer columns around set operations, grouping sets and outer joins, gave
+"Failed to bind column reference" for 25 of 2,644 queries. The shortest had none of those operators:
+`WHERE t.y = o.y AND t.x IS NOT DISTINCT FROM o.y`, with `o.x` in the select list. We infer that the rule counts comparisons, not
+the columns that they cover. `OuterReferences` wraps the outer columns in COALESCE unless each is compared once, in one filter.
+That left 1 error in 15,749 queries, and no wrong rows. The remaining error is now 0A000.
+
+## Exact moments of integers
+
+`var_pop` of four integers near 1e8 gave 2.4999999999999893 for 2.5. For integers, n² times a variance or covariance is an integer,
+so `FloatMoments` rounds that product, at the cost of one more aggregate for each argument. Fractions can still differ from
+PostgreSQL in the last digits.

@@ -95,5 +95,4 @@ wait, so we kept it.
 - `RETURNING`, a source that reads other keys of the target, such as `WHERE ts > (SELECT max(ts) FROM target)`, and a concurrent
   write to another table that the statement reads still mean a whole new run, and 40001 under hot upserts. In the last two, no subset of keys
   provably gives the result of a new run.
-- Tables with arrays, intervals, or numerics that are unconstrained or over 18 digits keep DuckDB's writer and join.
 - Half of a sparse MERGE's CPU time decodes rows that it skips: zstd and delta decoding take about a fifth each.
