@@ -17,7 +17,7 @@ final class Dictionary {
     private static final int SLOTS_PER_ENTRY = 4;
 
     /** Each holds an entry's number plus 1, or 0. */
-    private final int[] slots;
+    private final char[] slots;
 
     /** For each entry: its value, or the hash of its string. */
     private final long[] codes;
@@ -25,15 +25,16 @@ final class Dictionary {
     /** For each entry: the index of its first occurrence. */
     private final int[] firstIndexes;
 
-    private final long[] entryNumbers;
+    private final char[] entryNumbers;
+private long[] pageEntryNumbers = {};
     private int entryCount;
 
     private Dictionary(int valueCount) {
-        int maxEntryCount = valueCount / MIN_VALUES_PER_ENTRY;
-        slots = new int[HashCommon.nextPowerOfTwo(SLOTS_PER_ENTRY * maxEntryCount)];
+        int maxEntryCount = Math.min(valueCount / MIN_VALUES_PER_ENTRY, Character.MAX_VALUE);
+        slots = new char[HashCommon.nextPowerOfTwo(SLOTS_PER_ENTRY * maxEntryCount)];
         codes = new long[maxEntryCount];
         firstIndexes = new int[maxEntryCount];
-        entryNumbers = new long[valueCount];
+        entryNumbers = new char[valueCount];
     }
 
     /** Returns null if too many of {@code values}, a LONG or BYTES vector without NULLs, are distinct. */
@@ -64,7 +65,9 @@ final class Dictionary {
     /** Writes the values in {@code [start, end)} in the RLE_DICTIONARY encoding. */
     void encodeValues(int start, int end, ByteWriter writer) {
         writer.writeByte(getWidth());
-        BitPacking.writeRun(entryNumbers, start, end, getWidth(), writer);
+        if (pageEntryNumbers.length < end - start) { pageEntryNumbers = new long[end - start]; }
+for (int index = start; index < end; index++) { pageEntryNumbers[index - start] = entryNumbers[index]; }
+BitPacking.writeRun(pageEntryNumbers, 0, end - start, getWidth(), writer);
     }
 
     private boolean addLongs(long[] values) {
@@ -78,7 +81,7 @@ final class Dictionary {
             if (slots[slot] == 0 && !addEntry(slot, code, index)) {
                 return false;
             }
-            entryNumbers[index] = slots[slot] - 1L;
+            entryNumbers[index] = (char) (slots[slot] - 1);
         }
         return true;
     }
@@ -98,7 +101,7 @@ final class Dictionary {
             if (slots[slot] == 0 && !addEntry(slot, code, index)) {
                 return false;
             }
-            entryNumbers[index] = slots[slot] - 1L;
+            entryNumbers[index] = (char) (slots[slot] - 1);
         }
         return true;
     }
@@ -114,7 +117,7 @@ final class Dictionary {
         }
         codes[entryCount] = code;
         firstIndexes[entryCount] = index;
-        slots[slot] = ++entryCount;
+        slots[slot] = (char) ++entryCount;
         return true;
     }
 }
