@@ -226,7 +226,7 @@ public final class VectorBuilder {
     }
 
     /** Ensures the capacity of a BYTES vector for {@code additionalCount} more bytes. */
-public void reserveBytes(int additionalCount) {
+    public void reserveBytes(int additionalCount) {
         int requiredLength = Math.addExact(offsets[size], additionalCount);
         if (requiredLength > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(Math.max(requiredLength, bytes.length * 2), capacity * 4));

@@ -9,6 +9,7 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.QueryProfile;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DataFile;
 import java.util.List;
@@ -57,6 +58,11 @@ public final class DistributedExecutor implements QueryExecutor {
                 return splitQuery(plan, context, peers)
                         .flatMap(query -> runSplitQuery(query, context, peers))
                         .orElseGet(() -> wholeQuery.execute(context));
+            }
+
+            @Override
+            public QueryProfile profileRun(ExecutionContext context) {
+                return wholeQuery.profileRun(context);
             }
 
             @Override

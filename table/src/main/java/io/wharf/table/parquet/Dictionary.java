@@ -26,7 +26,7 @@ final class Dictionary {
     private final int[] firstIndexes;
 
     private final char[] entryNumbers;
-private long[] pageEntryNumbers = {};
+    private long[] pageEntryNumbers = {};
     private int entryCount;
 
     private Dictionary(int valueCount) {
@@ -65,9 +65,13 @@ private long[] pageEntryNumbers = {};
     /** Writes the values in {@code [start, end)} in the RLE_DICTIONARY encoding. */
     void encodeValues(int start, int end, ByteWriter writer) {
         writer.writeByte(getWidth());
-        if (pageEntryNumbers.length < end - start) { pageEntryNumbers = new long[end - start]; }
-for (int index = start; index < end; index++) { pageEntryNumbers[index - start] = entryNumbers[index]; }
-BitPacking.writeRun(pageEntryNumbers, 0, end - start, getWidth(), writer);
+        if (pageEntryNumbers.length < end - start) {
+            pageEntryNumbers = new long[end - start];
+        }
+        for (int index = start; index < end; index++) {
+            pageEntryNumbers[index - start] = entryNumbers[index];
+        }
+        BitPacking.writeRun(pageEntryNumbers, 0, end - start, getWidth(), writer);
     }
 
     private boolean addLongs(long[] values) {

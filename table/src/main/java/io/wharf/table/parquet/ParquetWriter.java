@@ -1,9 +1,9 @@
 package io.wharf.table.parquet;
 
-import io.wharf.data.vector.BytesVector;
 import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
@@ -111,7 +111,9 @@ public final class ParquetWriter {
             int first = Math.max(start - batchStart, 0);
             int end = Math.min(start + count - batchStart, batch.rowCount());
             if (first < end) {
-if (builder.size() == 0 && batch.getColumn(columnIndex) instanceof BytesVector) { builder.reserveBytes(countBytes(columnIndex, start, count)); }
+                if (builder.size() == 0 && batch.getColumn(columnIndex) instanceof BytesVector) {
+                    builder.reserveBytes(countBytes(columnIndex, start, count));
+                }
                 builder.appendRange(batch.getColumn(columnIndex), first, end - first);
             }
             batchStart += batch.rowCount();
@@ -119,12 +121,15 @@ if (builder.size() == 0 && batch.getColumn(columnIndex) instanceof BytesVector) 
         return builder.build();
     }
 
-
-private int countBytes(int columnIndex, int start, int count) {
-int byteCount = 0; int batchStart = 0;
-for (RowBatch batch : batches) {
-int[] offsets = ((BytesVector) batch.getColumn(columnIndex)).getOffsets();
-byteCount += offsets[Math.clamp((long) start + count - batchStart, 0, batch.rowCount())] - offsets[Math.clamp((long) start - batchStart, 0, batch.rowCount())];
-batchStart += batch.rowCount(); }
-return byteCount; }
+    private int countBytes(int columnIndex, int start, int count) {
+        int byteCount = 0;
+        int batchStart = 0;
+        for (RowBatch batch : batches) {
+            int[] offsets = ((BytesVector) batch.getColumn(columnIndex)).getOffsets();
+            byteCount += offsets[Math.clamp((long) start + count - batchStart, 0, batch.rowCount())]
+                    - offsets[Math.clamp((long) start - batchStart, 0, batch.rowCount())];
+            batchStart += batch.rowCount();
+        }
+        return byteCount;
+    }
 }
