@@ -52,7 +52,7 @@ final class CommitLoop {
     private final Condition stateChanged = lock.newCondition();
 
     // Guarded by lock.
-    private final RequestQueue queue = new RequestQueue();
+    private final RequestQueue queue;
     private boolean running;
 
     // Confined to the loop.
@@ -80,6 +80,7 @@ final class CommitLoop {
         this.ticker = environment.ticker();
         this.stallTimeoutNanos = environment.options().getStallTimeout().toNanos();
         this.validator = new BatchValidator(environment.options().maxTailBytes(), environment.clock());
+        this.queue = new RequestQueue(ticker);
         this.reservation = new Reservation(ticker);
         this.storageFullUntilNanos = ticker.read();
     }

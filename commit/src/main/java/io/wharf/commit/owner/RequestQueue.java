@@ -1,5 +1,8 @@
 package io.wharf.commit.owner;
 
+import io.wharf.common.admission.Backlog;
+import io.wharf.common.admission.DelayLimits;
+import com.google.common.base.Ticker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,26 +22,40 @@ final class RequestQueue {
     private static final long MAX_QUEUED_BYTES = 64 << 20;
     private static final long MAX_BATCH_BYTES = 1 << 20;
 
-    private static final class GroupQueue {
+    private final class GroupQueue {
+ final Backlog backlog = new Backlog(DelayLimits.INTERACTIVE, ticker);
         final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
         long byteCount;
+
+        /** Estimates how many requests do not fit the next batch. The others wait only for storage, however slow it is. */
+        int countDeferredRequests() {
+            long quota = Math.min(MAX_BATCH_REQUESTS, requests.size() * MAX_BATCH_BYTES / Math.max(1, byteCount));
+            return (int) Math.max(0, requests.size() - quota);
+        }
     }
 
+    private final Ticker ticker;
     private final List<GroupQueue> rotation = new ArrayList<>();
     private final Map<String, GroupQueue> queuesByGroup = new HashMap<>();
     private int requestCount;
+
+    RequestQueue(Ticker ticker) {
+ this.ticker = ticker;
+}
 
     boolean isEmpty() {
         return requestCount == 0;
     }
 
-    /** Returns false if the queue of the request's group is full. */
+    /** Returns false if the queue of the request's group is full or overloaded. */
     boolean offerRequest(PendingRequest request) {
         GroupQueue queue = queuesByGroup.computeIfAbsent(request.request().getGroupName(), groupName -> {
             rotation.add(new GroupQueue());
             return rotation.getLast();
         });
-        if (queue.requests.size() >= MAX_QUEUED_REQUESTS || queue.byteCount >= MAX_QUEUED_BYTES) {
+        // A bulk commit is small, and refusing it would discard much work.
+ boolean isInline = request.changes().getWritesCount() > 0 && request.uploads().isEmpty();
+ if ((!queue.backlog.tryAdmit(queue.countDeferredRequests()) && isInline) || queue.requests.size() >= MAX_QUEUED_REQUESTS || queue.byteCount >= MAX_QUEUED_BYTES) {
             return false;
         }
         queue.requests.add(request);
@@ -53,7 +70,9 @@ final class RequestQueue {
         Collections.rotate(rotation, 1);
         List<PendingRequest> batch = new ArrayList<>();
         for (GroupQueue queue : rotation) {
-            int endIndex = batch.size() + MAX_BATCH_REQUESTS;
+queue.backlog.recordLength(queue.countDeferredRequests());
+ int startIndex = batch.size();
+            int endIndex = startIndex + MAX_BATCH_REQUESTS;
             long byteCount = 0;
             Iterator<PendingRequest> requests = queue.requests.iterator();
             while (requests.hasNext() && batch.size() < endIndex && byteCount < MAX_BATCH_BYTES) {
@@ -65,6 +84,7 @@ final class RequestQueue {
                 }
             }
             queue.byteCount -= byteCount;
+ queue.backlog.recordDepartures(batch.size() - startIndex);
         }
         requestCount -= batch.size();
         return batch;

@@ -17,14 +17,32 @@ import org.junit.jupiter.api.Test;
 class SchedulingTest {
     private static final long TOKEN = 42;
 
-    private final RequestQueue queue = new RequestQueue();
     private long nowNanos;
-    private final Reservation reservation = new Reservation(new Ticker() {
+    private final Ticker ticker = new Ticker() {
         @Override
         public long read() {
             return nowNanos;
         }
-    });
+    };
+    private final RequestQueue queue = new RequestQueue(ticker);
+    private final Reservation reservation = new Reservation(ticker);
+
+    @Test
+    void refusesOnlyTheGroupWhoseBacklogPersists() {
+        int refusalCount = 0;
+        for (int batchIndex = 0; batchIndex < 80; batchIndex++) {
+            for (int index = 0; index < RequestQueue.MAX_BATCH_REQUESTS + 30; index++) {
+                refusalCount += queue.offerRequest(createCommit("dev", 1, 0)) ? 0 : 1;
+            }
+            for (int index = 0; index < 200; index++) {
+                assertThat(queue.offerRequest(createCommit("ingest", 1, 0))).isTrue();
+            }
+            nowNanos += 250_000_000;
+            assertThat(takeBatch()).hasSize(RequestQueue.MAX_BATCH_REQUESTS + 200);
+        }
+        assertThat(refusalCount).isPositive();
+        assertThat(queue.takeAll()).hasSizeLessThan(RequestQueue.MAX_BATCH_REQUESTS);
+    }
 
     @Test
     void refusesOnlyTheFloodingGroupAndServesOthersInTheNextBatch() {

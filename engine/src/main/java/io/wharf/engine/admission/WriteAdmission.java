@@ -1,5 +1,8 @@
 package io.wharf.engine.admission;
 
+import io.wharf.common.admission.DelayLimits;
+import io.wharf.common.admission.AdmissionQueue;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
@@ -12,19 +15,15 @@ public final class WriteAdmission {
     public static final long BULK_THRESHOLD_BYTES = 4 << 20;
 
     private static final int QUEUED_STATEMENTS_PER_PERMIT = 8;
-    private static final Duration CANCELLATION_POLL_INTERVAL = Duration.ofMillis(20);
-
-    private static final Duration BULK_RETRY_DELAY = Duration.ofSeconds(1);
 
     private final WriteLimits limits;
-    private final Semaphore bulkPermits;
-
+    private final AdmissionQueue bulkPermits;
     private final HeapAccount heapAccount;
 
     public WriteAdmission(WriteLimits limits) {
         this.limits = limits;
         this.heapAccount = new HeapAccount("uncommitted writes and returned rows", limits.maxBufferedBytes());
-        this.bulkPermits = new Semaphore(limits.maxBulkStatementCount(), true);
+        this.bulkPermits = new AdmissionQueue("one of the node's " + limits.maxBulkStatementCount() + " bulk statement permits", limits.maxBulkStatementCount(), DelayLimits.createBatch(limits.maxBulkStatementCount() * QUEUED_STATEMENTS_PER_PERMIT), Ticker.systemTicker());
     }
 
     /** Returns an empty reservation, which grows with a statement's changes. */
@@ -41,22 +40,10 @@ public final class WriteAdmission {
     }
 
     void acquireBulkPermit(Cancellation cancellation) {
-
-        if (bulkPermits.getQueueLength() < limits.maxBulkStatementCount() * QUEUED_STATEMENTS_PER_PERMIT) {
-            long deadlineNanos = System.nanoTime() + limits.bulkQueueTimeout().toNanos();
-            do {
-                if (Uninterruptibles.tryAcquireUninterruptibly(bulkPermits, CANCELLATION_POLL_INTERVAL)) {
-                    return;
-                }
-                cancellation.throwIfCancelled();
-            } while (System.nanoTime() - deadlineNanos < 0);
-        }
-        throw WharfException.createOverloaded(
-                "this node is running its limit of %d bulk statements".formatted(limits.maxBulkStatementCount()),
-                BULK_RETRY_DELAY);
+        bulkPermits.acquirePermit(limits.bulkQueueTimeout(), cancellation);
     }
 
     void releaseBulkPermit() {
-        bulkPermits.release();
+        bulkPermits.releasePermit();
     }
 }

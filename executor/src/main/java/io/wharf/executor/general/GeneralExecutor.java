@@ -203,7 +203,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             if (failure.getSqlState() == SqlState.OUT_OF_MEMORY && heavyLane.hasOpenResults()) {
                 throw WharfException.createOverloaded(
                         "this compute group is overloaded: other queries hold its memory",
-                        settings.heavy().retryAfter());
+                        settings.heavy().delayLimits().retryAfter());
             }
             throw failure;
         }

@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import io.wharf.common.admission.DelayLimits;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -30,7 +31,6 @@ public record GeneralExecutorSettings(
      *
      * @param threadCount the threads that one query may use
      * @param maxRunningCount the queries that compute at one time
-     * @param guaranteedWaitingCount the queries that may wait however long; see {@link AdmissionQueue} for more
      * @param maxOpenResultCount the unfinished results that hold DuckDB memory while their clients read them
      */
     public record LaneSettings(
@@ -38,9 +38,8 @@ public record GeneralExecutorSettings(
             long memoryLimitBytes,
             boolean idlePriority,
             int maxRunningCount,
-            int guaranteedWaitingCount,
             int maxOpenResultCount,
-            Duration retryAfter) {
+            DelayLimits delayLimits) {
         /** Returns the limit of the worker's Java heap, which is additional to DuckDB's {@code memoryLimitBytes}. */
         public long computeHeapBytes() {
             return Math.max(MIN_WORKER_HEAP_BYTES, memoryLimitBytes / 3);
@@ -78,15 +77,13 @@ public record GeneralExecutorSettings(
         return new GeneralExecutorSettings(
                 fileDirectory,
                 spillDirectory,
-                new LaneSettings(1, memoryBytes / 4, false, Math.max(2, coreCount), 64, 256, Duration.ofMillis(100)),
+                new LaneSettings(1, memoryBytes / 4, false, Math.max(2, coreCount), 256, DelayLimits.INTERACTIVE),
                 new LaneSettings(
                         coreCount,
                         memoryBytes - memoryBytes / 4,
                         true,
                         heavyCount,
-                        8 * heavyCount,
-                        4 * heavyCount,
-                        Duration.ofSeconds(1)),
+                        4 * heavyCount, DelayLimits.createBatch(8 * heavyCount)),
                 2_000_000,
                 Duration.ofSeconds(1),
                 Duration.ofSeconds(5));

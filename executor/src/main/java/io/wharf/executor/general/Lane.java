@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import io.wharf.common.admission.AdmissionQueue;
 import com.google.common.base.Ticker;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
@@ -30,12 +31,9 @@ final class Lane implements AutoCloseable {
         this.name = name;
         this.settings = settings;
         this.stalledResultTimeout = executorSettings.stalledResultTimeout();
-        this.admission = new AdmissionQueue(
-                settings.maxRunningCount(),
-                settings.guaranteedWaitingCount(),
-                settings.retryAfter(),
-                Ticker.systemTicker());
-        this.reruns = new AdmissionQueue(1, 0, settings.retryAfter(), Ticker.systemTicker());
+        String resource = "the " + name + " query worker";
+        this.admission = new AdmissionQueue(resource, settings.maxRunningCount(), settings.delayLimits(), Ticker.systemTicker());
+        this.reruns = new AdmissionQueue(resource, 1, settings.delayLimits(), Ticker.systemTicker());
         this.worker = new WorkerSupervisor(
                 new WorkerSettings(
                         name,
@@ -88,10 +86,10 @@ final class Lane implements AutoCloseable {
     WorkerConnection acquireConnection(ResultStream result, Cancellation cancellation) {
         if (openResults.size() >= settings.maxOpenResultCount() + settings.maxRunningCount()
                 && openResults.stream()
-                        .noneMatch(other -> other.abortIfStalled(stalledResultTimeout, settings.retryAfter()))) {
+                        .noneMatch(other -> other.abortIfStalled(stalledResultTimeout, settings.delayLimits().retryAfter()))) {
             throw WharfException.createOverloaded(
                     "this compute group is overloaded: " + openResults.size() + " results are being read",
-                    settings.retryAfter());
+                    settings.delayLimits().retryAfter());
         }
         WorkerConnection connection = worker.acquireConnection(cancellation);
         openResults.add(result);

@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import io.wharf.common.admission.DelayLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -38,7 +39,7 @@ class AdmissionTest {
 
     private static TestDatabase createDatabase(Path directory, Duration lightTimeout) {
         GeneralExecutorSettings.LaneSettings lane =
-                new GeneralExecutorSettings.LaneSettings(1, 1 << 28, false, 1, 1, 1, Duration.ofMillis(70));
+                new GeneralExecutorSettings.LaneSettings(1, 1 << 28, false, 1, 1, DelayLimits.createBatch(1));
         return new TestDatabase(
                 directory,
                 _ -> new GeneralExecutorSettings(directory, directory, lane, lane, 1000, lightTimeout, Duration.ZERO));
@@ -59,7 +60,7 @@ class AdmissionTest {
                 .toList();
         WharfException refusal = (WharfException) CompletableFuture.anyOf(failures.toArray(CompletableFuture[]::new))
                 .join();
-        assertThat(refusal.getHint()).isEqualTo("retry_after_ms=70");
+        assertThat(refusal.getHint()).isEqualTo("retry_after_ms=1000");
         assertThat(database.runQuery("SELECT count(*) FROM generate_series(1, 5)"))
                 .as("the light lane")
                 .isEqualTo("5");

@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import io.wharf.common.admission.DelayLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ class ResultOrderTest {
     @Test
     void onlyAnUnorderedJoinOrFilterMayChangeRowOrder(@TempDir Path directory) {
         GeneralExecutorSettings.LaneSettings lane =
-                new GeneralExecutorSettings.LaneSettings(4, 1 << 28, false, 1, 1, 1, Duration.ofMillis(70));
+                new GeneralExecutorSettings.LaneSettings(4, 1 << 28, false, 1, 1, DelayLimits.createBatch(1));
         try (TestDatabase database = new TestDatabase(
                 directory,
                 _ -> new GeneralExecutorSettings(

@@ -1,18 +1,20 @@
 package io.wharf.pgwire;
 
+import io.wharf.common.admission.SessionThread;
+import io.wharf.common.admission.SessionScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.WharfException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class RefusalPacerTest {
+class RequestAdmissionTest {
     @Test
     void delaysARefusalUntilThePreviousHintHasElapsed() {
-        RefusalPacer pacer = new RefusalPacer();
+        RequestAdmission admission = new RequestAdmission(new SessionThread(SessionScheduler.getShared()));
         long startNanos = System.nanoTime();
-        pacer.paceError(WharfException.createOverloaded("first", Duration.ofMillis(100)));
-        pacer.paceError(WharfException.createOverloaded("second", Duration.ofDays(1)));
+        admission.paceError(WharfException.createOverloaded("first", Duration.ofMillis(100)));
+        admission.paceError(WharfException.createOverloaded("second", Duration.ofDays(1)));
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
                 .isBetween(Duration.ofMillis(100), Duration.ofHours(1));
     }

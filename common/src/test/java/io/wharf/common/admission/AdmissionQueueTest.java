@@ -1,4 +1,4 @@
-package io.wharf.executor.general;
+package io.wharf.common.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** A queue with one permit, which is taken, and room for 8 requests however slowly it drains. */
 class AdmissionQueueTest {
     private long nowNanos;
-    private final AdmissionQueue queue = new AdmissionQueue(1, 8, Duration.ofSeconds(1), new Ticker() {
+    private final AdmissionQueue queue = new AdmissionQueue("a permit", 1, DelayLimits.createBatch(8), new Ticker() {
         @Override
         public long read() {
             return nowNanos;
@@ -36,9 +36,9 @@ class AdmissionQueueTest {
     @Test
     void keepsOnlyTheRequestsThatStartWithinTheExpectedWait() {
         List<CompletableFuture<Boolean>> flood = requestPermits(200);
-        finishRequests(4, Duration.ofMillis(500));
-        assertThat(flood.subList(4, 124)).noneMatch(CompletableFuture::isDone);
-        assertThat(flood.subList(124, 200))
+        finishRequests(5, Duration.ofMillis(500));
+        assertThat(flood.subList(5, 125)).noneMatch(CompletableFuture::isDone);
+        assertThat(flood.subList(125, 200))
                 .allSatisfy(grant -> assertThat(grant).isCompletedWithValue(false));
         assertThat(queue.requestPermit(false)).isCompletedWithValue(false);
         finishRequests(99, Duration.ofMillis(500));
@@ -51,7 +51,11 @@ class AdmissionQueueTest {
     void keepsTheGuaranteedRequestsBehindALongQueryAndContinuesAdmittedOnesFirst() {
         List<CompletableFuture<Boolean>> waiters = requestPermits(9);
         CompletableFuture<Boolean> admitted = queue.requestPermit(true);
-        finishRequests(1, Duration.ofHours(1));
+        for (int second = 0; second < 3600; second++) {
+            nowNanos += Duration.ofSeconds(1).toNanos();
+            queue.refuseExcessRequests();
+        }
+        queue.releasePermit();
         assertThat(admitted).isCompletedWithValue(true);
         assertThat(waiters.subList(0, 8)).noneMatch(CompletableFuture::isDone);
         assertThat(waiters.getLast()).isCompletedWithValue(false);

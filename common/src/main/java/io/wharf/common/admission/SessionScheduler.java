@@ -1,0 +1,120 @@
+package io.wharf.common.admission;
+
+import com.google.common.base.Suppliers;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * Shares the cores among the sessions' virtual threads. Unlike the JDK's scheduler, it knows how long each request has
+ * waited and run. Requests that have started go before new ones, and slow requests have their own carriers, so that fast
+ * ones never queue behind them. See journal/admission.md. Thread-safe.
+ */
+public final class SessionScheduler {
+    /** A new request goes before one that has started only if it has waited this much longer. */
+    private static final long NEW_REQUEST_OFFSET_NANOS = Duration.ofSeconds(1).toNanos();
+    /**
+     * Slow requests run in order of arrival, so that few hold memory at one time, but each is set back by this multiple of its
+     * run time.
+     */
+    private static final int RUN_TIME_WEIGHT = 4;
+    /** Requests that have run for this long take turns instead, with {@link #LONG_REQUEST_OFFSET_NANOS}. */
+    static final long LONG_RUN_NANOS = Duration.ofMillis(200).toNanos();
+
+    private static final long LONG_REQUEST_OFFSET_NANOS = Duration.ofMillis(50).toNanos();
+    private static final int REFUSAL_CREDITS_PER_REQUEST = 2;
+    private static final int MAX_REFUSAL_CREDITS = 20_000;
+
+    private static final Supplier<SessionScheduler> SHARED = Suppliers.memoize(
+            () -> new SessionScheduler(Runtime.getRuntime().availableProcessors(), DelayLimits.INTERACTIVE));
+
+    private final int coreCount;
+    private final DelayLimits limits;
+    private final CarrierPool fastPool;
+    private final CarrierPool slowPool;
+    private final OverloadDetector fastDetector;
+    private final OverloadDetector slowDetector;
+    private final RunTimeHistory history = new RunTimeHistory();
+ private final AtomicLong refusalCredits = new AtomicLong();
+    /** The estimated remaining run time of the slow requests that wait. */
+    private final AtomicLong slowRunNanos = new AtomicLong();
+
+    SessionScheduler(int coreCount, DelayLimits limits) {
+        this.coreCount = coreCount;
+        this.limits = limits;
+        this.fastPool = new CarrierPool("session-carrier", coreCount);
+        this.slowPool = new CarrierPool("slow-session-carrier", coreCount);
+        this.fastDetector = new OverloadDetector(limits);
+        this.slowDetector = new OverloadDetector(limits);
+        long periodNanos = CarrierPool.TIME_SLICE.toNanos();
+        var _ = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("session-monitor").daemon().factory())
+                .scheduleWithFixedDelay(
+                        () -> {
+                            fastPool.adjustCarrierCount();
+                            slowPool.adjustCarrierCount();
+                        },
+                        periodNanos,
+                        periodNanos,
+                        TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns the scheduler of this process. It never stops, because the threads that a session starts may outlive it. */
+    public static SessionScheduler getShared() {
+        return SHARED.get();
+    }
+
+    DelayLimits getLimits() {
+        return limits;
+    }
+
+    void submitNewRequest(Runnable continuation, long arrivalNanos) {
+        fastPool.submitContinuation(continuation, arrivalNanos + NEW_REQUEST_OFFSET_NANOS);
+    }
+
+    static boolean isSlow(long runNanos) {
+        return runNanos >= CarrierPool.TIME_SLICE.toNanos();
+    }
+
+    RunTimeHistory getHistory() {
+        return history;
+    }
+
+    void addRefusalCredit() {
+        if (refusalCredits.get() < MAX_REFUSAL_CREDITS) {
+            refusalCredits.addAndGet(REFUSAL_CREDITS_PER_REQUEST);
+        }
+    }
+
+    boolean tryAcquireRefusalCredit() {
+        return refusalCredits.getAndUpdate(credits -> Math.max(0, credits - 1)) > 0;
+    }
+
+    void submitStartedRequest(Runnable continuation, long arrivalNanos, long runNanos, long expectedNanos) {
+        long countedNanos = Math.min(Math.max(runNanos, expectedNanos), LONG_RUN_NANOS);
+        if (!isSlow(countedNanos)) {
+            fastPool.submitContinuation(continuation, System.nanoTime());
+            return;
+        }
+        slowRunNanos.addAndGet(countedNanos);
+        slowPool.submitContinuation(
+                () -> {
+                    slowRunNanos.addAndGet(-countedNanos);
+                    continuation.run();
+                },
+                runNanos < LONG_RUN_NANOS ? arrivalNanos + RUN_TIME_WEIGHT * runNanos : System.nanoTime() + LONG_REQUEST_OFFSET_NANOS);
+    }
+
+    boolean hasWaitingRequests() {
+        return fastPool.getWaitingCount() > 0;
+    }
+
+    boolean tryAdmitNewRequest(long arrivalNanos, long delayNanos) {
+        return fastDetector.tryAdmit(System.nanoTime(), arrivalNanos, fastPool.getWaitingCount(), delayNanos);
+    }
+
+    boolean tryAdmitSlowRequest(long arrivalNanos) {
+        return slowDetector.tryAdmit(System.nanoTime(), arrivalNanos, slowPool.getWaitingCount(), slowRunNanos.get() / coreCount);
+    }
+}

@@ -1,0 +1,168 @@
+package io.wharf.common.admission;
+
+import io.wharf.common.WharfException;
+import java.lang.reflect.Constructor;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The virtual thread of one connection on a {@link SessionScheduler}, and the state of its current request. The virtual
+ * threads that it starts inherit its scheduler, and are slow while its request is. Only the thread itself calls the public
+ * methods, once it has started.
+ */
+public final class SessionThread {
+    private static final Constructor<?> BUILDER_CONSTRUCTOR = findBuilderConstructor();
+    private static final ScopedValue<SessionThread> CURRENT = ScopedValue.newInstance();
+    private static final int NO_SLOT = -1;
+
+    private final SessionScheduler scheduler;
+    /** The task that runs this thread, as opposed to those of the threads that it starts. */
+    private volatile @Nullable Runnable ownContinuation;
+
+    private volatile @Nullable Thread carrier;
+    private volatile boolean awaitsRequest = true;
+    /** The run time of the request, without the intervals that ended by blocking. */
+    private volatile long runNanos;
+
+    private long arrivalNanos;
+    private long delayNanos;
+    private long intervalStartNanos;
+    private int historySlot = NO_SLOT;
+    private long expectedNanos;
+
+    public SessionThread(SessionScheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Returns the unstarted thread. Its start counts as the arrival of a request. Call it once. */
+    public Thread createThread(Runnable task) {
+        try {
+            Executor executor = this::submitContinuation;
+            return ((Thread.Builder) BUILDER_CONSTRUCTOR.newInstance(executor))
+                    .unstarted(() -> ScopedValue.where(CURRENT, this).run(task));
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalStateException("cannot create a virtual thread", exception);
+        }
+    }
+
+    /** Returns the instance whose thread is the caller. */
+    public static SessionThread getCurrent() {
+        return CURRENT.get();
+    }
+
+    /** Returns whether to admit the request that has just arrived. */
+    public boolean tryAdmitRequest() {
+        if (awaitsRequest && scheduler.hasWaitingRequests()) {
+            // The request was read without blocking, so it has not passed through the queue yet.
+            yieldCarrier();
+        }
+        awaitsRequest = false;
+        return scheduler.tryAdmitNewRequest(arrivalNanos, delayNanos);
+    }
+
+    /**
+     * Returns whether to admit a statement with the text {@code sql}. If it is the request's first and such statements are
+     * slow, this call waits for a slow carrier.
+     *
+     * @param isAdmitted whether the statement continues work that has started, and so is never refused
+     */
+    public boolean tryAdmitStatement(String sql, boolean isAdmitted) {
+        awaitsRequest = false;
+        if (historySlot == NO_SLOT) {
+            int slot = RunTimeHistory.computeSlot(sql);
+            long averageNanos = scheduler.getHistory().getAverageNanos(slot);
+            boolean slow = SessionScheduler.isSlow(averageNanos);
+            if (slow && !scheduler.tryAdmitSlowRequest(arrivalNanos) && !isAdmitted) {
+                return false;
+            }
+            scheduler.addRefusalCredit();
+            historySlot = slot;
+            expectedNanos = averageNanos;
+            if (slow) {
+                yieldCarrier();
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Ends a request.
+     *
+     * @param continues whether the next request belongs to the same admitted work, and so goes before new requests
+     */
+    public void finishRequest(boolean continues) {
+        updateRunTime();
+        if (historySlot != NO_SLOT) {
+            scheduler.getHistory().recordRun(historySlot, Math.min(runNanos, SessionScheduler.LONG_RUN_NANOS));
+        }
+        historySlot = NO_SLOT;
+        runNanos = 0;
+        expectedNanos = 0;
+        arrivalNanos = intervalStartNanos;
+        delayNanos = 0;
+        awaitsRequest = !continues;
+    }
+
+    public WharfException createRefusal() {
+        return scheduler.getLimits().createRefusal("a core");
+    }
+
+    /** Returns whether refusals are still rare enough, relative to admitted requests, to be sent without delay. */
+    public boolean tryAcquireRefusalCredit() {
+        return scheduler.tryAcquireRefusalCredit();
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, this is the only way to give up its carrier.
+    private static void yieldCarrier() {
+        Thread.yield();
+    }
+
+    private void updateRunTime() {
+        long nowNanos = System.nanoTime();
+        long totalNanos = runNanos + nowNanos - intervalStartNanos;
+        runNanos = totalNanos;
+        intervalStartNanos = nowNanos;
+    }
+
+    private void submitContinuation(Runnable continuation) {
+        if (ownContinuation == null) {
+            ownContinuation = continuation;
+        }
+        if (!continuation.equals(ownContinuation)) {
+            scheduler.submitStartedRequest(continuation, System.nanoTime(), runNanos, 0);
+        } else if (awaitsRequest) {
+            awaitsRequest = false;
+            arrivalNanos = System.nanoTime();
+            scheduler.submitNewRequest(() -> {
+                delayNanos = System.nanoTime() - arrivalNanos;
+                runInterval(continuation);
+            }, arrivalNanos);
+        } else {
+            // A thread that yields is submitted by its own carrier.
+            if (Thread.currentThread().equals(carrier)) {
+                updateRunTime();
+            }
+            scheduler.submitStartedRequest(() -> runInterval(continuation), arrivalNanos, runNanos, expectedNanos);
+        }
+    }
+
+    private void runInterval(Runnable continuation) {
+        carrier = Thread.currentThread();
+        intervalStartNanos = System.nanoTime();
+        continuation.run();
+    }
+
+    /** The JDK has no public way to give a virtual thread a scheduler. This one needs {@code --add-opens java.base/java.lang}. */
+    private static Constructor<?> findBuilderConstructor() {
+        try {
+            // The JDK's socket pollers may be virtual threads, which must not inherit a session's scheduler.
+            Class.forName("sun.nio.ch.Poller");
+            Constructor<?> constructor =
+                    Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder").getDeclaredConstructor(Executor.class);
+            constructor.setAccessible(true);
+            return constructor;
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalStateException("this JDK cannot run virtual threads on a custom scheduler", exception);
+        }
+    }
+}

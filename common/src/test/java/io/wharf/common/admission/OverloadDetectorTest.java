@@ -1,0 +1,57 @@
+package io.wharf.common.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class OverloadDetectorTest {
+    private static final long MILLISECOND = 1_000_000;
+
+    private final OverloadDetector detector = new OverloadDetector(DelayLimits.INTERACTIVE);
+    private long nowNanos;
+
+    @Test
+    void refusesNothingDuringAColdStart() {
+        assertThat(countRefusals(14_000, 2000, 1000)).isZero();
+        assertThat(countRefusals(5000, 2000, 1000)).isPositive();
+    }
+
+    @Test
+    void admitsBurstsPausesBusyClientsAndSmallPools() {
+        countRefusals(20_000, 0, 0);
+        for (int burst = 0; burst < 3; burst++) {
+            // The delay of a burst grows as fast as time passes.
+            for (int elapsedMillis = 0; elapsedMillis < 4000; elapsedMillis++) {
+                assertThat(countRefusals(1, 4000 - elapsedMillis, elapsedMillis)).isZero();
+            }
+            assertThat(countRefusals(2500, 0, 0)).isZero();
+        }
+        assertThat(countRefusals(1, 2000, 300)).isZero();
+        nowNanos += 20_000 * MILLISECOND;
+        assertThat(countRefusals(1000, 2000, 300)).isZero();
+        assertThat(countRefusals(10_000, 2000, 180)).isZero();
+        assertThat(countRefusals(10_000, 50, 3000)).isZero();
+    }
+
+    @Test
+    void admitsOnlyTheTargetDelayUntilTheOverloadHasEnded() {
+        countRefusals(20_000, 0, 0);
+        assertThat(countRefusals(2000, 2000, 300)).isZero();
+        assertThat(countRefusals(1000, 2000, 300)).isEqualTo(700);
+        assertThat(countRefusals(1000, 10, 90)).isZero();
+        assertThat(countRefusals(5000, 10, 150)).isEqualTo(5000);
+        assertThat(countRefusals(2000, 10, 90)).isZero();
+        assertThat(countRefusals(5000, 2000, 150)).isZero();
+    }
+
+    /** Starts one request each millisecond, after it has waited for {@code delayMillis}. */
+    private int countRefusals(int requestCount, int waitingCount, int delayMillis) {
+        int refusalCount = 0;
+        long delayNanos = delayMillis * MILLISECOND;
+        for (int index = 0; index < requestCount; index++) {
+            nowNanos += MILLISECOND;
+            refusalCount += detector.tryAdmit(nowNanos, nowNanos - delayNanos, waitingCount, delayNanos) ? 0 : 1;
+        }
+        return refusalCount;
+    }
+}
