@@ -1,5 +1,7 @@
 package io.wharf.bench.model;
 
+import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.WallClock;
 import io.wharf.bench.shipments.Shipment;
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
@@ -38,25 +40,25 @@ final class RowIndex {
     }
 
     private final ToIntFunction<Shipment> getValue;
-    private final Positions[] punctualRows;
-    private final Positions[] delayedRows;
+    private final int delayClassCount;
+    private final Positions[] sequences;
 
-    RowIndex(ToIntFunction<Shipment> getValue, int maxValue) {
+    RowIndex(Dataset dataset, ToIntFunction<Shipment> getValue, int maxValue) {
         this.getValue = getValue;
-        this.punctualRows = Stream.generate(Positions::new).limit(maxValue + 1L).toArray(Positions[]::new);
-        this.delayedRows = Stream.generate(Positions::new).limit(maxValue + 1L).toArray(Positions[]::new);
+        this.delayClassCount = dataset.isRealistic() ? WallClock.DELAY_CLASS_COUNT : 1;
+        this.sequences = Stream.generate(Positions::new).limit((maxValue + 1L) * delayClassCount).toArray(Positions[]::new);
     }
 
     /** Adds {@code row}, whose position follows all the earlier ones. */
     void addRow(Shipment row) {
-        (row.isDelayed() ? delayedRows : punctualRows)[getValue.applyAsInt(row)].addPosition(row.getPosition());
+        sequences[computeIndex(getValue.applyAsInt(row), row.getDelayClass())].addPosition(row.getPosition());
     }
 
-    RowSequence getPunctualRows(int value) {
-        return punctualRows[value];
+    RowSequence getRows(int value, int delayClass) {
+        return sequences[computeIndex(value, delayClass)];
     }
 
-    RowSequence getDelayedRows(int value) {
-        return delayedRows[value];
+    private int computeIndex(int value, int delayClass) {
+        return sequences.length / delayClassCount * delayClass + value;
     }
 }

@@ -25,8 +25,8 @@ public final class TableModel {
     private static final int MAX_INDEXED_HISTORY_ROWS = 20_000_000;
 
     private final Dataset dataset;
-    private final RowIndex customerIndex = new RowIndex(Shipment::getCustomerId, Dimensions.CUSTOMER_COUNT);
-    private final RowIndex carrierIndex = new RowIndex(Shipment::getCarrierId, Dimensions.CARRIER_COUNT);
+    private final RowIndex customerIndex;
+    private final RowIndex carrierIndex;
     private final Commit mergeCommit = new Commit();
     private final AtomicInteger acknowledgedEnd;
     private final NavigableSet<Integer> unfinishedStarts = new TreeSet<>();
@@ -39,6 +39,8 @@ public final class TableModel {
 
     public TableModel(Dataset dataset) {
         this.dataset = dataset;
+ this.customerIndex = new RowIndex(dataset, Shipment::getCustomerId, Dimensions.CUSTOMER_COUNT);
+ this.carrierIndex = new RowIndex(dataset, Shipment::getCarrierId, Dimensions.CARRIER_COUNT);
         this.acknowledgedEnd = new AtomicInteger(dataset.getHistoryEnd());
         indexRows(getIndexedStart(), dataset.getHistoryEnd());
     }
@@ -99,7 +101,7 @@ public final class TableModel {
 
     /** Selects a customer's rows without a delay at positions {@code start} to {@code end - 1}. */
     public Selection selectCustomerRows(int customerId, int start, int end) {
-        return customerIndex.getPunctualRows(customerId).selectRows(start, end);
+        return customerIndex.getRows(customerId, 0).selectRows(start, end);
     }
 
     RowIndex getCustomerIndex() {

@@ -1,5 +1,6 @@
 package io.wharf.bench.model;
 
+import java.util.function.IntFunction;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.WallClock;
 import java.util.ArrayList;
@@ -32,13 +33,13 @@ public final class Windows {
 
     /** The rows with one of the delays. */
     private static final class DelayedRows extends RowSequence {
-        private static final int PERIOD = WallClock.DELAYED_ROW_PERIOD * WallClock.DELAY_COUNT;
+        private static final int PERIOD = WallClock.DELAYED_ROW_PERIOD * (WallClock.DELAY_CLASS_COUNT - 1);
 
         private final int firstPosition;
 
-        DelayedRows(int delayIndex) {
+        DelayedRows(int delayClass) {
             super(SPARSE_LEAF_SIZE);
-            this.firstPosition = delayIndex * WallClock.DELAYED_ROW_PERIOD;
+            this.firstPosition = (delayClass - 1) * WallClock.DELAYED_ROW_PERIOD;
         }
 
         @Override
@@ -52,12 +53,10 @@ public final class Windows {
         }
     }
 
-    private record Part(RowSequence rows, long delayMicros) {}
-
     private final TableModel model;
     private final Dataset dataset;
     private final WallClock clock;
-    private final List<Part> parts = new ArrayList<>();
+    private final List<RowSequence> rowsByDelayClass = new ArrayList<>();
     private final RevenueBounds revenueBounds;
 
     public Windows(TableModel model) {
@@ -65,18 +64,14 @@ public final class Windows {
         this.dataset = model.getDataset();
         this.clock = dataset.getWallClock();
         this.revenueBounds = new RevenueBounds(dataset);
-        parts.add(new Part(new PunctualRows(dataset.getHistoryEnd()), 0));
-        for (int delayIndex = 0; delayIndex < WallClock.DELAY_COUNT; delayIndex++) {
-            parts.add(new Part(new DelayedRows(delayIndex), WallClock.getDelayMicros(delayIndex)));
+        rowsByDelayClass.add(new PunctualRows(dataset.getHistoryEnd()));
+        for (int delayClass = 1; delayClass < WallClock.DELAY_CLASS_COUNT; delayClass++) {
+            rowsByDelayClass.add(new DelayedRows(delayClass));
         }
     }
 
     public Selection selectAllRows(Shape shape, long startMicros) {
-        int end = model.getReservedEnd();
-        return Selection.selectUnion(parts.stream()
-                .map(part -> part.rows()
-                        .selectBlocks(dataset, shape, clock.findPosition(startMicros + part.delayMicros()), end))
-                .toList());
+        return selectRows(shape, rowsByDelayClass::get, startMicros, NO_END);
     }
 
     /** Selects all rows, for a {@code shape} that groups by customer and sorts by {@code sum(charge)}. */
@@ -98,27 +93,24 @@ public final class Windows {
     }
 
     public Selection selectCustomerRows(Shape shape, int customerId, long startMicros, long endMicros) {
-        return selectIndexedRows(shape, model.getCustomerIndex(), customerId, startMicros, endMicros);
+        return selectRows(shape, delayClass -> model.getCustomerIndex().getRows(customerId, delayClass), startMicros, endMicros);
     }
 
     public Selection selectCarrierRows(Shape shape, int carrierId, long startMicros) {
-        return selectIndexedRows(shape, model.getCarrierIndex(), carrierId, startMicros, NO_END);
+        return selectRows(shape, delayClass -> model.getCarrierIndex().getRows(carrierId, delayClass), startMicros, NO_END);
     }
 
-    private Selection selectIndexedRows(Shape shape, RowIndex index, int value, long startMicros, long endMicros) {
-        int start = clock.findPosition(startMicros);
+    private Selection selectRows(Shape shape, IntFunction<RowSequence> getRows, long startMicros, long endMicros) {
         int reservedEnd = model.getReservedEnd();
-        Selection punctual = index.getPunctualRows(value)
-                .selectBlocks(dataset, shape, start, Math.min(reservedEnd, clock.findPosition(endMicros)));
-        Selection delayed = index.getDelayedRows(value).selectRows(start, reservedEnd);
-        return visitor -> {
-            punctual.visitRows(visitor);
-            delayed.visitRows(position -> {
-                long micros = clock.getCreatedMicros(position);
-                if (micros >= startMicros && micros < endMicros) {
-                    visitor.visitRow(position);
-                }
-            });
-        };
+        List<Selection> parts = new ArrayList<>();
+        for (int delayClass = 0; delayClass < WallClock.DELAY_CLASS_COUNT; delayClass++) {
+            long delayMicros = WallClock.getDelayMicros(delayClass);
+            int start = clock.findPosition(startMicros + delayMicros);
+            int end = Math.min(reservedEnd, clock.findPosition(endMicros + delayMicros));
+            if (start < end) {
+                parts.add(getRows.apply(delayClass).selectBlocks(dataset, shape, start, end));
+            }
+        }
+        return Selection.selectUnion(parts);
     }
 }

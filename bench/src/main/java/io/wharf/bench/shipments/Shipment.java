@@ -123,10 +123,10 @@ public final class Shipment {
                 : position * (1_000_000L / Dataset.ROWS_PER_SECOND);
     }
 
-    /** Returns whether the row arrives after rows with a later {@code created_at}. */
-    public boolean isDelayed() {
-        return dataset.isRealistic() && WallClock.isDelayed(position);
-    }
+    /** Returns the argument of {@link WallClock#getDelayMicros} for this row. */
+ public int getDelayClass() {
+ return dataset.isRealistic() ? WallClock.getDelayClass(position) : 0;
+}
 
     public long getDeclaredCents() {
         return 1000 + (Hashing.combineHash(secondBits, position) >>> 40);

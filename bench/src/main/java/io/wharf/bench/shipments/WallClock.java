@@ -15,12 +15,13 @@ public final class WallClock {
     /** A row is delayed if its position is a multiple of this. Such rows take the delays in turn. */
     public static final int DELAYED_ROW_PERIOD = 1000;
 
-    private static final long[] DELAY_MICROS = Stream.of("PT3S", "PT40S", "PT4M", "PT13M", "PT2H", "PT23H")
+    private static final long[] DELAY_MICROS = Stream.of("PT0S", "PT3S", "PT40S", "PT4M", "PT13M", "PT2H", "PT23H")
             .map(Duration::parse)
             .mapToLong(TimeUnit.MICROSECONDS::convert)
             .toArray();
 
-    public static final int DELAY_COUNT = DELAY_MICROS.length;
+    /** The rows of a class have the same delay. Class 0 has none. */
+    public static final int DELAY_CLASS_COUNT = DELAY_MICROS.length;
 
     /** The history arrived at the insert rate of the reference load, 40,000 rows/s. */
     private static final long HISTORY_MICROS_PER_ROW = 25;
@@ -43,8 +44,12 @@ public final class WallClock {
         return position % DELAYED_ROW_PERIOD == 0;
     }
 
-    public static long getDelayMicros(int delayIndex) {
-        return DELAY_MICROS[delayIndex];
+    static int getDelayClass(int position) {
+ return isDelayed(position) ? 1 + position / DELAYED_ROW_PERIOD % (DELAY_CLASS_COUNT - 1) : 0;
+}
+
+    public static long getDelayMicros(int delayClass) {
+        return DELAY_MICROS[delayClass];
     }
 
     /** Records that the last row of the next ingest batch arrives now. */
@@ -59,7 +64,7 @@ public final class WallClock {
 
     public long getCreatedMicros(int position) {
         return getArrivalMicros(position)
-                - (isDelayed(position) ? DELAY_MICROS[position / DELAYED_ROW_PERIOD % DELAY_COUNT] : 0);
+                - DELAY_MICROS[getDelayClass(position)];
     }
 
     /** Returns the first position that arrived at or after {@code micros}, or else the end of the last batch. */
