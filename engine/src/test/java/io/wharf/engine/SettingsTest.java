@@ -85,4 +85,10 @@ class SettingsTest extends EngineTestBase {
         local.execute("RESET statement_timeout");
         assertThat(readAccounts()).hasSize(2);
     }
+
+    @Test
+    void appliesStatementTimeoutToParsing() {
+        local.execute("SET statement_timeout = 1");
+        local.expectError("SELECT 1 IN (" + "1 + 1, ".repeat(1_000_000) + "a syntax error", "57014");
+    }
 }

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -148,6 +149,7 @@ final class BindContext {
 
     /** Bounds the depth of the bound tree, which every later stage walks recursively. */
     void enterNode() {
+ CancellationPoints.reportStep();
         chargeNodes(1);
         if (++depth > MAX_DEPTH) {
             throw new WharfException(

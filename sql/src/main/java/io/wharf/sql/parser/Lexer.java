@@ -1,5 +1,6 @@
 package io.wharf.sql.parser;
 
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.ast.LiteralRows;
@@ -100,6 +101,7 @@ final class Lexer {
     }
 
     private Token readToken() {
+        CancellationPoints.reportStep();
         skipWhitespaceAndComments();
         tokenOffset = index;
         if (index >= source.length()) {

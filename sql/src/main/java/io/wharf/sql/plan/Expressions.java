@@ -1,5 +1,6 @@
 package io.wharf.sql.plan;
 
+import io.wharf.common.CancellationPoints;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.function.Volatility;
@@ -39,6 +40,7 @@ public final class Expressions {
 
     /** Returns the direct child expressions, in evaluation order. Those inside a subquery are not children. */
     public static List<Expression> getOperands(Expression expression) {
+        CancellationPoints.reportStep();
         if (expression instanceof Expression.Constant || expression instanceof Expression.Parameter) {
             return List.of();
         }
@@ -63,6 +65,7 @@ public final class Expressions {
 
     /** Returns {@code expression} with {@code mapper} applied to each direct child expression. */
     public static Expression mapOperands(Expression expression, UnaryOperator<Expression> mapper) {
+        CancellationPoints.reportStep();
         return switch (expression) {
             case Expression.Constant _,
                     Expression.Parameter _,

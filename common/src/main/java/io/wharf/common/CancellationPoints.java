@@ -1,0 +1,33 @@
+package io.wharf.common;
+
+import java.util.function.Supplier;
+
+/**
+ * Makes parsing, binding and planning cancellable without a parameter in each of their functions. The functions that they all
+ * call for each token or tree node report a step.
+ */
+public final class CancellationPoints {
+    private static final int STEPS_PER_CHECK = 8192;
+    private static final ScopedValue<CancellationPoints> CURRENT = ScopedValue.newInstance();
+
+    private final Runnable check;
+    private int stepCount;
+
+    private CancellationPoints(Runnable check) {
+        this.check = check;
+    }
+
+    /** Runs {@code work}, which must have no side effects, and ends it with any exception that {@code check} throws. */
+    public static <T> T runCancellable(Runnable check, Supplier<T> work) {
+        return ScopedValue.where(CURRENT, new CancellationPoints(check)).call(work::get);
+    }
+
+    /** Inside {@link #runCancellable}, periodically lets other sessions run, and runs the check. */
+    @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, this is the only way to give up its carrier.
+    public static void reportStep() {
+        if (CURRENT.isBound() && ++CURRENT.get().stepCount % STEPS_PER_CHECK == 0) {
+            Thread.yield();
+            CURRENT.get().check.run();
+        }
+    }
+}
