@@ -2,6 +2,7 @@ package io.wharf.pgwire;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.admission.SessionThread;
 import io.wharf.data.format.OutputBuffer;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.api.SessionClient;
@@ -21,7 +22,7 @@ final class ClientConnection implements SessionClient {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private final RefusalPacer refusalPacer = new RefusalPacer();
+    private final RequestAdmission admission = new RequestAdmission(SessionThread.getCurrent());
     private final Transport transport;
     private final MessageReader reader;
     private final MessageWriter writer;
@@ -80,6 +81,11 @@ final class ClientConnection implements SessionClient {
     }
 
     @Override
+    public void admitStatement(String sql) {
+        admission.admitStatement(sql);
+    }
+
+    @Override
     public void reportSetting(String name, String value) {
         writer.writeMessage('S', name, value);
     }
@@ -114,6 +120,7 @@ final class ClientConnection implements SessionClient {
     }
 
     private void serveLogin(Startup.Login login, int processId) {
+        admission.admitLogin();
         ScramAuthentication.authenticateUser(login.userName(), service.findVerifier(login.userName()), reader, writer);
         transport.markAuthenticated();
         registry.acquireSessionPermit();
@@ -136,6 +143,10 @@ final class ClientConnection implements SessionClient {
         boolean skipsUntilSync = false;
         boolean endsRequest = true;
         while (true) {
+            if (endsRequest) {
+                admission.finishRequest(
+                        sessionHandler.getSession().getTransactionStatus() != SqlSession.TransactionStatus.IDLE);
+            }
             char type = readMessage(endsRequest ? sessionHandler.getSession().getIdleTimeoutMillis() : 0);
             if (type == 'X') {
                 return;
@@ -165,6 +176,7 @@ final class ClientConnection implements SessionClient {
     /** Returns false if it reported an error. */
     private boolean handleMessage(char type, QueryHandler sessionHandler) {
         try {
+            admission.admitMessage(type, reader);
             sessionHandler.handleMessage(type);
             return true;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
@@ -173,7 +185,7 @@ final class ClientConnection implements SessionClient {
                 throw error;
             }
             sessionHandler.failTransaction();
-            refusalPacer.paceError(error);
+            admission.paceError(error);
             writer.writeError("ERROR", error);
             return false;
         }

@@ -1,7 +1,7 @@
 package io.wharf.pgwire;
 
-import io.wharf.common.admission.SessionThread;
 import io.wharf.common.admission.SessionScheduler;
+import io.wharf.common.admission.SessionThread;
 import io.wharf.engine.api.SqlService;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -27,7 +27,8 @@ public final class ProtocolServer implements AutoCloseable {
     private final ProtocolOptions options;
     private final ServerSocket serverSocket = new ServerSocket();
     private final ConnectionRegistry registry;
-    private final ExecutorService connectionThreads = Executors.newThreadPerTaskExecutor(task -> new SessionThread(SessionScheduler.getShared()).createThread(task));
+    private final ExecutorService connectionThreads = Executors.newThreadPerTaskExecutor(
+            task -> new SessionThread(SessionScheduler.getShared()).createThread(task));
     private final ScheduledExecutorService deadlineTimer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("sql-deadlines").daemon().factory());
 

@@ -23,6 +23,7 @@ final class RequestAdmission {
     private boolean startsTransaction;
     private boolean refusesTransaction;
     private boolean hasStarted;
+    private boolean hasExecute;
     private boolean refusedCheaply;
     private long retryAtNanos = System.nanoTime();
 
@@ -41,8 +42,10 @@ final class RequestAdmission {
 
     /** Call it after ReadyForQuery has been sent. */
     void finishRequest(boolean inTransactionBlock) {
-        boolean continues = inTransactionBlock && System.nanoTime() - transactionStartNanos < PRIORITY_DURATION.toNanos();
+        boolean continues =
+                inTransactionBlock && System.nanoTime() - transactionStartNanos < PRIORITY_DURATION.toNanos();
         startsTransaction = !inTransactionBlock;
+        hasExecute = false;
         refusesTransaction &= continues;
         thread.finishRequest(continues);
     }
@@ -51,18 +54,23 @@ final class RequestAdmission {
     void admitMessage(char type, MessageReader reader) {
         if (startsTransaction) {
             startsTransaction = false;
- hasStarted = false;
+            hasStarted = false;
             refusesTransaction = !thread.tryAdmitRequest();
             transactionStartNanos = System.nanoTime();
         }
-        if (refusesTransaction && reader.getRemainingLength() > MAX_PARSED_MESSAGE_BYTES && (type == 'P' || type == 'B' || type == 'Q')) {
+        // An earlier Execute may still be deferred, and its response must come first.
+        hasExecute |= type == 'E';
+        if (refusesTransaction
+                && !hasExecute
+                && reader.getRemainingLength() > MAX_PARSED_MESSAGE_BYTES
+                && (type == 'P' || type == 'B' || type == 'Q')) {
             throw refuseTransaction();
         }
     }
 
     /** Throws 53000 unless the statement with the text {@code sql} may run. */
     void admitStatement(String sql) {
-if (refusesTransaction || !thread.tryAdmitStatement(sql, hasStarted)) {
+        if (refusesTransaction || !thread.tryAdmitStatement(sql, hasStarted)) {
             throw refuseTransaction();
         }
         hasStarted = true;

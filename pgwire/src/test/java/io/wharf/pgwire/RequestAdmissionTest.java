@@ -1,10 +1,10 @@
 package io.wharf.pgwire;
 
-import io.wharf.common.admission.SessionThread;
-import io.wharf.common.admission.SessionScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.WharfException;
+import io.wharf.common.admission.SessionScheduler;
+import io.wharf.common.admission.SessionThread;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,8 @@
 package io.wharf.bench.model;
 
 import io.wharf.bench.shipments.Dataset;
-import io.wharf.bench.shipments.WallClock;
 import io.wharf.bench.shipments.Shipment;
+import io.wharf.bench.shipments.WallClock;
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -46,7 +46,9 @@ final class RowIndex {
     RowIndex(Dataset dataset, ToIntFunction<Shipment> getValue, int maxValue) {
         this.getValue = getValue;
         this.delayClassCount = dataset.isRealistic() ? WallClock.DELAY_CLASS_COUNT : 1;
-        this.sequences = Stream.generate(Positions::new).limit((maxValue + 1L) * delayClassCount).toArray(Positions[]::new);
+        this.sequences = Stream.generate(Positions::new)
+                .limit((maxValue + 1L) * delayClassCount)
+                .toArray(Positions[]::new);
     }
 
     /** Adds {@code row}, whose position follows all the earlier ones. */

@@ -39,8 +39,8 @@ public final class TableModel {
 
     public TableModel(Dataset dataset) {
         this.dataset = dataset;
- this.customerIndex = new RowIndex(dataset, Shipment::getCustomerId, Dimensions.CUSTOMER_COUNT);
- this.carrierIndex = new RowIndex(dataset, Shipment::getCarrierId, Dimensions.CARRIER_COUNT);
+        this.customerIndex = new RowIndex(dataset, Shipment::getCustomerId, Dimensions.CUSTOMER_COUNT);
+        this.carrierIndex = new RowIndex(dataset, Shipment::getCarrierId, Dimensions.CARRIER_COUNT);
         this.acknowledgedEnd = new AtomicInteger(dataset.getHistoryEnd());
         indexRows(getIndexedStart(), dataset.getHistoryEnd());
     }

@@ -1,10 +1,10 @@
 package io.wharf.bench.model;
 
-import java.util.function.IntFunction;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.WallClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Selects the rows whose wall-clock {@code created_at} is at least a start time and below an end time. Thread-safe. */
 public final class Windows {
@@ -93,11 +93,13 @@ public final class Windows {
     }
 
     public Selection selectCustomerRows(Shape shape, int customerId, long startMicros, long endMicros) {
-        return selectRows(shape, delayClass -> model.getCustomerIndex().getRows(customerId, delayClass), startMicros, endMicros);
+        return selectRows(
+                shape, delayClass -> model.getCustomerIndex().getRows(customerId, delayClass), startMicros, endMicros);
     }
 
     public Selection selectCarrierRows(Shape shape, int carrierId, long startMicros) {
-        return selectRows(shape, delayClass -> model.getCarrierIndex().getRows(carrierId, delayClass), startMicros, NO_END);
+        return selectRows(
+                shape, delayClass -> model.getCarrierIndex().getRows(carrierId, delayClass), startMicros, NO_END);
     }
 
     private Selection selectRows(Shape shape, IntFunction<RowSequence> getRows, long startMicros, long endMicros) {

@@ -124,9 +124,9 @@ public final class Shipment {
     }
 
     /** Returns the argument of {@link WallClock#getDelayMicros} for this row. */
- public int getDelayClass() {
- return dataset.isRealistic() ? WallClock.getDelayClass(position) : 0;
-}
+    public int getDelayClass() {
+        return dataset.isRealistic() ? WallClock.getDelayClass(position) : 0;
+    }
 
     public long getDeclaredCents() {
         return 1000 + (Hashing.combineHash(secondBits, position) >>> 40);

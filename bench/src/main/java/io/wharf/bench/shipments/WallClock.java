@@ -45,8 +45,8 @@ public final class WallClock {
     }
 
     static int getDelayClass(int position) {
- return isDelayed(position) ? 1 + position / DELAYED_ROW_PERIOD % (DELAY_CLASS_COUNT - 1) : 0;
-}
+        return isDelayed(position) ? 1 + position / DELAYED_ROW_PERIOD % (DELAY_CLASS_COUNT - 1) : 0;
+    }
 
     public static long getDelayMicros(int delayClass) {
         return DELAY_MICROS[delayClass];
@@ -63,8 +63,7 @@ public final class WallClock {
     }
 
     public long getCreatedMicros(int position) {
-        return getArrivalMicros(position)
-                - DELAY_MICROS[getDelayClass(position)];
+        return getArrivalMicros(position) - DELAY_MICROS[getDelayClass(position)];
     }
 
     /** Returns the first position that arrived at or after {@code micros}, or else the end of the last batch. */

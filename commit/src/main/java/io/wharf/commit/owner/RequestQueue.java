@@ -1,8 +1,8 @@
 package io.wharf.commit.owner;
 
+import com.google.common.base.Ticker;
 import io.wharf.common.admission.Backlog;
 import io.wharf.common.admission.DelayLimits;
-import com.google.common.base.Ticker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,7 +23,7 @@ final class RequestQueue {
     private static final long MAX_BATCH_BYTES = 1 << 20;
 
     private final class GroupQueue {
- final Backlog backlog = new Backlog(DelayLimits.INTERACTIVE, ticker);
+        final Backlog backlog = new Backlog(DelayLimits.INTERACTIVE, ticker);
         final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
         long byteCount;
 
@@ -40,8 +40,8 @@ final class RequestQueue {
     private int requestCount;
 
     RequestQueue(Ticker ticker) {
- this.ticker = ticker;
-}
+        this.ticker = ticker;
+    }
 
     boolean isEmpty() {
         return requestCount == 0;
@@ -54,8 +54,11 @@ final class RequestQueue {
             return rotation.getLast();
         });
         // A bulk commit is small, and refusing it would discard much work.
- boolean isInline = request.changes().getWritesCount() > 0 && request.uploads().isEmpty();
- if ((!queue.backlog.tryAdmit(queue.countDeferredRequests()) && isInline) || queue.requests.size() >= MAX_QUEUED_REQUESTS || queue.byteCount >= MAX_QUEUED_BYTES) {
+        boolean isInline =
+                request.changes().getWritesCount() > 0 && request.uploads().isEmpty();
+        if ((!queue.backlog.tryAdmit(queue.countDeferredRequests()) && isInline)
+                || queue.requests.size() >= MAX_QUEUED_REQUESTS
+                || queue.byteCount >= MAX_QUEUED_BYTES) {
             return false;
         }
         queue.requests.add(request);
@@ -70,8 +73,8 @@ final class RequestQueue {
         Collections.rotate(rotation, 1);
         List<PendingRequest> batch = new ArrayList<>();
         for (GroupQueue queue : rotation) {
-queue.backlog.recordLength(queue.countDeferredRequests());
- int startIndex = batch.size();
+            queue.backlog.recordLength(queue.countDeferredRequests());
+            int startIndex = batch.size();
             int endIndex = startIndex + MAX_BATCH_REQUESTS;
             long byteCount = 0;
             Iterator<PendingRequest> requests = queue.requests.iterator();
@@ -84,7 +87,7 @@ queue.backlog.recordLength(queue.countDeferredRequests());
                 }
             }
             queue.byteCount -= byteCount;
- queue.backlog.recordDepartures(batch.size() - startIndex);
+            queue.backlog.recordDepartures(batch.size() - startIndex);
         }
         requestCount -= batch.size();
         return batch;

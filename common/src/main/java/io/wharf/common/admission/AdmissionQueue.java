@@ -47,7 +47,8 @@ public final class AdmissionQueue {
 
     /** Waits at most {@code timeout} for a permit, which the caller then releases, or throws 53000. */
     public void acquirePermit(Duration timeout, Cancellation cancellation) {
-        awaitGrant(requestPermit(false).completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS), cancellation);
+        awaitGrant(
+                requestPermit(false).completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS), cancellation);
     }
 
     public synchronized void releasePermit() {
@@ -93,15 +94,15 @@ public final class AdmissionQueue {
     private void awaitGrant(CompletableFuture<Boolean> grant, Cancellation cancellation) {
         try (Cancellation.Registration _ = cancellation.addListener(() -> grant.complete(false))) {
             if (!grant.join()) {
-                removeWaiter(grant);
+                removeFinishedWaiters();
                 cancellation.throwIfCancelled();
                 throw limits.createRefusal(resource);
             }
         }
     }
 
-    private synchronized void removeWaiter(CompletableFuture<Boolean> grant) {
-        admittedWaiters.remove(grant);
-        newWaiters.remove(grant);
+    private synchronized void removeFinishedWaiters() {
+        admittedWaiters.removeIf(CompletableFuture::isDone);
+        newWaiters.removeIf(CompletableFuture::isDone);
     }
 }

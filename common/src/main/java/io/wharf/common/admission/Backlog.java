@@ -21,7 +21,8 @@ public final class Backlog {
     public Backlog(DelayLimits limits, Ticker ticker) {
         this.detector = new OverloadDetector(limits);
         this.ticker = ticker;
-        this.rateWindowNanos = Math.max(MIN_RATE_WINDOW.toNanos(), limits.targetDelay().toNanos());
+        this.rateWindowNanos =
+                Math.max(MIN_RATE_WINDOW.toNanos(), limits.targetDelay().toNanos());
         this.lastUpdateNanos = ticker.read();
     }
 

@@ -57,9 +57,9 @@ final class CarrierPool {
             waitingCount.decrementAndGet();
             Carrier carrier = (Carrier) Thread.currentThread();
             carrier.startNanos = System.nanoTime();
- carrier.busy = true;
- continuation.run();
- carrier.busy = false;
+            carrier.busy = true;
+            continuation.run();
+            carrier.busy = false;
         }
     }
 
@@ -73,7 +73,12 @@ final class CarrierPool {
         this.name = name;
         this.coreCount = coreCount;
         this.executor = new ThreadPoolExecutor(
-                coreCount, coreCount, 1, TimeUnit.MINUTES, new PriorityBlockingQueue<>(), worker -> new Carrier(worker));
+                coreCount,
+                coreCount,
+                1,
+                TimeUnit.MINUTES,
+                new PriorityBlockingQueue<>(),
+                worker -> new Carrier(worker));
         executor.prestartAllCoreThreads();
     }
 

@@ -25,13 +25,18 @@ public record DelayLimits(
     /** Returns the limits for statements that run for seconds. */
     public static DelayLimits createBatch(int guaranteedWaitingCount) {
         return new DelayLimits(
-                guaranteedWaitingCount, Duration.ofSeconds(10), Duration.ofSeconds(10), Duration.ZERO, Duration.ofSeconds(1));
+                guaranteedWaitingCount,
+                Duration.ofSeconds(10),
+                Duration.ofSeconds(10),
+                Duration.ZERO,
+                Duration.ofSeconds(1));
     }
 
     /** Returns error 53000 for a request that waits for {@code resource}. */
     public WharfException createRefusal(String resource) {
         return WharfException.createOverloaded(
-                "this compute group is overloaded: the wait for " + resource + " exceeds " + targetDelay.toMillis() + " ms",
+                "this compute group is overloaded: the wait for " + resource + " exceeds " + targetDelay.toMillis()
+                        + " ms",
                 retryAfter);
     }
 }

@@ -31,16 +31,20 @@ public final class OverloadDetector {
 
     /** Records the state of the queue at {@code nowNanos}. */
     public synchronized void addSample(long nowNanos, int waitingCount, long delayNanos) {
-        boolean excessive = waitingCount > limits.guaranteedWaitingCount() && delayNanos > limits.overloadDelay().toNanos();
+        boolean excessive = waitingCount > limits.guaranteedWaitingCount()
+                && delayNanos > limits.overloadDelay().toNanos();
         if (sampleCount < WARMUP_START_SAMPLE_COUNT) {
             sampleCount = excessive ? WARMUP_START_SAMPLE_COUNT : sampleCount + 1;
             warmupStartNanos = nowNanos;
         }
-        excessiveNanos = excessive && wasExcessive ? excessiveNanos + Math.min(nowNanos - lastSampleNanos, MAX_SAMPLE_NANOS) : 0;
+        excessiveNanos =
+                excessive && wasExcessive ? excessiveNanos + Math.min(nowNanos - lastSampleNanos, MAX_SAMPLE_NANOS) : 0;
         wasExcessive = excessive;
         lastSampleNanos = nowNanos;
         overloaded &= nowNanos - lastAboveTargetNanos < RECOVERY_NANOS;
-        if (!overloaded && excessiveNanos >= ONSET_NANOS && nowNanos - warmupStartNanos >= limits.warmupDuration().toNanos()) {
+        if (!overloaded
+                && excessiveNanos >= ONSET_NANOS
+                && nowNanos - warmupStartNanos >= limits.warmupDuration().toNanos()) {
             overloaded = true;
             overloadStartNanos = nowNanos;
         }
@@ -55,7 +59,9 @@ public final class OverloadDetector {
      */
     public synchronized boolean tryAdmit(long nowNanos, long arrivalNanos, int waitingCount, long delayNanos) {
         addSample(nowNanos, waitingCount, delayNanos);
-        return !overloaded || arrivalNanos - overloadStartNanos < 0 || delayNanos <= limits.targetDelay().toNanos();
+        return !overloaded
+                || arrivalNanos - overloadStartNanos < 0
+                || delayNanos <= limits.targetDelay().toNanos();
     }
 
     synchronized boolean isOverloaded() {

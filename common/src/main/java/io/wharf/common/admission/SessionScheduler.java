@@ -37,7 +37,7 @@ public final class SessionScheduler {
     private final OverloadDetector fastDetector;
     private final OverloadDetector slowDetector;
     private final RunTimeHistory history = new RunTimeHistory();
- private final AtomicLong refusalCredits = new AtomicLong();
+    private final AtomicLong refusalCredits = new AtomicLong();
     /** The estimated remaining run time of the slow requests that wait. */
     private final AtomicLong slowRunNanos = new AtomicLong();
 
@@ -49,7 +49,8 @@ public final class SessionScheduler {
         this.fastDetector = new OverloadDetector(limits);
         this.slowDetector = new OverloadDetector(limits);
         long periodNanos = CarrierPool.TIME_SLICE.toNanos();
-        var _ = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("session-monitor").daemon().factory())
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("session-monitor").daemon().factory())
                 .scheduleWithFixedDelay(
                         () -> {
                             fastPool.adjustCarrierCount();
@@ -103,7 +104,9 @@ public final class SessionScheduler {
                     slowRunNanos.addAndGet(-countedNanos);
                     continuation.run();
                 },
-                runNanos < LONG_RUN_NANOS ? arrivalNanos + RUN_TIME_WEIGHT * runNanos : System.nanoTime() + LONG_REQUEST_OFFSET_NANOS);
+                runNanos < LONG_RUN_NANOS
+                        ? arrivalNanos + RUN_TIME_WEIGHT * runNanos
+                        : System.nanoTime() + LONG_REQUEST_OFFSET_NANOS);
     }
 
     boolean hasWaitingRequests() {
@@ -115,6 +118,7 @@ public final class SessionScheduler {
     }
 
     boolean tryAdmitSlowRequest(long arrivalNanos) {
-        return slowDetector.tryAdmit(System.nanoTime(), arrivalNanos, slowPool.getWaitingCount(), slowRunNanos.get() / coreCount);
+        return slowDetector.tryAdmit(
+                System.nanoTime(), arrivalNanos, slowPool.getWaitingCount(), slowRunNanos.get() / coreCount);
     }
 }

@@ -133,10 +133,12 @@ public final class SessionThread {
         } else if (awaitsRequest) {
             awaitsRequest = false;
             arrivalNanos = System.nanoTime();
-            scheduler.submitNewRequest(() -> {
-                delayNanos = System.nanoTime() - arrivalNanos;
-                runInterval(continuation);
-            }, arrivalNanos);
+            scheduler.submitNewRequest(
+                    () -> {
+                        delayNanos = System.nanoTime() - arrivalNanos;
+                        runInterval(continuation);
+                    },
+                    arrivalNanos);
         } else {
             // A thread that yields is submitted by its own carrier.
             if (Thread.currentThread().equals(carrier)) {
@@ -157,8 +159,8 @@ public final class SessionThread {
         try {
             // The JDK's socket pollers may be virtual threads, which must not inherit a session's scheduler.
             Class.forName("sun.nio.ch.Poller");
-            Constructor<?> constructor =
-                    Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder").getDeclaredConstructor(Executor.class);
+            Constructor<?> constructor = Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
+                    .getDeclaredConstructor(Executor.class);
             constructor.setAccessible(true);
             return constructor;
         } catch (ReflectiveOperationException exception) {

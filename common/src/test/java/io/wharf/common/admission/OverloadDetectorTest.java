@@ -22,7 +22,8 @@ class OverloadDetectorTest {
         for (int burst = 0; burst < 3; burst++) {
             // The delay of a burst grows as fast as time passes.
             for (int elapsedMillis = 0; elapsedMillis < 4000; elapsedMillis++) {
-                assertThat(countRefusals(1, 4000 - elapsedMillis, elapsedMillis)).isZero();
+                assertThat(countRefusals(1, 4000 - elapsedMillis, elapsedMillis))
+                        .isZero();
             }
             assertThat(countRefusals(2500, 0, 0)).isZero();
         }

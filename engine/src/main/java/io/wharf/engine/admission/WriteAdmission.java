@@ -1,13 +1,9 @@
 package io.wharf.engine.admission;
 
-import io.wharf.common.admission.DelayLimits;
-import io.wharf.common.admission.AdmissionQueue;
 import com.google.common.base.Ticker;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.Cancellation;
-import io.wharf.common.WharfException;
-import java.time.Duration;
-import java.util.concurrent.Semaphore;
+import io.wharf.common.admission.AdmissionQueue;
+import io.wharf.common.admission.DelayLimits;
 
 /** Admits one node's writes within its {@link WriteLimits}, and refuses the excess with error 53000. Thread-safe. */
 public final class WriteAdmission {
@@ -23,7 +19,11 @@ public final class WriteAdmission {
     public WriteAdmission(WriteLimits limits) {
         this.limits = limits;
         this.heapAccount = new HeapAccount("uncommitted writes and returned rows", limits.maxBufferedBytes());
-        this.bulkPermits = new AdmissionQueue("one of the node's " + limits.maxBulkStatementCount() + " bulk statement permits", limits.maxBulkStatementCount(), DelayLimits.createBatch(limits.maxBulkStatementCount() * QUEUED_STATEMENTS_PER_PERMIT), Ticker.systemTicker());
+        this.bulkPermits = new AdmissionQueue(
+                "one of the node's " + limits.maxBulkStatementCount() + " bulk statement permits",
+                limits.maxBulkStatementCount(),
+                DelayLimits.createBatch(limits.maxBulkStatementCount() * QUEUED_STATEMENTS_PER_PERMIT),
+                Ticker.systemTicker());
     }
 
     /** Returns an empty reservation, which grows with a statement's changes. */

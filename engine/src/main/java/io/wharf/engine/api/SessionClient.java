@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that a session makes to its client, on the thread that called the session. */
 public interface SessionClient {
+    /** Throws 53000 if the node is too busy for the statement with the text {@code sql}, which reads or writes. */
+    default void admitStatement(String sql) {}
+
     /** Reports the value of a setting that the protocol tracks, such as {@code TimeZone}. */
     void reportSetting(String name, String value);
 

@@ -1,11 +1,13 @@
 package io.wharf.engine.session;
 
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.util.Arrays;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ActiveStatement {
     private final ScheduledExecutorService timer;
     private volatile @Nullable StatementRun run;
+    private volatile boolean preparationCancelled;
     private volatile @Nullable StatementRun resumedRun;
     private @Nullable ScheduledFuture<?> timeout;
 
@@ -49,6 +52,23 @@ final class ActiveStatement {
         return timeout != null && timeout.getDelay(TimeUnit.NANOSECONDS) <= 0;
     }
 
+    /** Runs {@code work}, which parses or binds a statement, until it is cancelled or {@code timeoutMillis} pass. 0 is no timeout. */
+    <T> T runPreparation(long timeoutMillis, Supplier<T> work) {
+        long startNanos = System.nanoTime();
+        preparationCancelled = false;
+        return CancellationPoints.runCancellable(
+                () -> {
+                    if (preparationCancelled) {
+                        throw createCancellation("user request");
+                    }
+                    if (timeoutMillis > 0
+                            && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= timeoutMillis) {
+                        throw createCancellation("statement timeout");
+                    }
+                },
+                work);
+    }
+
     void deactivateRun() {
         deactivateRun(false);
     }
@@ -74,16 +94,19 @@ final class ActiveStatement {
 
     /** Any thread may call this. */
     void cancelRun() {
+        preparationCancelled = true;
         cancelRun(run, "user request");
     }
 
     private void cancelRun(@Nullable StatementRun activeRun, String reason) {
         for (StatementRun cancelledRun : Arrays.asList(activeRun, resumedRun)) {
             if (cancelledRun != null) {
-                cancelledRun
-                        .getCancellation()
-                        .cancel(new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to " + reason));
+                cancelledRun.getCancellation().cancel(createCancellation(reason));
             }
         }
+    }
+
+    private static WharfException createCancellation(String reason) {
+        return new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to " + reason);
     }
 }

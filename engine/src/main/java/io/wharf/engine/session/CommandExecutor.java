@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.Cancellation;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -114,7 +115,9 @@ final class CommandExecutor {
         DatabaseSnapshot snapshot = transaction.getStatementSnapshot(false);
         BoundPlan plan = run.bindPlan(snapshot.getCatalog());
         transaction.recordReads(plan);
-        RowStream rows = plan.getQueries().getMainQuery().execute(run.createContext(snapshot, Map.of()));
+        RowStream rows = CancellationPoints.runCancellable(
+                run.getCancellation()::throwIfCancelled,
+                () -> plan.getQueries().getMainQuery().execute(run.createContext(snapshot, Map.of())));
         RowStream stream = new QueryStream(
                 rows,
                 run,

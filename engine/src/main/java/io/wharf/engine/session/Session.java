@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of one session. It routes each statement, and translates storage failures. */
@@ -53,7 +54,7 @@ public final class Session implements SqlSession {
 
     @Override
     public List<ParsedStatement> parseStatements(String sql) {
-        return Collections.unmodifiableList(state.parseStatements(sql));
+        return Collections.unmodifiableList(runPreparation(() -> state.parseStatements(sql)));
     }
 
     @Override
@@ -64,7 +65,7 @@ public final class Session implements SqlSession {
             return new UtilityHandle(utility, parameterTypes, utilities);
         }
         try {
-            return commands.prepareStatement(shared, parameterTypes);
+            return runPreparation(() -> commands.prepareStatement(shared, parameterTypes));
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
         }
@@ -81,6 +82,7 @@ public final class Session implements SqlSession {
         boolean endsTransaction = endsImplicitTransaction && !state.transactions.isInBlock();
         try {
             if (statement instanceof StatementHandle handle) {
+                state.client.admitStatement(handle.getText());
                 return commands.executeStatement(handle, parameters, endsTransaction);
             }
             state.activeStatement.deactivateRun();
@@ -103,6 +105,9 @@ public final class Session implements SqlSession {
     public List<StatementResult> tryExecuteBatch(
             List<SqlSession.Execution> executions, boolean endsImplicitTransaction) {
         try {
+            if (executions.getFirst().statement() instanceof StatementHandle handle) {
+                state.client.admitStatement(handle.getText());
+            }
             return new BatchExecutor(state)
                     .tryExecuteBatch(executions, endsImplicitTransaction && !state.transactions.isInBlock());
         } catch (StoreUnavailableException e) {
@@ -167,5 +172,9 @@ public final class Session implements SqlSession {
     private void becomeIdle() {
         state.activeStatement.deactivateRun();
         state.settings.reportChanges(settingReporter);
+    }
+
+    private <T> T runPreparation(Supplier<T> work) {
+        return state.activeStatement.runPreparation(state.settings.getValues().getStatementTimeoutMillis(), work);
     }
 }

@@ -1,7 +1,7 @@
 package io.wharf.executor.general;
 
-import io.wharf.common.admission.DelayLimits;
 import com.sun.management.OperatingSystemMXBean;
+import io.wharf.common.admission.DelayLimits;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,7 +83,8 @@ public record GeneralExecutorSettings(
                         memoryBytes - memoryBytes / 4,
                         true,
                         heavyCount,
-                        4 * heavyCount, DelayLimits.createBatch(8 * heavyCount)),
+                        4 * heavyCount,
+                        DelayLimits.createBatch(8 * heavyCount)),
                 2_000_000,
                 Duration.ofSeconds(1),
                 Duration.ofSeconds(5));

@@ -1,9 +1,9 @@
 package io.wharf.executor.general;
 
-import io.wharf.common.admission.AdmissionQueue;
 import com.google.common.base.Ticker;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
+import io.wharf.common.admission.AdmissionQueue;
 import io.wharf.executor.worker.PrintedQuery;
 import io.wharf.executor.worker.WorkerConnection;
 import io.wharf.executor.worker.WorkerLostException;
@@ -32,7 +32,8 @@ final class Lane implements AutoCloseable {
         this.settings = settings;
         this.stalledResultTimeout = executorSettings.stalledResultTimeout();
         String resource = "the " + name + " query worker";
-        this.admission = new AdmissionQueue(resource, settings.maxRunningCount(), settings.delayLimits(), Ticker.systemTicker());
+        this.admission =
+                new AdmissionQueue(resource, settings.maxRunningCount(), settings.delayLimits(), Ticker.systemTicker());
         this.reruns = new AdmissionQueue(resource, 1, settings.delayLimits(), Ticker.systemTicker());
         this.worker = new WorkerSupervisor(
                 new WorkerSettings(
@@ -86,7 +87,8 @@ final class Lane implements AutoCloseable {
     WorkerConnection acquireConnection(ResultStream result, Cancellation cancellation) {
         if (openResults.size() >= settings.maxOpenResultCount() + settings.maxRunningCount()
                 && openResults.stream()
-                        .noneMatch(other -> other.abortIfStalled(stalledResultTimeout, settings.delayLimits().retryAfter()))) {
+                        .noneMatch(other -> other.abortIfStalled(
+                                stalledResultTimeout, settings.delayLimits().retryAfter()))) {
             throw WharfException.createOverloaded(
                     "this compute group is overloaded: " + openResults.size() + " results are being read",
                     settings.delayLimits().retryAfter());

@@ -1,8 +1,8 @@
 package io.wharf.executor.general;
 
-import io.wharf.common.admission.DelayLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.common.admission.DelayLimits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;

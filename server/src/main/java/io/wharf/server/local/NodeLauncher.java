@@ -133,7 +133,10 @@ final class NodeLauncher {
                 "-XX:+PerfDisableSharedMem",
                 "-XX:ErrorFile=" + directory.getLogFile(node) + ".crash",
                 "-Djava.io.tmpdir=" + temporaryDirectory));
-        arguments.addAll(group.lowPause() ? readNodeOptions() : THROUGHPUT_OPTIONS);
+        readNodeOptions().stream()
+                .filter(option -> group.lowPause() || !option.startsWith("-XX:"))
+                .forEach(arguments::add);
+        arguments.addAll(group.lowPause() ? List.of() : THROUGHPUT_OPTIONS);
         arguments.addAll(group.javaOptions());
         arguments.add(MAIN_CLASS);
         return arguments;

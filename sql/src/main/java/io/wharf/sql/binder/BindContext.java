@@ -149,7 +149,7 @@ final class BindContext {
 
     /** Bounds the depth of the bound tree, which every later stage walks recursively. */
     void enterNode() {
- CancellationPoints.reportStep();
+        CancellationPoints.reportStep();
         chargeNodes(1);
         if (++depth > MAX_DEPTH) {
             throw new WharfException(
