@@ -17,6 +17,8 @@ class KeyJoinTest extends EngineTestBase {
     private static final List<Key> KEYS = List.of(
             new Key("k bigint", "k int", "n", "t.k = s.k", "k"),
             new Key("k bigint", "k bigint", "n * 2654435761::bigint % 4294967311", "s.k = t.k", "k"),
+            new Key("k numeric", "k numeric(20,3)", "n * 0.5", "t.k = s.k", "k"),
+            new Key("k numeric(20)", "k numeric(12,2)", "n", "t.k = s.k", "k"),
             new Key("k text", "k varchar(40)", "'a common prefix of keys ' || n", "t.k = s.k", "k"),
             new Key(
                     "k text, l numeric(9,1)",
@@ -54,6 +56,16 @@ class KeyJoinTest extends EngineTestBase {
             assertThat(local.query("EXPLAIN " + sql)).as(sql).anyMatch(line -> line.contains("Key join on t"));
             assertThat(observeWrite(sql, true)).as(sql).isEqualTo(observeWrite(sql, false));
         }
+    }
+
+    @Test
+    void joinsByKeyIfAConditionOnTheTargetIsNotSelective() {
+        local.execute("CREATE TABLE t (k int PRIMARY KEY, status int, n int); CREATE TABLE s (k int)");
+        local.execute(
+                "INSERT INTO t SELECT n, n % 10 / 9, 0 FROM generate_series(1, 300000) n; INSERT INTO s SELECT k FROM t");
+        String sql = "UPDATE t SET n = s.k FROM s WHERE t.k = s.k AND t.status = 0";
+        assertThat(local.query("EXPLAIN " + sql)).anyMatch(line -> line.contains("Key join on t"));
+        assertThat(observeWrite(sql, true)).isEqualTo(observeWrite(sql, false));
     }
 
     @Test

@@ -65,7 +65,7 @@ public final class KeyJoinExecutor implements AutoCloseable {
     }
 
     /** Returns null unless {@code plan} has the form of a key join. {@code executor} runs its source and expressions. */
-    public @Nullable PhysicalPlan compileKeyJoin(Plan plan, QueryExecutor executor) {
+    public @Nullable KeyJoinQuery compileKeyJoin(Plan plan, QueryExecutor executor) {
         KeyJoinPlan keyJoin = KeyJoinPlan.analyzePlan(plan);
         return keyJoin == null ? null : new KeyJoinQuery(plan, keyJoin, this, executor);
     }

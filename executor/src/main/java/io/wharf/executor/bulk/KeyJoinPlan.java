@@ -1,6 +1,7 @@
 package io.wharf.executor.bulk;
 
 import io.wharf.data.VectorKind;
+import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
@@ -24,9 +25,17 @@ import org.jspecify.annotations.Nullable;
  * @param source its outputs are the key, in the order of the target's key columns, and then the columns that the programs read
  * @param matchedPrograms each runs on the source rows whose key the target has, beside their target rows
  * @param unmatchedPrograms each runs on the other source rows
+ * @param filtersTarget whether a condition on the target alone may leave so few rows that they should drive the join
  */
 public record KeyJoinPlan(
-        Plan.TableScan target, Plan source, List<RowProgram> matchedPrograms, List<RowProgram> unmatchedPrograms) {
+        Plan.TableScan target,
+        Plan source,
+        List<RowProgram> matchedPrograms,
+        List<RowProgram> unmatchedPrograms,
+        boolean filtersTarget) {
+    /** Above the ids of the binder, and below those that the printer adds. */
+    private static final int FIRST_KEY_SYMBOL_ID = 3 << 24;
+
     /** Returns null if {@code plan} has another form, or if its source is a list of values. */
     static @Nullable KeyJoinPlan analyzePlan(Plan plan) {
         Plan changes = plan instanceof Plan.With with ? with.input() : plan;
@@ -48,8 +57,7 @@ public record KeyJoinPlan(
         JoinCondition condition = JoinCondition.splitConjuncts(conjuncts, source, target);
         if (condition == null
                 || condition.keys().stream().allMatch(key -> JoinCondition.refersOnlyTo(key, target))
-                || target.table().primaryKey().stream()
-                        .anyMatch(index -> target.columns().get(index).type().getVectorKind() == VectorKind.OBJECT)
+                || !condition.keys().stream().allMatch(key -> Vectors.isComparable(key.type()))
                 || RowProgram.hasSubquery(rowPlan)) {
             return null;
         }
@@ -58,11 +66,7 @@ public record KeyJoinPlan(
             source = pushConditions(source, residual);
         }
         if (!residual.stream().allMatch(Expressions::isRepeatable)
-                || (!residual.isEmpty() && condition.keys().stream().anyMatch(Expressions::mayRejectInput))
-                || (inner
-                        && residual.stream()
-                                .anyMatch(conjunct ->
-                                        JoinCondition.refersOnlyTo(conjunct, target) && mayBeSelective(conjunct)))) {
+                || (!residual.isEmpty() && condition.keys().stream().anyMatch(Expressions::mayRejectInput))) {
             return null;
         }
         KeyJoinPlan keyJoin =
@@ -72,15 +76,18 @@ public record KeyJoinPlan(
                         target,
                         new Plan.With(with.tables(), keyJoin.source),
                         keyJoin.matchedPrograms,
-                        keyJoin.unmatchedPrograms)
+                        keyJoin.unmatchedPrograms,
+                        keyJoin.filtersTarget)
                 : keyJoin;
     }
 
     /** Returns the index of the source's output that has the values of {@code symbol} in matched rows, or -1. */
     int findWindowIndex(Symbol symbol) {
         int keyIndex = target.table().primaryKey().indexOf(target.columns().indexOf(symbol));
-        // Equal floats may differ in the sign of zero.
-        return keyIndex >= 0 && symbol.type().getVectorKind() != VectorKind.DOUBLE
+        // Equal floats may differ in the sign of zero, and equal numerics in their scale.
+        return keyIndex >= 0
+                        && symbol.type().getVectorKind() != VectorKind.DOUBLE
+                        && symbol.type().getVectorKind() != VectorKind.OBJECT
                 ? keyIndex
                 : source.outputs().indexOf(symbol);
     }
@@ -118,9 +125,17 @@ public record KeyJoinPlan(
                 .collect(Collectors.toSet());
         List<Plan.Assignment> assignments = new ArrayList<>();
         keys.forEach(key -> assignments.add(
-                new Plan.Assignment(new Symbol(Integer.MAX_VALUE - assignments.size(), key.type()), key)));
+                new Plan.Assignment(new Symbol(FIRST_KEY_SYMBOL_ID + assignments.size(), key.type()), key)));
         source.outputs().stream().filter(readSymbols::contains).forEach(symbol -> assignments.add(passSymbol(symbol)));
-        return new KeyJoinPlan(target, new Plan.Project(source, assignments), matchedPrograms, unmatchedPrograms);
+        return new KeyJoinPlan(
+                target,
+                new Plan.Project(source, assignments),
+                matchedPrograms,
+                unmatchedPrograms,
+                inner
+                        && Expressions.splitConjuncts(residual).stream()
+                                .anyMatch(conjunct ->
+                                        JoinCondition.refersOnlyTo(conjunct, target) && mayBeSelective(conjunct)));
     }
 
     /** Returns {@code rowPlan} on the source's columns of {@code rows}, with NULL for the target's. */
@@ -187,13 +202,12 @@ public record KeyJoinPlan(
         return pushed.isEmpty() ? source : new Plan.Filter(source, Expressions.combineConjuncts(pushed));
     }
 
-    /** With a selective condition on the target, the target should drive the join. */
     private static boolean mayBeSelective(Expression conjunct) {
         return switch (conjunct) {
             case Expression.Comparison comparison ->
                 comparison.operator() != ComparisonOperator.NOT_EQUAL
                         && comparison.operator() != ComparisonOperator.DISTINCT;
-            case Expression.Not _, Expression.IsNull _ -> false;
+            case Expression.Constant _, Expression.Not _, Expression.IsNull _ -> false;
             default -> true;
         };
     }

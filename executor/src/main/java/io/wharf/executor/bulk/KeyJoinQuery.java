@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The physical plan of a {@link KeyJoinPlan}. */
-final class KeyJoinQuery implements PhysicalPlan {
+public final class KeyJoinQuery implements PhysicalPlan {
     private final Plan plan;
     private final KeyJoinPlan keyJoin;
     private final KeyJoinExecutor joins;
@@ -29,6 +29,11 @@ final class KeyJoinQuery implements PhysicalPlan {
         this.joins = joins;
         this.executor = executor;
         this.sourceQuery = Suppliers.memoize(() -> executor.prepareBulkQuery(keyJoin.source()));
+    }
+
+    /** See {@link KeyJoinPlan#filtersTarget}. */
+    public boolean filtersTarget() {
+        return keyJoin.filtersTarget();
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.wharf.executor.PhysicalPlan;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.bulk.KeyJoinExecutor;
+import io.wharf.executor.bulk.KeyJoinQuery;
 import io.wharf.executor.local.LocalExecutor;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
@@ -62,10 +63,18 @@ public final class PhysicalPlanner implements QueryExecutor {
 
     private PreparedQuery createQuery(Plan plan, @Nullable PhysicalPlan bulkPlan) {
         boolean mayRunLocally = usesColumnCache || !Plans.containsNode(plan, Plan.TableScan.class::isInstance);
+        PhysicalPlan localPlan = mayRunLocally ? local.compileQuery(plan) : null;
+        // Only a local run shows whether a condition on the target is selective.
+        return bulkPlan instanceof KeyJoinQuery keyJoin && keyJoin.filtersTarget() && localPlan != null
+                ? createQuery(plan, null, new AlternativePlans(localPlan, keyJoin))
+                : createQuery(plan, bulkPlan, localPlan);
+    }
+
+    private PreparedQuery createQuery(Plan plan, @Nullable PhysicalPlan bulkPlan, @Nullable PhysicalPlan localPlan) {
         return new PlannedQuery(
                 plan,
                 bulkPlan,
-                mayRunLocally ? local.compileQuery(plan) : null,
+                localPlan,
                 Suppliers.memoize(() -> general.prepareQuery(plan)),
                 usesColumnCache ? local.createUsageRecorder(plan) : null);
     }
