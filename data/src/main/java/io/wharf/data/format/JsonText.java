@@ -23,7 +23,7 @@ public final class JsonText {
                     key -> key.getBytes(StandardCharsets.UTF_8).length)
             .thenComparing(Values::compareText);
     private static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t";
-    private static final String ESCAPE_LETTERS = "\"\\bfnrt";
+    static final String ESCAPE_LETTERS = "\"\\bfnrt";
 
     private JsonText() {}
 

@@ -20,20 +20,38 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's text format of non-null values. Parsing enforces the type's modifiers as an assignment does. */
 public final class TextFormat {
     private TextFormat() {}
 
     public static Object parseValue(String text, SqlType type, ZoneId timeZone) {
-        if (type.getVectorKind() == VectorKind.LONG) {
-            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-            long slotValue = CanonicalText.parseLong(bytes, 0, bytes.length, type, timeZone);
-            if (slotValue != CanonicalText.UNRECOGNIZED) {
-                return LongVector.boxValue(type, slotValue);
-            }
+        Object value = null;
+        if (type.getVectorKind() == VectorKind.LONG
+                || type.kind() == TypeKind.NUMERIC
+                || type.kind() == TypeKind.UUID
+                || type.kind() == TypeKind.JSONB) {
+            value = parseCanonicalSpelling(text.getBytes(StandardCharsets.UTF_8), type, timeZone);
         }
-        return parseAnySpelling(text, type, timeZone);
+        return value != null ? value : parseAnySpelling(text, type, timeZone);
+    }
+
+    private static @Nullable Object parseCanonicalSpelling(byte[] bytes, SqlType type, ZoneId timeZone) {
+        if (type.getVectorKind() == VectorKind.LONG) {
+            long slotValue = CanonicalText.parseLong(bytes, 0, bytes.length, type, timeZone);
+            return slotValue == CanonicalText.UNRECOGNIZED ? null : LongVector.boxValue(type, slotValue);
+        }
+        if (type.kind() == TypeKind.NUMERIC) {
+            BigDecimal value = CanonicalText.parseNumeric(bytes, 0, bytes.length);
+            return value == null ? null : TypeModifiers.enforceModifiers(value, type, CastContext.ASSIGNMENT);
+        }
+        if (type.kind() == TypeKind.UUID) {
+            byte[] value = CanonicalText.parseUuid(bytes, 0, bytes.length);
+            return value == null ? null : BinaryFormat.parseValue(value, 0, value.length, type);
+        }
+        OutputBuffer json = CanonicalJson.normalizeJson(bytes, 0, bytes.length);
+        return json == null ? null : json.toString();
     }
 
     /** Parses UTF-8 bytes and appends the value to {@code builder}. Usual spellings of common types do not allocate. */
@@ -50,6 +68,14 @@ public final class TextFormat {
             byte[] value = CanonicalText.parseUuid(bytes, offset, offset + length);
             if (value != null) {
                 builder.appendBytes(value, 0, value.length);
+                return;
+            }
+        } else if (kind == TypeKind.JSONB) {
+            OutputBuffer value = Utf8.isValidText(bytes, offset, length)
+                    ? CanonicalJson.normalizeJson(bytes, offset, offset + length)
+                    : null;
+            if (value != null) {
+                builder.appendBytes(value.getBytes(), 0, value.size());
                 return;
             }
         } else if (kind == TypeKind.DOUBLE) {

@@ -51,10 +51,25 @@ final class Conditionals {
     }
 
     static ColumnVector evaluateCase(Expression.Case expression, Rows rows, Execution execution) {
-        Conditionals state = new Conditionals(rows, execution);
+        // Null for as long as all rows take the same branch.
+        Conditionals state = null;
         for (Expression.When when : expression.whens()) {
-            ColumnVector flags = state.evaluatePending(when.condition());
+            ColumnVector flags =
+                    Evaluator.evaluateVector(when.condition(), state == null ? rows : state.pendingRows, execution);
+            if (state == null) {
+                int trueCount = countTrue(flags);
+                if (trueCount == 0) {
+                    continue;
+                }
+                if (trueCount == flags.size()) {
+                    return Evaluator.evaluateVector(when.result(), rows, execution);
+                }
+                state = new Conditionals(rows, execution);
+            }
             state.decideRows(when.result(), index -> Booleans.isTrue(flags, index));
+        }
+        if (state == null) {
+            return Evaluator.evaluateVector(expression.otherwise(), rows, execution);
         }
         state.decideRows(expression.otherwise(), _ -> true);
         return state.buildResult(expression.type());
@@ -70,6 +85,14 @@ final class Conditionals {
             state.retainPending(values::isNull);
         }
         return state.buildResult(expression.type());
+    }
+
+    private static int countTrue(ColumnVector flags) {
+        int count = 0;
+        for (int index = 0; index < flags.size(); index++) {
+            count += Booleans.isTrue(flags, index) ? 1 : 0;
+        }
+        return count;
     }
 
     private ColumnVector evaluatePending(Expression expression) {
