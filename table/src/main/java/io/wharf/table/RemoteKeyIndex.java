@@ -79,7 +79,7 @@ final class RemoteKeyIndex {
     KeyIndex tryLoadFilter() {
         ByteRange range = KeyIndexReader.getFilterRange(file.getRowCount());
         String cacheKey = object.getKey() + "#filter";
-        if (hasDenseKeys()
+        if (file.hasDenseKeys()
                 || !storage.getDownloadPolicy()
                         .admitDownload(ObjectKind.BLOOM_FILTER, cacheKey, range.length(), range.length())) {
             return null;
@@ -96,14 +96,6 @@ final class RemoteKeyIndex {
             filterEntry = storage.getObjectCache().findEntry(cacheKey);
             return pin.mapIndex();
         }
-    }
-
-    /** Returns whether the keys are integers that fill half of their range, which then excludes absent keys well enough. */
-    private boolean hasDenseKeys() {
-        KeyRange range = file.getKeyRange();
-        return range.lowerLow() == 0
-                && range.upperLow() == 0
-                && Long.compareUnsigned(range.upperHigh() - range.lowerHigh(), 2L * file.getRowCount()) < 0;
     }
 
     private @Nullable KeyIndex findMappedFilter() {

@@ -127,6 +127,14 @@ final class StoredFile implements DataFile, SegmentRows {
                                 .toList();
     }
 
+    /** Returns whether the keys are integers that fill half of their range, which then excludes absent keys well enough. */
+    boolean hasDenseKeys() {
+        
+        return keyRange.lowerLow() == 0
+                && keyRange.upperLow() == 0
+                && Long.compareUnsigned(keyRange.upperHigh() - keyRange.lowerHigh(), 2L * file.getRowCount()) < 0;
+    }
+
     boolean hasKeyColumns() {
         return !keyColumns.isEmpty();
     }

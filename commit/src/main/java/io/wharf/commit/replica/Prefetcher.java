@@ -1,5 +1,11 @@
 package io.wharf.commit.replica;
 
+import java.util.List;
+import java.util.ArrayList;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.TableSnapshot;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.TableDefinition;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.log.Messages;
 import io.wharf.commit.node.CommitEnvironment;
@@ -16,6 +22,9 @@ import org.slf4j.LoggerFactory;
 /** Loads what this node will need of the files that a writer has announced. */
 public final class Prefetcher {
     private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
+
+/** {@code written} says whether this node has committed to the table. */
+public record FollowedTable(String databaseId, TableSnapshot snapshot, boolean written) {}
 
     private final Replicas replicas;
     private final CommitEnvironment environment;
@@ -41,6 +50,19 @@ public final class Prefetcher {
     public CompletableFuture<@Nullable Void> prefetchFiles(String databaseId, ByteString announcedChanges) {
         return CompletableFuture.runAsync(() -> prefetchFilesNow(databaseId, announcedChanges), executor);
     }
+
+/** Returns the tables of the databases that this node follows. It does not count as a use of those. */
+public List<FollowedTable> listFollowedTables() {
+List<FollowedTable> tables = new ArrayList<>();
+replicas.getReplicas().forEach((databaseId, replica) -> {
+if (replica.isLoaded()) {
+DatabaseSnapshot snapshot = replica.getHead().state();
+for (RelationDefinition relation : snapshot.getCatalog().getRelations()) {
+if (relation instanceof TableDefinition table) {
+tables.add(new FollowedTable(databaseId, snapshot.getTable(table.id()), replica.hasWritten(table.id())));
+} } } });
+return tables;
+}
 
     private void prefetchFilesNow(String databaseId, ByteString announcedChanges) {
         Replica replica = replicas.getReplicas().get(databaseId);

@@ -1,5 +1,8 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.table.NewestFiles;
+import io.wharf.table.RowIdSpace;
+import java.util.EnumMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -155,6 +158,33 @@ public final class TableCache {
                         cache.getPools().getWarmers())
                 .forEach(CompletableFuture::join);
     }
+
+/** Returns what queries have recently used of {@code table}. */
+public WorkingSet describeWorkingSet(TableSnapshot table) {
+List<ColumnUse> scanUses = usage.listScanUses(table.getDefinition());
+List<ColumnUse> lookupUses = usage.listLookupUses(table.getDefinition());
+if (scanUses.isEmpty() && lookupUses.isEmpty()) { return WorkingSet.EMPTY; }
+Map<RowIdSpace, Long> firstRowIds = new EnumMap<>(RowIdSpace.class);
+for (DataFile file : NewestFiles.listFiles(table)) {
+FileStructures structures = files.get(file.getObjectKey());
+if (structures != null && ColumnCache.getClockSeconds() - structures.getLastUseSeconds() < TableUsage.IDLE_SECONDS) {
+firstRowIds.merge(RowIdSpace.findSpace(file.getFirstRowId()), file.getFirstRowId(), Math::min);
+}
+}
+return new WorkingSet(WorkingSet.describeUses(scanUses), WorkingSet.describeUses(lookupUses), firstRowIds);
+}
+
+/** Loads as much of {@code workingSet} as fits. It waits only for what scans need, since lookups can read Parquet. */
+public void loadWorkingSet(TableSnapshot table, WorkingSet workingSet) {
+List<ColumnUse> scanUses = WorkingSet.resolveUses(workingSet.scanStructures(), table.getDefinition());
+List<ColumnUse> lookupUses = WorkingSet.resolveUses(workingSet.lookupStructures(), table.getDefinition());
+usage.recordQuery(false);
+usage.recordScan(scanUses, ColumnCache.getClockSeconds());
+usage.recordLookup(lookupUses, ColumnCache.getClockSeconds());
+List<DataFile> dataFiles = NewestFiles.listFiles(table).stream().filter(workingSet::containsFile).toList();
+startWarming(dataFiles, _ -> scanUses, cache.getPools().getLoaders()).forEach(LoaderPools::awaitResult);
+startWarming(dataFiles, _ -> lookupUses, cache.getPools().getBackgroundLoaders());
+}
 
     Collection<FileStructures> getFiles() {
         return files.values();

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** What this node's queries have recently done with one table. It alone decides what is warmed. Thread-safe. */
 public final class TableUsage {
-    private static final long IDLE_SECONDS = 600;
+    static final long IDLE_SECONDS = 600;
     private static final long INTERACTIVE_SECONDS = 60;
 
     /** Lookups are expected in files that start at most this many row ids after the newest row that one has read. */

@@ -1,0 +1,44 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.cluster.harness.TestCluster;
+import io.wharf.server.node.Directories;
+import java.io.File;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a node has cached when it reports that it is up, before any query. */
+class CacheWarmingTest {
+    private static final String NODE = "dashboards-0";
+    private static final String QUERY = "SELECT sum(amount) FROM orders WHERE customer = 7";
+
+    @Test
+    void startingNodeKeepsItsFilesAndLoadsWhatItsGroupUsed(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "dashboards")) {
+            cluster.executeSql(NODE, """
+                    CREATE TABLE orders (id uuid PRIMARY KEY, customer int, amount int, unread text);
+                    INSERT INTO orders SELECT md5(n::text)::uuid, n % 1000, 2, n::text FROM generate_series(1, 500000) n
+                    """);
+            assertThat(cluster.queryLong(NODE, QUERY) + cluster.queryLong(NODE, QUERY) + cluster.queryLong(NODE, QUERY)).isEqualTo(3000);
+            Path cacheDirectory = cluster.getDirectory().resolve(NODE).resolve("cache");
+            File objectDirectory = cacheDirectory.resolve("objects").toFile();
+            File columnDirectory = cacheDirectory.resolve("columns").toFile();
+            String[] objectNames = objectDirectory.list();
+            assertThat(objectNames).as("the data file and its key index").hasSize(2);
+
+            cluster.stopCluster();
+            cluster.startCluster();
+            assertThat(objectDirectory.list()).containsExactlyInAnyOrder(objectNames);
+            assertThat(columnDirectory.list()).as("two columns and an equality index").hasSize(3);
+
+            cluster.killNode(NODE);
+            Directories.deleteDirectory(cacheDirectory);
+            cluster.startNode(NODE);
+            assertThat(objectDirectory.list()).hasSize(2);
+            assertThat(columnDirectory.list()).hasSize(3);
+            assertThat(cluster.queryLong(NODE, QUERY)).isEqualTo(1000);
+        }
+    }
+}
