@@ -79,6 +79,8 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
         return runRequest(() -> store.getRange(key, offset, length));
     }
 
+@Override public boolean verifiesRanges() { return store.verifiesRanges(); }
+
     @Override
     public boolean getFile(String key, Path targetFile) {
         return runRequest(() -> store.getFile(key, targetFile));

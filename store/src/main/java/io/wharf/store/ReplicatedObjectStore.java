@@ -72,6 +72,8 @@ public final class ReplicatedObjectStore extends PaxosObjectStore implements Aut
         }
     }
 
+@Override public boolean verifiesRanges() { return true; }
+
     @Override
     public void close() {
         environment.close();

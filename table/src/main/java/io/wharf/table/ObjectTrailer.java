@@ -17,7 +17,7 @@ final class ObjectTrailer {
     static final int BLOCK_BYTES = 16 << 10;
 
     /** A smaller object is downloaded as quickly as a part of it. */
-    private static final int MIN_OBJECT_BYTES = 256 << 10;
+    static final int MIN_OBJECT_BYTES = 256 << 10;
 
     private final ObjectReference object;
     private final ByteBuffer content;

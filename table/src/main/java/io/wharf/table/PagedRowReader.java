@@ -48,7 +48,7 @@ final class PagedRowReader {
     /** {@code positions} ascend and may repeat. */
     RowBatch readRows(StoredFile file, List<ColumnDefinition> columns, int[] positions) {
         ObjectReference object = file.getDescriptor().getObject();
-        if (ObjectTrailer.hasTrailer(object) && !storage.getObjectCache().isLoaded(object.getKey())) {
+        if (storage.getTransfers().allowsRangeReads(object) && !storage.getObjectCache().isLoaded(object.getKey())) {
             RangeReader remoteFile = ranges -> storage.getRangeCache().readRanges(object, ranges);
             PageIndex index = loadPageIndex(object, remoteFile);
             PageIndex.Selection selection = selectPages(index, columns, positions);

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import org.jspecify.annotations.Nullable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.table.encoding.ByteRange;
@@ -61,7 +62,7 @@ final class RangeCache {
         return metadata;
     }
 
-    /** Implements {@link io.wharf.table.encoding.RangeReader} for an object with a trailer, whose start no range crosses. */
+    /** Implements {@link io.wharf.table.encoding.RangeReader}. No range may cross the start of the trailer. */
     List<ByteBuffer> readRanges(ObjectReference object, List<ByteRange> ranges) {
         Map<ByteRange, ByteBuffer> contents = new HashMap<>();
         List<ByteRange> missingRanges = new ArrayList<>();
@@ -71,7 +72,7 @@ final class RangeCache {
                 contents.put(range, ByteBuffer.wrap((byte[]) entry.value));
             } else if (range.length() == 0) {
                 contents.put(range, ByteBuffer.allocate(0));
-            } else if (range.offset() >= object.getTrailerOffset()) {
+            } else if (ObjectTrailer.hasTrailer(object) && range.offset() >= object.getTrailerOffset()) {
                 contents.put(range, loadTrailer(object).sliceRange(range));
             } else {
                 missingRanges.add(range);
@@ -89,9 +90,9 @@ final class RangeCache {
 
     private void fetchRanges(
             ObjectReference object, List<ByteRange> sortedRanges, Map<ByteRange, ByteBuffer> contents) {
-        ObjectTrailer trailer = loadTrailer(object);
+        ObjectTrailer trailer = ObjectTrailer.hasTrailer(object) ? loadTrailer(object) : null;
         List<ByteRange> requests =
-                coalesceRanges(sortedRanges.stream().map(trailer::alignToBlocks).toList());
+                coalesceRanges(trailer == null ? sortedRanges : sortedRanges.stream().map(trailer::alignToBlocks).toList());
         List<ByteBuffer> responses = requests.size() == 1
                 ? List.of(fetchBlocks(object, trailer, requests.getFirst()))
                 : requests.stream()
@@ -135,9 +136,9 @@ final class RangeCache {
         return requests;
     }
 
-    private ByteBuffer fetchBlocks(ObjectReference object, ObjectTrailer trailer, ByteRange range) {
+    private ByteBuffer fetchBlocks(ObjectReference object, @Nullable ObjectTrailer trailer, ByteRange range) {
         ByteBuffer blocks = transfers.downloadRange(object, range);
-        trailer.verifyBlocks(range, blocks);
+        if (trailer != null) { trailer.verifyBlocks(range, blocks); }
         return blocks;
     }
 

@@ -253,7 +253,7 @@ final class StoredFile implements DataFile, SegmentRows {
     }
 
     private boolean readsKeyIndexByRange() {
-        return ObjectTrailer.hasTrailer(descriptor.getKeyIndex().getObject())
+        return storage.getTransfers().allowsRangeReads(descriptor.getKeyIndex().getObject())
                 && hasStoredKeyIndex(descriptor, keyColumns)
                 && !storage.getObjectCache().isLoaded(getKeyIndexCacheKey());
     }

@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.wharf.table.proto.DataFileDescriptor;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static io.wharf.table.TestDatabase.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,6 +71,7 @@ class RangeReadTest {
     private final AtomicLong rangeBytes = new AtomicLong();
     private KeyKind keyKind = KeyKind.SERIAL;
     private int valueLength = 16;
+private boolean storeVerifiesRanges;
     private TestDatabase writer;
 
     @BeforeEach
@@ -142,6 +145,20 @@ class RangeReadTest {
             assertThat(getFirstFile(reader).estimateLargeValueBytes(1)).isBetween(10_000, 10_010);
         }
     }
+
+@ParameterizedTest
+@ValueSource(booleans = {true, false})
+void fileWithoutTrailerIsReadByRangeOnlyIfTheStoreVerifies(boolean verifiesRanges) {
+storeVerifiesRanges = verifiesRanges;
+loadFiles(1, FILE_ROW_COUNT);
+try (TestDatabase reader = startReader(1_000_000)) {
+DataFileDescriptor.Builder descriptor = getFirstFile(reader).getDescriptor().toBuilder();
+descriptor.getObjectBuilder().clearTrailerOffset().clearTrailerCrc32C();
+StoredFile file = new StoredFile(reader.storage, descriptor.build(), getFirstFile(reader).getRowIds(), List.of());
+assertThat(reader.storage.getFileCache().readRows(file, reader.head.getTable(TABLE_ID).getDefinition().columns(), new int[] {125_000}).getRow(0)).isEqualTo(createRows(LongStream.of(125_000)).getRow(0));
+assertThat(downloadCount).hasValue(verifiesRanges ? 0 : 1);
+}
+}
 
     @Test
     void corruptRangeIsAnErrorAndIsNotCached() {
@@ -235,7 +252,7 @@ class RangeReadTest {
             } else if (method.getName().equals("getRange")) {
                 rangeBytes.addAndGet((Integer) arguments[2]);
             }
-            return method.invoke(store, arguments);
+            return method.getName().equals("verifiesRanges") ? storeVerifiesRanges : method.invoke(store, arguments);
         });
         TestDatabase reader = new TestDatabase(
                 countingStore, TableStorage.Options.createDefault(directory.resolve("reader"), cacheBytes));
