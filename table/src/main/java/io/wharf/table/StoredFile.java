@@ -132,7 +132,7 @@ final class StoredFile implements DataFile, SegmentRows {
         
         return keyRange.lowerLow() == 0
                 && keyRange.upperLow() == 0
-                && Long.compareUnsigned(keyRange.upperHigh() - keyRange.lowerHigh(), 2L * file.getRowCount()) < 0;
+                && Long.compareUnsigned(keyRange.upperHigh() - keyRange.lowerHigh(), 2L * getRowCount()) < 0;
     }
 
     boolean hasKeyColumns() {
