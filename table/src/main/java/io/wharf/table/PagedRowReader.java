@@ -85,13 +85,15 @@ final class PagedRowReader {
             localFile.close();
             throw exception;
         }
+long largeValueBytes = file.getDescriptor().getLargeValueBytesMap().values().stream().mapToLong(Integer::longValue).sum();
+int batchRowCount = Math.clamp(MAX_FETCH_BYTES / (largeValueBytes + 1), 1, ParquetWriter.PAGE_ROW_COUNT);
         return new RowStream() {
             private int position;
 
             @Override
             public @Nullable RowBatch readBatch() {
                 int start = position;
-                position = Math.min(file.getRowCount(), start + ParquetWriter.PAGE_ROW_COUNT);
+                position = Math.min(file.getRowCount(), start + batchRowCount);
                 return start == position ? null : readColumns(reader, columns, Indexes.createRange(start, position));
             }
 

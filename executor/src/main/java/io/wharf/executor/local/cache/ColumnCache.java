@@ -94,7 +94,7 @@ public final class ColumnCache implements AutoCloseable {
     }
 
     /** Returns whether {@code sizeBytes} fit without an eviction. */
-    boolean hasFreeSpace(long sizeBytes) {
+    private boolean hasFreeSpace(long sizeBytes) {
         return sizeBytes <= storage.getFreeHeapBytes() + (canUseDisk() ? storage.getFreeDiskBytes() : 0);
     }
 

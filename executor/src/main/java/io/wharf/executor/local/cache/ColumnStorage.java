@@ -98,7 +98,7 @@ final class ColumnStorage {
         @Override
         public List<ByteBuffer> storeBuffers(List<ByteBuffer> buffers) {
             long sizeBytes = buffers.stream().mapToLong(ByteBuffer::capacity).sum();
-            if ((prefersHeap || sizeBytes > getFreeDiskBytes()) && sizeBytes <= getFreeHeapBytes()) {
+            if (prefersHeap && sizeBytes <= getFreeHeapBytes()) {
                 addHeapBytes(sizeBytes);
                 return buffers;
             }
@@ -122,6 +122,9 @@ final class ColumnStorage {
                 throw new FallbackException("cannot write column file %s: %s".formatted(path, exception.getMessage()));
             }
         }
+
+/** Returns how much more this can store without an eviction. */
+long getFreeBytes() { return Math.max(getFreeDiskBytes(), prefersHeap ? getFreeHeapBytes() : 0); }
 
         synchronized void addHeapBytes(long sizeBytes) {
             if (!closed) {

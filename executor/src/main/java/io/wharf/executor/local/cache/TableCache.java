@@ -267,10 +267,9 @@ startWarming(dataFiles, _ -> lookupUses, cache.getPools().getBackgroundLoaders()
                 file.getFile().isPaged() ? Math.min(rowCount, COLD_LOOKUPS_BEFORE_LOAD) : COLD_LOOKUPS_BEFORE_EVICTION);
         BooleanSupplier isWorthwhile = () -> {
             long missingBytes = file.estimateMissingBytes(uses);
-            return lookupCount >= COLD_LOOKUPS_BEFORE_EVICTION
-                    ? cache.hasRoom(missingBytes)
-                    : (lookupCount >= COLD_LOOKUPS_BEFORE_LOAD || missingBytes <= FREE_LOAD_BYTES)
-                            && cache.hasFreeSpace(missingBytes);
+            boolean isSmall = Math.max(missingBytes, file.getFile().getSizeBytes()) <= FREE_LOAD_BYTES;
+int minLookupCount = missingBytes > file.getAllocation().getFreeBytes() ? COLD_LOOKUPS_BEFORE_EVICTION : isSmall ? 1 : COLD_LOOKUPS_BEFORE_LOAD;
+return lookupCount >= minLookupCount && cache.hasRoom(missingBytes);
         };
         if (isWorthwhile.getAsBoolean()) {
             file.queueLoad(uses, isWorthwhile, cache.getPools().getBackgroundLoaders());
