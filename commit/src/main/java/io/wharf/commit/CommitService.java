@@ -166,6 +166,10 @@ public final class CommitService implements AutoCloseable {
         return node.relay().countSubscribers();
     }
 
+    public List<Prefetcher.FollowedTable> listFollowedTables() {
+        return prefetcher.listFollowedTables();
+    }
+
     public void setPrefetchListener(PrefetchListener listener) {
         prefetcher.setListener(listener);
     }

@@ -79,7 +79,10 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
         return runRequest(() -> store.getRange(key, offset, length));
     }
 
-@Override public boolean verifiesRanges() { return store.verifiesRanges(); }
+    @Override
+    public boolean verifiesRanges() {
+        return store.verifiesRanges();
+    }
 
     @Override
     public boolean getFile(String key, Path targetFile) {

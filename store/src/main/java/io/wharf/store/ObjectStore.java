@@ -41,8 +41,10 @@ public interface ObjectStore {
     /** Returns up to {@code length} bytes from {@code offset}, or empty if the key is absent. */
     Optional<ByteString> getRange(String key, long offset, int length);
 
-/** Returns whether {@link #getRange} verifies its result against checksums that the writer computed. */
-default boolean verifiesRanges() { return false; }
+    /** Returns whether {@link #getRange} verifies its result against checksums that the writer computed. */
+    default boolean verifiesRanges() {
+        return false;
+    }
 
     /** Writes the object to {@code targetFile} and returns true, or returns false if the key is absent. */
     boolean getFile(String key, Path targetFile);

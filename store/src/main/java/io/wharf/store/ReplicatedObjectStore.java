@@ -72,7 +72,10 @@ public final class ReplicatedObjectStore extends PaxosObjectStore implements Aut
         }
     }
 
-@Override public boolean verifiesRanges() { return true; }
+    @Override
+    public boolean verifiesRanges() {
+        return true;
+    }
 
     @Override
     public void close() {

@@ -1,9 +1,9 @@
 package io.wharf.table;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import com.google.common.collect.Lists;
 
 /** Orders a table's files by how likely queries are to read them. */
 public final class NewestFiles {
@@ -16,7 +16,9 @@ public final class NewestFiles {
     public static List<DataFile> listFiles(TableSnapshot table) {
         List<Segment> segments = table.getSegments();
         List<List<Segment>> spaces = RowIdSpace.COMMITTED.stream()
-                .map(space -> segments.subList(findIndex(segments, space.firstId), findIndex(segments, space.endId)).reversed()).toList();
+                .map(space -> segments.subList(findIndex(segments, space.firstId), findIndex(segments, space.endId))
+                        .reversed())
+                .toList();
         List<DataFile> files = new ArrayList<>();
         for (int index = 0; index < segments.size() && files.size() < MAX_FILE_COUNT; index++) {
             for (List<Segment> space : spaces) {
@@ -29,7 +31,8 @@ public final class NewestFiles {
     }
 
     private static int findIndex(List<Segment> segments, long rowId) {
-        int index = Collections.binarySearch(Lists.transform(segments, segment -> segment.data().getFirstRowId()), rowId);
+        int index = Collections.binarySearch(
+                Lists.transform(segments, segment -> segment.data().getFirstRowId()), rowId);
         return index < 0 ? -index - 1 : index;
     }
 }

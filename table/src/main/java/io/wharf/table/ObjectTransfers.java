@@ -46,10 +46,11 @@ final class ObjectTransfers {
         return content;
     }
 
-/** Returns whether {@code object} is large, and its trailer or else the store can verify its ranges. */
-boolean allowsRangeReads(ObjectReference object) {
-return ObjectTrailer.hasTrailer(object) || (object.getSizeBytes() >= ObjectTrailer.MIN_OBJECT_BYTES && store.verifiesRanges());
-}
+    /** Returns whether {@code object} is large, and its trailer or else the store can verify its ranges. */
+    boolean allowsRangeReads(ObjectReference object) {
+        return ObjectTrailer.hasTrailer(object)
+                || (object.getSizeBytes() >= ObjectTrailer.MIN_OBJECT_BYTES && store.verifiesRanges());
+    }
 
     /** The caller verifies the content if the object has a trailer. */
     ByteBuffer downloadRange(ObjectReference object, ByteRange range) {

@@ -48,7 +48,8 @@ final class PagedRowReader {
     /** {@code positions} ascend and may repeat. */
     RowBatch readRows(StoredFile file, List<ColumnDefinition> columns, int[] positions) {
         ObjectReference object = file.getDescriptor().getObject();
-        if (storage.getTransfers().allowsRangeReads(object) && !storage.getObjectCache().isLoaded(object.getKey())) {
+        if (storage.getTransfers().allowsRangeReads(object)
+                && !storage.getObjectCache().isLoaded(object.getKey())) {
             RangeReader remoteFile = ranges -> storage.getRangeCache().readRanges(object, ranges);
             PageIndex index = loadPageIndex(object, remoteFile);
             PageIndex.Selection selection = selectPages(index, columns, positions);
@@ -85,8 +86,10 @@ final class PagedRowReader {
             localFile.close();
             throw exception;
         }
-long largeValueBytes = file.getDescriptor().getLargeValueBytesMap().values().stream().mapToLong(Integer::longValue).sum();
-int batchRowCount = Math.clamp(MAX_FETCH_BYTES / (largeValueBytes + 1), 1, ParquetWriter.PAGE_ROW_COUNT);
+        long largeValueBytes = file.getDescriptor().getLargeValueBytesMap().values().stream()
+                .mapToLong(Integer::longValue)
+                .sum();
+        int batchRowCount = Math.clamp(MAX_FETCH_BYTES / (largeValueBytes + 1), 1, ParquetWriter.PAGE_ROW_COUNT);
         return new RowStream() {
             private int position;
 

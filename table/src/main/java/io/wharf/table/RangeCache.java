@@ -1,6 +1,5 @@
 package io.wharf.table;
 
-import org.jspecify.annotations.Nullable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.table.encoding.ByteRange;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads verified ranges of objects from the store, and keeps the most frequently read ones in the heap, with the objects'
@@ -91,8 +91,10 @@ final class RangeCache {
     private void fetchRanges(
             ObjectReference object, List<ByteRange> sortedRanges, Map<ByteRange, ByteBuffer> contents) {
         ObjectTrailer trailer = ObjectTrailer.hasTrailer(object) ? loadTrailer(object) : null;
-        List<ByteRange> requests =
-                coalesceRanges(trailer == null ? sortedRanges : sortedRanges.stream().map(trailer::alignToBlocks).toList());
+        List<ByteRange> requests = coalesceRanges(
+                trailer == null
+                        ? sortedRanges
+                        : sortedRanges.stream().map(trailer::alignToBlocks).toList());
         List<ByteBuffer> responses = requests.size() == 1
                 ? List.of(fetchBlocks(object, trailer, requests.getFirst()))
                 : requests.stream()
@@ -138,7 +140,9 @@ final class RangeCache {
 
     private ByteBuffer fetchBlocks(ObjectReference object, @Nullable ObjectTrailer trailer, ByteRange range) {
         ByteBuffer blocks = transfers.downloadRange(object, range);
-        if (trailer != null) { trailer.verifyBlocks(range, blocks); }
+        if (trailer != null) {
+            trailer.verifyBlocks(range, blocks);
+        }
         return blocks;
     }
 

@@ -4,7 +4,6 @@ import io.wharf.table.DownloadPolicy.ObjectKind;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyIndexReader;
-import io.wharf.table.key.KeyRange;
 import io.wharf.table.key.ProbeKeys;
 import io.wharf.table.proto.ObjectReference;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

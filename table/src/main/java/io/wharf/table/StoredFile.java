@@ -129,7 +129,7 @@ final class StoredFile implements DataFile, SegmentRows {
 
     /** Returns whether the keys are integers that fill half of their range, which then excludes absent keys well enough. */
     boolean hasDenseKeys() {
-        
+
         return keyRange.lowerLow() == 0
                 && keyRange.upperLow() == 0
                 && Long.compareUnsigned(keyRange.upperHigh() - keyRange.lowerHigh(), 2L * getRowCount()) < 0;

@@ -1,8 +1,8 @@
 package io.wharf.table;
 
-import com.google.common.collect.Lists;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.HeapBudget;
 import io.wharf.duckdb.DuckDbInstance;
@@ -130,12 +130,14 @@ public final class TableStorage implements AutoCloseable {
                 StoredFile::warmKeyIndex);
     }
 
-/** Prefetches the key indexes of {@code table} that a lookup cannot rule out by their key ranges. */
-public void prefetchSparseKeyIndexes(TableSnapshot table) {
-List<DataFile> files = NewestFiles.listFiles(table).stream().filter(file -> !((StoredFile) file).hasDenseKeys()).toList();
-// Uploads share the transfer workers, and must not queue behind the whole table.
-Lists.partition(files, TRANSFER_THREAD_COUNT).forEach(this::prefetchKeyIndexes);
-}
+    /** Prefetches the key indexes of {@code table} that a lookup cannot rule out by their key ranges. */
+    public void prefetchSparseKeyIndexes(TableSnapshot table) {
+        List<DataFile> files = NewestFiles.listFiles(table).stream()
+                .filter(file -> !((StoredFile) file).hasDenseKeys())
+                .toList();
+        // Uploads share the transfer workers, and must not queue behind the whole table.
+        Lists.partition(files, TRANSFER_THREAD_COUNT).forEach(this::prefetchKeyIndexes);
+    }
 
     @Override
     public void close() {

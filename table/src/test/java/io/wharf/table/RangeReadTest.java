@@ -1,7 +1,5 @@
 package io.wharf.table;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.wharf.table.proto.DataFileDescriptor;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static io.wharf.table.TestDatabase.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +14,7 @@ import io.wharf.data.vector.BatchList;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.File;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node transfers from the store to look up keys and rows in files that it has not cached. */
 class RangeReadTest {
@@ -71,7 +71,7 @@ class RangeReadTest {
     private final AtomicLong rangeBytes = new AtomicLong();
     private KeyKind keyKind = KeyKind.SERIAL;
     private int valueLength = 16;
-private boolean storeVerifiesRanges;
+    private boolean storeVerifiesRanges;
     private TestDatabase writer;
 
     @BeforeEach
@@ -146,19 +146,30 @@ private boolean storeVerifiesRanges;
         }
     }
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void fileWithoutTrailerIsReadByRangeOnlyIfTheStoreVerifies(boolean verifiesRanges) {
-storeVerifiesRanges = verifiesRanges;
-loadFiles(1, FILE_ROW_COUNT);
-try (TestDatabase reader = startReader(1_000_000)) {
-DataFileDescriptor.Builder descriptor = getFirstFile(reader).getDescriptor().toBuilder();
-descriptor.getObjectBuilder().clearTrailerOffset().clearTrailerCrc32C();
-StoredFile file = new StoredFile(reader.storage, descriptor.build(), getFirstFile(reader).getRowIds(), List.of());
-assertThat(reader.storage.getFileCache().readRows(file, reader.head.getTable(TABLE_ID).getDefinition().columns(), new int[] {125_000}).getRow(0)).isEqualTo(createRows(LongStream.of(125_000)).getRow(0));
-assertThat(downloadCount).hasValue(verifiesRanges ? 0 : 1);
-}
-}
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void fileWithoutTrailerIsReadByRangeOnlyIfTheStoreVerifies(boolean verifiesRanges) {
+        storeVerifiesRanges = verifiesRanges;
+        loadFiles(1, FILE_ROW_COUNT);
+        try (TestDatabase reader = startReader(1_000_000)) {
+            DataFileDescriptor.Builder descriptor = getFirstFile(reader).getDescriptor().toBuilder();
+            descriptor.getObjectBuilder().clearTrailerOffset().clearTrailerCrc32C();
+            StoredFile file = new StoredFile(
+                    reader.storage, descriptor.build(), getFirstFile(reader).getRowIds(), List.of());
+            assertThat(reader.storage
+                            .getFileCache()
+                            .readRows(
+                                    file,
+                                    reader.head
+                                            .getTable(TABLE_ID)
+                                            .getDefinition()
+                                            .columns(),
+                                    new int[] {125_000})
+                            .getRow(0))
+                    .isEqualTo(createRows(LongStream.of(125_000)).getRow(0));
+            assertThat(downloadCount).hasValue(verifiesRanges ? 0 : 1);
+        }
+    }
 
     @Test
     void corruptRangeIsAnErrorAndIsNotCached() {

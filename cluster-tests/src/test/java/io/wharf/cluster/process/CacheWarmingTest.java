@@ -21,7 +21,8 @@ class CacheWarmingTest {
                     CREATE TABLE orders (id uuid PRIMARY KEY, customer int, amount int, unread text);
                     INSERT INTO orders SELECT md5(n::text)::uuid, n % 1000, 2, n::text FROM generate_series(1, 500000) n
                     """);
-            assertThat(cluster.queryLong(NODE, QUERY) + cluster.queryLong(NODE, QUERY) + cluster.queryLong(NODE, QUERY)).isEqualTo(3000);
+            assertThat(cluster.queryLong(NODE, QUERY) + cluster.queryLong(NODE, QUERY) + cluster.queryLong(NODE, QUERY))
+                    .isEqualTo(3000);
             Path cacheDirectory = cluster.getDirectory().resolve(NODE).resolve("cache");
             File objectDirectory = cacheDirectory.resolve("objects").toFile();
             File columnDirectory = cacheDirectory.resolve("columns").toFile();
@@ -31,7 +32,9 @@ class CacheWarmingTest {
             cluster.stopCluster();
             cluster.startCluster();
             assertThat(objectDirectory.list()).containsExactlyInAnyOrder(objectNames);
-            assertThat(columnDirectory.list()).as("two columns and an equality index").hasSize(3);
+            assertThat(columnDirectory.list())
+                    .as("two columns and an equality index")
+                    .hasSize(3);
 
             cluster.killNode(NODE);
             Directories.deleteDirectory(cacheDirectory);

@@ -1,17 +1,16 @@
 package io.wharf.commit.replica;
 
-import java.util.List;
-import java.util.ArrayList;
-import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.TableSnapshot;
-import io.wharf.data.RelationDefinition;
-import io.wharf.data.TableDefinition;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.log.Messages;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.TableDefinition;
 import io.wharf.table.CommitPreview;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.TableSnapshot;
 import io.wharf.table.proto.TransactionChanges;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -23,8 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class Prefetcher {
     private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
 
-/** {@code written} says whether this node has committed to the table. */
-public record FollowedTable(String databaseId, TableSnapshot snapshot, boolean written) {}
+    /** {@code written} says whether this node has committed to the table. */
+    public record FollowedTable(String databaseId, TableSnapshot snapshot, boolean written) {}
 
     private final Replicas replicas;
     private final CommitEnvironment environment;
@@ -51,18 +50,22 @@ public record FollowedTable(String databaseId, TableSnapshot snapshot, boolean w
         return CompletableFuture.runAsync(() -> prefetchFilesNow(databaseId, announcedChanges), executor);
     }
 
-/** Returns the tables of the databases that this node follows. It does not count as a use of those. */
-public List<FollowedTable> listFollowedTables() {
-List<FollowedTable> tables = new ArrayList<>();
-replicas.getReplicas().forEach((databaseId, replica) -> {
-if (replica.isLoaded()) {
-DatabaseSnapshot snapshot = replica.getHead().state();
-for (RelationDefinition relation : snapshot.getCatalog().getRelations()) {
-if (relation instanceof TableDefinition table) {
-tables.add(new FollowedTable(databaseId, snapshot.getTable(table.id()), replica.hasWritten(table.id())));
-} } } });
-return tables;
-}
+    /** Returns the tables of the databases that this node follows. It does not count as a use of those. */
+    public List<FollowedTable> listFollowedTables() {
+        List<FollowedTable> tables = new ArrayList<>();
+        replicas.getReplicas().forEach((databaseId, replica) -> {
+            if (replica.isLoaded()) {
+                DatabaseSnapshot snapshot = replica.getHead().state();
+                for (RelationDefinition relation : snapshot.getCatalog().getRelations()) {
+                    if (relation instanceof TableDefinition table) {
+                        tables.add(new FollowedTable(
+                                databaseId, snapshot.getTable(table.id()), replica.hasWritten(table.id())));
+                    }
+                }
+            }
+        });
+        return tables;
+    }
 
     private void prefetchFilesNow(String databaseId, ByteString announcedChanges) {
         Replica replica = replicas.getReplicas().get(databaseId);

@@ -87,6 +87,10 @@ public final class LocalExecutor implements AutoCloseable {
         }
     }
 
+    public ColumnCache getColumnCache() {
+        return columns;
+    }
+
     @Override
     public void close() {
         summaries.close();

@@ -18,12 +18,17 @@ record CacheDirectory(Path path, long availableBytes) {
     static CacheDirectory openDirectory(Path path) throws IOException {
         PrivateFiles.createDirectory(path);
         Path objectDirectory = Files.createDirectories(TableStorage.getObjectDirectory(path));
-        try (DirectoryStream<Path> stalePaths = Files.newDirectoryStream(path, child -> !child.equals(objectDirectory));
+        try (DirectoryStream<Path> stalePaths =
+                        Files.newDirectoryStream(path, child -> !child.equals(objectDirectory));
                 Stream<Path> objects = Files.list(objectDirectory)) {
             for (Path stalePath : stalePaths) {
                 Directories.deleteDirectory(stalePath);
             }
-            return new CacheDirectory(path, Files.getFileStore(path).getUsableSpace() + objects.mapToLong(object -> object.toFile().length()).sum());
+            return new CacheDirectory(
+                    path,
+                    Files.getFileStore(path).getUsableSpace()
+                            + objects.mapToLong(object -> object.toFile().length())
+                                    .sum());
         }
     }
 

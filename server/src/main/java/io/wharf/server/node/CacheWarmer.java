@@ -44,7 +44,8 @@ final class CacheWarmer implements AutoCloseable {
     private final CommitService commits;
     private final ColumnCache columns;
     private final String objectKey;
-    private final ScheduledExecutorService saver = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("cache-usage").daemon().factory());
+    private final ScheduledExecutorService saver = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("cache-usage").daemon().factory());
 
     /** Confined to the thread of {@link #saver}. */
     private List<TableEntry> savedTables = List.of();
@@ -58,7 +59,8 @@ final class CacheWarmer implements AutoCloseable {
     /** Loads what the group last used, and then starts to record. After a timeout, it returns and continues in the background. */
     void warmCaches() {
         awaitTask(CompletableFuture.runAsync(this::loadTables, saver), WARMING_TIMEOUT);
-        var _ = saver.scheduleWithFixedDelay(this::saveUsage, SAVE_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        var _ = saver.scheduleWithFixedDelay(
+                this::saveUsage, SAVE_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
     @Override
@@ -74,14 +76,19 @@ final class CacheWarmer implements AutoCloseable {
     private void loadTables() {
         long startNanos = System.nanoTime();
         List<TableEntry> tables = readUsage();
-        try (ExecutorService threads = Executors.newFixedThreadPool(CONCURRENT_TABLE_COUNT, Thread.ofPlatform().name("cache-warming-", 0).daemon().factory())) {
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                CONCURRENT_TABLE_COUNT,
+                Thread.ofPlatform().name("cache-warming-", 0).daemon().factory())) {
             tables.forEach(table -> threads.execute(() -> {
                 loadTable(table);
                 // The second pass loads the files that were committed during the first.
                 loadTable(table);
             }));
         }
-        LOG.info("warmed the caches of {} tables in {} ms", tables.size(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        LOG.info(
+                "warmed the caches of {} tables in {} ms",
+                tables.size(),
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     }
 
     private void loadTable(TableEntry entry) {
@@ -105,7 +112,8 @@ final class CacheWarmer implements AutoCloseable {
 
     private List<TableEntry> readUsage() {
         try {
-            Optional<ObjectStore.StoredObject> object = commits.getEnvironment().store().getObject(objectKey);
+            Optional<ObjectStore.StoredObject> object =
+                    commits.getEnvironment().store().getObject(objectKey);
             if (object.isPresent()) {
                 GroupUsage usage = JSON.readValue(object.get().content().toByteArray(), GroupUsage.class);
                 return usage.formatVersion == FORMAT_VERSION ? usage.tables : List.of();
@@ -121,7 +129,11 @@ final class CacheWarmer implements AutoCloseable {
         try {
             List<TableEntry> tables = describeTables();
             if (!tables.isEmpty() && !tables.equals(savedTables)) {
-                commits.getEnvironment().store().putObject(objectKey, ByteString.copyFrom(JSON.writeValueAsBytes(new GroupUsage(FORMAT_VERSION, tables))));
+                commits.getEnvironment()
+                        .store()
+                        .putObject(
+                                objectKey,
+                                ByteString.copyFrom(JSON.writeValueAsBytes(new GroupUsage(FORMAT_VERSION, tables))));
                 savedTables = tables;
             }
         } catch (IOException | RuntimeException exception) {

@@ -41,7 +41,6 @@ import io.wharf.table.TableStorage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -69,8 +68,9 @@ public record ComputeNode(
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
         CircuitBreakingStore store = runtime.addService(
                 new CircuitBreakingStore(connection.getStore(), CommitOptions.DEFAULT.failureTimeout()));
-        Path cacheDirectory = Directories.resetDirectory(directory.resolve("cache"));
-        TableStorage tableStorage = openTableStorage(store, cacheDirectory);
+        CacheDirectory cache = CacheDirectory.openDirectory(directory.resolve("cache"));
+        Path cacheDirectory = cache.path();
+        TableStorage tableStorage = openTableStorage(store, cache);
         GeneralExecutor general = openGeneralExecutor(tableStorage, cacheDirectory);
         if (hasOptimizingCompiler()) {
             general.startWorkers();
@@ -88,8 +88,7 @@ public record ComputeNode(
                 tableStorage.getFileCache(),
                 ColumnCache.Settings.createDefault(
                         cacheDirectory.resolve("columns"),
-                        computeCacheBytes(
-                                configuration.compute().columnCacheMb(), cacheDirectory, COLUMN_CACHE_DISK_DIVISOR))));
+                        cache.computeCacheBytes(configuration.compute().columnCacheMb(), COLUMN_CACHE_DISK_DIVISOR))));
 
         PhysicalPlanner executor = new PhysicalPlanner(localExecutor, keyJoins);
 
@@ -122,6 +121,8 @@ public record ComputeNode(
                 writeSplitter,
                 EngineOptions.createDefault(address.nodeId(), address.groupName())));
 
+        runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
+                .warmCaches();
         InetSocketAddress sqlAddress = new InetSocketAddress(listenHost, address.sqlPort());
         ProtocolServer server = runtime.addService(ProtocolServer.start(
                 engine,
@@ -144,17 +145,12 @@ public record ComputeNode(
                 .equals("4");
     }
 
-    private TableStorage openTableStorage(ObjectStore store, Path cacheDirectory) throws IOException {
-        long cacheBytes = computeCacheBytes(configuration.compute().cacheMb(), cacheDirectory, CACHE_DISK_DIVISOR);
+    private TableStorage openTableStorage(ObjectStore store, CacheDirectory cache) {
+        Path cacheDirectory = cache.path();
+        long cacheBytes = cache.computeCacheBytes(configuration.compute().cacheMb(), CACHE_DISK_DIVISOR);
         DuckDbInstance duckDb = runtime.addService(openFileCodec(cacheDirectory));
         return runtime.addService(
                 new TableStorage(store, duckDb, TableStorage.Options.createDefault(cacheDirectory, cacheBytes)));
-    }
-
-    private static long computeCacheBytes(long configuredMb, Path cacheDirectory, int diskDivisor) throws IOException {
-        return configuredMb > 0
-                ? configuredMb << 20
-                : Files.getFileStore(cacheDirectory).getUsableSpace() / diskDivisor;
     }
 
     /** Opens the DuckDB instance that only decodes the unpaged Parquet files in {@code cacheDirectory}. */

@@ -123,8 +123,10 @@ final class ColumnStorage {
             }
         }
 
-/** Returns how much more this can store without an eviction. */
-long getFreeBytes() { return Math.max(getFreeDiskBytes(), prefersHeap ? getFreeHeapBytes() : 0); }
+        /** Returns how much more this can store without an eviction. */
+        long getFreeBytes() {
+            return Math.max(getFreeDiskBytes(), prefersHeap ? getFreeHeapBytes() : 0);
+        }
 
         synchronized void addHeapBytes(long sizeBytes) {
             if (!closed) {

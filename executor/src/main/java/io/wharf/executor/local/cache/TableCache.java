@@ -1,8 +1,5 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.table.NewestFiles;
-import io.wharf.table.RowIdSpace;
-import java.util.EnumMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -14,11 +11,14 @@ import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
+import io.wharf.table.NewestFiles;
+import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -159,32 +159,37 @@ public final class TableCache {
                 .forEach(CompletableFuture::join);
     }
 
-/** Returns what queries have recently used of {@code table}. */
-public WorkingSet describeWorkingSet(TableSnapshot table) {
-List<ColumnUse> scanUses = usage.listScanUses(table.getDefinition());
-List<ColumnUse> lookupUses = usage.listLookupUses(table.getDefinition());
-if (scanUses.isEmpty() && lookupUses.isEmpty()) { return WorkingSet.EMPTY; }
-Map<RowIdSpace, Long> firstRowIds = new EnumMap<>(RowIdSpace.class);
-for (DataFile file : NewestFiles.listFiles(table)) {
-FileStructures structures = files.get(file.getObjectKey());
-if (structures != null && ColumnCache.getClockSeconds() - structures.getLastUseSeconds() < TableUsage.IDLE_SECONDS) {
-firstRowIds.merge(RowIdSpace.findSpace(file.getFirstRowId()), file.getFirstRowId(), Math::min);
-}
-}
-return new WorkingSet(WorkingSet.describeUses(scanUses), WorkingSet.describeUses(lookupUses), firstRowIds);
-}
+    /** Returns what queries have recently used of {@code table}. */
+    public WorkingSet describeWorkingSet(TableSnapshot table) {
+        List<ColumnUse> scanUses = usage.listScanUses(table.getDefinition());
+        List<ColumnUse> lookupUses = usage.listLookupUses(table.getDefinition());
+        if (scanUses.isEmpty() && lookupUses.isEmpty()) {
+            return WorkingSet.EMPTY;
+        }
+        Map<RowIdSpace, Long> firstRowIds = new EnumMap<>(RowIdSpace.class);
+        for (DataFile file : NewestFiles.listFiles(table)) {
+            FileStructures structures = files.get(file.getObjectKey());
+            if (structures != null
+                    && ColumnCache.getClockSeconds() - structures.getLastUseSeconds() < TableUsage.IDLE_SECONDS) {
+                firstRowIds.merge(RowIdSpace.findSpace(file.getFirstRowId()), file.getFirstRowId(), Math::min);
+            }
+        }
+        return new WorkingSet(WorkingSet.describeUses(scanUses), WorkingSet.describeUses(lookupUses), firstRowIds);
+    }
 
-/** Loads as much of {@code workingSet} as fits. It waits only for what scans need, since lookups can read Parquet. */
-public void loadWorkingSet(TableSnapshot table, WorkingSet workingSet) {
-List<ColumnUse> scanUses = WorkingSet.resolveUses(workingSet.scanStructures(), table.getDefinition());
-List<ColumnUse> lookupUses = WorkingSet.resolveUses(workingSet.lookupStructures(), table.getDefinition());
-usage.recordQuery(false);
-usage.recordScan(scanUses, ColumnCache.getClockSeconds());
-usage.recordLookup(lookupUses, ColumnCache.getClockSeconds());
-List<DataFile> dataFiles = NewestFiles.listFiles(table).stream().filter(workingSet::containsFile).toList();
-startWarming(dataFiles, _ -> scanUses, cache.getPools().getLoaders()).forEach(LoaderPools::awaitResult);
-startWarming(dataFiles, _ -> lookupUses, cache.getPools().getBackgroundLoaders());
-}
+    /** Loads as much of {@code workingSet} as fits. It waits only for what scans need, since lookups can read Parquet. */
+    public void loadWorkingSet(TableSnapshot table, WorkingSet workingSet) {
+        List<ColumnUse> scanUses = WorkingSet.resolveUses(workingSet.scanStructures(), table.getDefinition());
+        List<ColumnUse> lookupUses = WorkingSet.resolveUses(workingSet.lookupStructures(), table.getDefinition());
+        usage.recordQuery(false);
+        usage.recordScan(scanUses, ColumnCache.getClockSeconds());
+        usage.recordLookup(lookupUses, ColumnCache.getClockSeconds());
+        List<DataFile> dataFiles = NewestFiles.listFiles(table).stream()
+                .filter(workingSet::containsFile)
+                .toList();
+        startWarming(dataFiles, _ -> scanUses, cache.getPools().getLoaders()).forEach(LoaderPools::awaitResult);
+        startWarming(dataFiles, _ -> lookupUses, cache.getPools().getBackgroundLoaders());
+    }
 
     Collection<FileStructures> getFiles() {
         return files.values();
@@ -268,8 +273,10 @@ startWarming(dataFiles, _ -> lookupUses, cache.getPools().getBackgroundLoaders()
         BooleanSupplier isWorthwhile = () -> {
             long missingBytes = file.estimateMissingBytes(uses);
             boolean isSmall = Math.max(missingBytes, file.getFile().getSizeBytes()) <= FREE_LOAD_BYTES;
-int minLookupCount = missingBytes > file.getAllocation().getFreeBytes() ? COLD_LOOKUPS_BEFORE_EVICTION : isSmall ? 1 : COLD_LOOKUPS_BEFORE_LOAD;
-return lookupCount >= minLookupCount && cache.hasRoom(missingBytes);
+            int minLookupCount = missingBytes > file.getAllocation().getFreeBytes()
+                    ? COLD_LOOKUPS_BEFORE_EVICTION
+                    : isSmall ? 1 : COLD_LOOKUPS_BEFORE_LOAD;
+            return lookupCount >= minLookupCount && cache.hasRoom(missingBytes);
         };
         if (isWorthwhile.getAsBoolean()) {
             file.queueLoad(uses, isWorthwhile, cache.getPools().getBackgroundLoaders());
