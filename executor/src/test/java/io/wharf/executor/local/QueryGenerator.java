@@ -14,7 +14,7 @@ public final class QueryGenerator {
             "f.customer",
             "f.flag",
             "f.shipped",
-            "f.quantity % 3",
+            "f.quantity % 3", "(f.quantity - 50) / 7", "upper(f.status) || '!'", "f.created::timestamptz::date", "date_trunc('day', (f.created + interval '9 days')::timestamptz)", "date_bin('7 minutes', f.created, timestamp '2026-03-07 10:00:01')", "f.weight * f.quantity - 1",
             "date_trunc('hour', f.created)",
             "coalesce(f.status, 'none')",
             "f.price",

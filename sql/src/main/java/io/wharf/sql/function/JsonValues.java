@@ -27,7 +27,7 @@ final class JsonValues {
     /** A member of an object, or with an empty key an element of an array. */
     record Child(String key, String json) {}
 
-    private static final JsonFactory FACTORY = new JsonFactory();
+    
 
     private JsonValues() {}
 
@@ -38,20 +38,8 @@ final class JsonValues {
     /** Returns the children of the valid JSON {@code json}; none if it is a scalar. */
     static List<Child> listChildren(String json) {
         List<Child> children = new ArrayList<>();
-        try (JsonParser parser = FACTORY.createParser(json)) {
-            boolean isContainer = parser.nextToken().isStructStart();
-            while (isContainer && !parser.nextValue().isStructEnd()) {
-                String key = JsonText.checkString(Objects.requireNonNullElse(parser.currentName(), ""));
-                int start = (int) parser.currentTokenLocation().getCharOffset();
-                JsonToken token = parser.currentToken();
-                parser.skipChildren().finishToken();
-                int end = token.isStructStart() || token == JsonToken.VALUE_STRING
-                        ? (int) parser.currentLocation().getCharOffset()
-                        : start + parser.getTextLength();
-                children.add(new Child(key, json.substring(start, end)));
-            }
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+        for (JsonCursor cursor = new JsonCursor(json); cursor.advanceChild(); ) {
+            children.add(new Child(cursor.getKey(), cursor.getValue()));
         }
         return children;
     }
@@ -67,12 +55,11 @@ final class JsonValues {
 
     /** Returns the last member named {@code key}. */
     static @Nullable String findMember(String json, String key) {
-        List<Child> members = hasType(json, "object") ? listChildren(json) : List.of();
-        return members.reversed().stream()
-                .filter(member -> member.key.equals(key))
-                .map(Child::json)
-                .findFirst()
-                .orElse(null);
+        String member = null;
+        for (JsonCursor cursor = new JsonCursor(json); cursor.isObject() && cursor.advanceChild(); ) {
+            member = cursor.hasKey(key) ? cursor.getValue() : member;
+        }
+        return member;
     }
 
     /** A negative {@code index} counts from the end. */
@@ -108,7 +95,7 @@ final class JsonValues {
             return null;
         }
         return hasType(json, "string")
-                ? JsonText.checkString(JsonText.parseJson(json).textValue())
+                ? JsonCursor.unquoteString(json, 0, json.length())
                 : json;
     }
 

@@ -10,7 +10,7 @@ public record Bounds(long minimum, long maximum, boolean hasNull) {
         return new Bounds(Math.min(minimum, other.minimum), Math.max(maximum, other.maximum), hasNull || other.hasNull);
     }
 
-    static Bounds computeBounds(LongVector column, int start, int end) {
+    public static Bounds computeBounds(LongVector column, int start, int end) {
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
         boolean hasNull = false;

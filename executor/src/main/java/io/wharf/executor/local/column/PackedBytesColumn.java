@@ -80,10 +80,10 @@ final class PackedBytesColumn extends PackedColumn {
         int[] entries = Arrays.copyOfRange(positions, start, end);
         long[] slots = new long[entries.length];
         if (codes != null) {
-            codes.gatherLongs(entries, 0, entries.length, slots);
+            codes.gatherLongs(entries, 0, entries.length, 0, slots);
             Arrays.setAll(entries, index -> (int) slots[index]);
         }
-        offsets.gatherLongs(entries, 0, entries.length, slots);
+        offsets.gatherLongs(entries, 0, entries.length, 0, slots);
         for (int index = 0; index < entries.length; index++) {
             if (isNull(positions[start + index])) {
                 builder.appendNull();
@@ -99,6 +99,15 @@ final class PackedBytesColumn extends PackedColumn {
                 builder.appendBytes(bytes, offset, length);
             }
         }
+    }
+
+    @Override
+    public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {
+        if (codes == null) {
+            return super.gatherValueIds(positions, start, end, firstId, ids);
+        }
+        codes.gatherLongs(positions, start, end, firstId, ids);
+        return firstId + entryCount;
     }
 
     /** Values that differ as bytes can be equal, but never the reverse. */

@@ -1,5 +1,11 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.executor.local.vector.Vectors;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+import java.nio.MappedByteBuffer;
+import com.google.common.base.Preconditions;
 import io.wharf.data.vector.LongVector;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -11,6 +17,8 @@ final class PackedLongs {
 
     /** The minimum and the bit width. */
     private static final int HEADER_BYTES = 2 * Long.BYTES;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Packs {@code count} values from {@code minimum} to {@code maximum}, in order. */
     static final class Writer {
@@ -47,11 +55,18 @@ final class PackedLongs {
     private final long minimum;
     private final int bitWidth;
     private final long mask;
-    private final ByteBuffer buffer;
+
+/** The content, unless it is {@code mapped}. Loads from these exact types are inlined, unlike those from a ByteBuffer. */
+private final byte[] array;
+
+private final @Nullable MappedByteBuffer mapped;
 
     /** {@code buffer} has the content of a {@link Writer}'s. */
     PackedLongs(ByteBuffer buffer) {
-        this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
+        buffer.order(ByteOrder.LITTLE_ENDIAN);
+Preconditions.checkArgument(buffer.isDirect() || buffer.arrayOffset() == 0, "buffer must start at index 0 of its array");
+this.mapped = buffer.isDirect() ? (MappedByteBuffer) buffer : null;
+this.array = buffer.isDirect() ? new byte[0] : buffer.array();
         this.minimum = buffer.getLong(0);
         this.bitWidth = (int) buffer.getLong(Long.BYTES);
         this.mask = -1L >>> (Long.SIZE - bitWidth);
@@ -78,15 +93,53 @@ final class PackedLongs {
 
     long getLong(int index) {
         long bitOffset = (long) index * bitWidth;
-        return minimum + ((buffer.getLong(HEADER_BYTES + (int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & mask);
+        return minimum + (readBits(array, mapped, bitOffset) & mask);
     }
 
-    /** Stores in {@code target[i]} the value at {@code indexes[i]}, for {@code i} from {@code start} up to {@code end}. The loop is short, so its cache misses overlap. */
-    void gatherLongs(int[] indexes, int start, int end, long[] target) {
-        for (int index = start; index < end; index++) {
-            target[index] = getLong(indexes[index]);
-        }
-    }
+    /** Stores in {@code target[i]} {@code addend} plus the value at {@code indexes[i]}, for {@code i} from {@code start} up to {@code end}. The loop is short, so its cache misses overlap. */
+    void gatherLongs(int[] indexes, int start, int end, long addend, long[] target) {
+ byte[] heapBytes = array;
+ MappedByteBuffer mappedBytes = mapped;
+ long width = bitWidth;
+ long fieldMask = mask;
+ long base = minimum + addend;
+ for (int index = start; index < end; index++) {
+  target[index] = base + (readBits(heapBytes, mappedBytes, indexes[index] * width) & fieldMask);
+ }
+}
+
+/** Stores the values from {@code start} up to {@code end} in {@code target}, from {@code targetIndex}. */
+void unpackInts(int start, int end, int[] target, int targetIndex) {
+ byte[] heapBytes = array;
+ MappedByteBuffer mappedBytes = mapped;
+ long width = bitWidth;
+ long fieldMask = mask;
+ long base = minimum;
+ for (int index = start; index < end; index++) {
+  target[targetIndex - start + index] = (int) (base + (readBits(heapBytes, mappedBytes, index * width) & fieldMask));
+ }
+}
+
+/** See {@link StoredColumn#retainSlots}. */
+int retainIndexes(int[] indexes, int count, long offset, long limit) {
+ byte[] heapBytes = array;
+ MappedByteBuffer mappedBytes = mapped;
+ long width = bitWidth;
+ long fieldMask = mask;
+ long base = minimum + offset;
+ int matchCount = 0;
+ for (int entry = 0; entry < count; entry++) {
+  int index = indexes[entry];
+  indexes[matchCount] = index;
+  matchCount += Vectors.flagAtMost(base + (readBits(heapBytes, mappedBytes, index * width) & fieldMask), limit);
+ }
+ return matchCount;
+}
+
+private static long readBits(byte[] heapBytes, @Nullable MappedByteBuffer mappedBytes, long bitOffset) {
+ int byteOffset = HEADER_BYTES + (int) (bitOffset >>> 3);
+ return (mappedBytes == null ? (long) LONGS.get(heapBytes, byteOffset) : mappedBytes.getLong(byteOffset)) >>> (bitOffset & 7);
+}
 
     int getInt(int index) {
         return (int) getLong(index);

@@ -35,7 +35,7 @@ final class PackedNumberColumn extends PackedColumn {
     @Override
     public void appendValues(VectorBuilder builder, int[] positions, int start, int end) {
         long[] values = new long[end - start];
-        slots.gatherLongs(Arrays.copyOfRange(positions, start, end), 0, values.length, values);
+        slots.gatherLongs(Arrays.copyOfRange(positions, start, end), 0, values.length, 0, values);
         for (int index = start; index < end; index++) {
             if (isNull(positions[index])) {
                 builder.appendNull();
@@ -49,17 +49,11 @@ final class PackedNumberColumn extends PackedColumn {
 
     @Override
     public void gatherSlots(int[] positions, int start, int end, long[] target) {
-        slots.gatherLongs(positions, start, end, target);
+        slots.gatherLongs(positions, start, end, 0, target);
     }
 
     @Override
     int retainSlots(int[] positions, int count, long offset, long limit) {
-        int matchCount = 0;
-        for (int index = 0; index < count; index++) {
-            int position = positions[index];
-            positions[matchCount] = position;
-            matchCount += slots.getLong(position) + offset <= limit ? 1 : 0;
-        }
-        return matchCount;
+        return slots.retainIndexes(positions, count, offset, limit);
     }
 }

@@ -83,12 +83,10 @@ public final class Positions {
     }
 
     public void appendTo(IntArrayList target) {
-        int shift = target.size() - start;
+        int targetIndex = target.size();
         target.size(target.size() + size());
         int[] elements = target.elements();
-        for (int index = start; index < end; index++) {
-            elements[shift + index] = getEntry(index);
-        }
+        if (packed == null) { System.arraycopy(array, start, elements, targetIndex, size()); } else { packed.unpackInts(start, end, elements, targetIndex); }
     }
 
     private int getEntry(int index) {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.executor.local.vector.ValueIds;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
@@ -81,6 +82,11 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
     /** Stores in {@code slots[i]} the slot value of a LONG column at {@code positions[i]}, for {@code i} from {@code start} up to {@code end}. It is arbitrary for a NULL. */
     public void gatherSlots(int[] positions, int start, int end, long[] slots) {
         throw createNoSlotsError();
+    }
+
+    /** As {@link ValueIds#gatherIds}. */
+    public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {
+        return ValueIds.usePositions(positions, start, end, firstId, size, ids);
     }
 
     /** Returns false only if no value is NULL. */

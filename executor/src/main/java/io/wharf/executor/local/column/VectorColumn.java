@@ -1,5 +1,7 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.executor.local.vector.Vectors;
+import io.wharf.executor.local.vector.ValueIds;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
@@ -19,7 +21,11 @@ final class VectorColumn extends StoredColumn {
     }
 
     @Override
-    public boolean isNull(int position) {
+public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {
+ return ValueIds.gatherIds(vector, positions, start, end, firstId, ids);
+}
+
+@Override public boolean isNull(int position) {
         return vector.isNull(position);
     }
 
@@ -43,7 +49,7 @@ final class VectorColumn extends StoredColumn {
         for (int index = 0; index < count; index++) {
             int position = positions[index];
             positions[matchCount] = position;
-            matchCount += values[position] + offset <= limit ? 1 : 0;
+            matchCount += Vectors.flagAtMost(values[position] + offset, limit);
         }
         return matchCount;
     }

@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one aggregate call for all groups. Each method takes the group id of each of its input values; a negative id is skipped. */
+/** The state of one aggregate call for all groups. Each method takes the group id of each of its input values. */
 abstract class Accumulator {
     /** The number of non-NULL values of each group. */
     long[] counts = new long[0];
@@ -58,40 +58,27 @@ abstract class Accumulator {
         }
     }
 
-    /** Adds ({@code sign} 1) or removes ({@code sign} -1) values. Returns false, leaving the state invalid, if it cannot remove one. */
-    @CanIgnoreReturnValue
-    final boolean applyValues(int[] groupIds, ColumnVector values, int sign) {
+
+    /** Skips NULLs. */
+    void addValues(int[] groupIds, ColumnVector values) {
         for (int index = 0; index < groupIds.length; index++) {
-            int groupId = groupIds[index];
-            if (groupId >= 0 && !values.isNull(index)) {
-                if (!applyValue(groupId, values, index, sign)) {
-                    return false;
-                }
-                counts[groupId] += sign;
+            if (!values.isNull(index)) {
+                addValue(groupIds[index], values, index);
+                counts[groupIds[index]]++;
             }
         }
-        return true;
     }
 
     /** Adds the values from index {@code start} up to {@code end} to group 0. */
     final void addRange(ColumnVector values, int start, int end) {
         for (int index = start; index < end; index++) {
             if (!values.isNull(index)) {
-                applyValue(0, values, index, 1);
+                addValue(0, values, index);
                 counts[0]++;
             }
         }
     }
 
-    /** Adds each group {@code g} of {@code other}, which has the same class, to group {@code groupIds[g]}. */
-    final void mergeGroups(int[] groupIds, Accumulator other) {
-        for (int otherId = 0; otherId < groupIds.length; otherId++) {
-            if (other.counts[otherId] > 0) {
-                mergeValue(groupIds[otherId], other, otherId);
-                counts[groupIds[otherId]] += other.counts[otherId];
-            }
-        }
-    }
 
     @Nullable
     Object getResult(int groupId) {
@@ -100,10 +87,9 @@ abstract class Accumulator {
 
     abstract void resizeValues(int groupCount);
 
-    @CanIgnoreReturnValue
-    abstract boolean applyValue(int groupId, ColumnVector values, int index, int sign);
+    abstract void addValue(int groupId, ColumnVector values, int index);
 
-    abstract void mergeValue(int groupId, Accumulator other, int otherId);
+    
 
     abstract Object computeResult(int groupId);
 
@@ -112,12 +98,21 @@ abstract class Accumulator {
         void resizeValues(int groupCount) {}
 
         @Override
-        boolean applyValue(int groupId, ColumnVector values, int index, int sign) {
-            return true;
-        }
+        void addValue(int groupId, ColumnVector values, int index) {}
 
-        @Override
-        void mergeValue(int groupId, Accumulator other, int otherId) {}
+@Override
+void addValues(int[] groupIds, ColumnVector values) {
+ boolean[] nulls = values.getNulls();
+ long[] valueCounts = counts;
+ if (nulls == null && valueCounts.length == 1) {
+  valueCounts[0] += groupIds.length;
+  return;
+ }
+ for (int index = 0; index < groupIds.length; index++) {
+  valueCounts[groupIds[index]] += nulls != null && nulls[index] ? 0 : 1;
+ }
+}
+
 
         @Override
         Object getResult(int groupId) {
@@ -130,7 +125,7 @@ abstract class Accumulator {
         }
     }
 
-    /** Sums in 128 bits, so that no order of additions and removals overflows. */
+    /** Sums in 128 bits, so that no order of additions overflows. */
     private static final class LongSum extends Accumulator {
         private final SqlType argumentType;
         private final SqlType resultType;
@@ -152,25 +147,28 @@ abstract class Accumulator {
         }
 
         @Override
-        boolean applyValue(int groupId, ColumnVector values, int index, int sign) {
-            long value = ((LongVector) values).getLong(index);
-            addToSum(groupId, sign * value);
-            return sign > 0 || value != Long.MIN_VALUE;
-        }
+        void addValue(int groupId, ColumnVector values, int index) {
+            addToSum(lowWords, groupId, ((LongVector) values).getLong(index)); }
 
-        @Override
-        void mergeValue(int groupId, Accumulator other, int otherId) {
-            addToSum(groupId, ((LongSum) other).lowWords[otherId]);
-            carries[groupId] += ((LongSum) other).carries[otherId];
-        }
+@Override
+void addValues(int[] groupIds, ColumnVector values) {
+ long[] slots = ((LongVector) values).getValues();
+ boolean[] nulls = values.getNulls();
+ long[] sums = lowWords;
+ long[] valueCounts = counts;
+ for (int index = 0; index < groupIds.length; index++) {
+  addToSum(sums, groupIds[index], slots[index]);
+  valueCounts[groupIds[index]] += nulls != null && nulls[index] ? 0 : 1;
+ }
+}
 
-        private void addToSum(int groupId, long value) {
-            long previous = lowWords[groupId];
+
+        private void addToSum(long[] sums, int groupId, long value) { long previous = sums[groupId];
             long sum = previous + value;
             if (((previous ^ sum) & (value ^ sum)) < 0) {
                 carries[groupId] += Long.signum(value);
             }
-            lowWords[groupId] = sum;
+            sums[groupId] = sum;
         }
 
         @Override
@@ -191,7 +189,6 @@ abstract class Accumulator {
         }
     }
 
-    /** Cannot remove a value: rounding errors would add up. */
     private static final class DoubleSum extends Accumulator {
         private final boolean average;
         private double[] sums = new double[0];
@@ -206,15 +203,10 @@ abstract class Accumulator {
         }
 
         @Override
-        boolean applyValue(int groupId, ColumnVector values, int index, int sign) {
+        void addValue(int groupId, ColumnVector values, int index) {
             addToSum(groupId, ((DoubleVector) values).getDouble(index));
-            return sign > 0;
         }
 
-        @Override
-        void mergeValue(int groupId, Accumulator other, int otherId) {
-            addToSum(groupId, ((DoubleSum) other).sums[otherId]);
-        }
 
         /** A sum starts at its first value, which may be -0, and an average at 0. */
         private void addToSum(int groupId, double value) {
@@ -230,7 +222,6 @@ abstract class Accumulator {
         }
     }
 
-    /** Cannot remove a value whose scale may be the one that the sum displays. */
     private static final class DecimalSum extends Accumulator {
         private final boolean average;
         private BigDecimal[] sums = new BigDecimal[0];
@@ -247,19 +238,11 @@ abstract class Accumulator {
         }
 
         @Override
-        boolean applyValue(int groupId, ColumnVector values, int index, int sign) {
+        void addValue(int groupId, ColumnVector values, int index) {
             BigDecimal value = (BigDecimal) Objects.requireNonNull(values.getValue(index));
-            sums[groupId] = sign > 0 ? sums[groupId].add(value) : sums[groupId].subtract(value);
-            return sign > 0
-                    || values.getType().scale() != SqlType.UNSPECIFIED
-                    || value.scale() <= 0
-                    || value.scale() < sums[groupId].scale();
+            sums[groupId] = sums[groupId].add(value);
         }
 
-        @Override
-        void mergeValue(int groupId, Accumulator other, int otherId) {
-            sums[groupId] = sums[groupId].add(((DecimalSum) other).sums[otherId]);
-        }
 
         @Override
         Object computeResult(int groupId) {
@@ -267,7 +250,7 @@ abstract class Accumulator {
         }
     }
 
-    /** The minimum or maximum. It cannot remove the current extremum. */
+    /** The minimum or maximum. */
     private static final class Extremum extends Accumulator {
 
         private final int direction;
@@ -287,45 +270,45 @@ abstract class Accumulator {
         }
 
         @Override
-        boolean applyValue(int groupId, ColumnVector values, int index, int sign) {
-            int order = values instanceof LongVector vector
-                    ? offerLong(groupId, vector.getLong(index), vector.getType())
-                    : offerObject(groupId, Objects.requireNonNull(values.getValue(index)));
-            return sign > 0 || order < 0;
-        }
+        void addValue(int groupId, ColumnVector values, int index) {
+            if (values instanceof LongVector vector) {
+ longType = vector.getType();
+ offerLong(groupId, vector.getLong(index));
+ return;
+}
+Object value = Objects.requireNonNull(values.getValue(index));
+// Of equal values, such as 1.0 and 1.00, PostgreSQL keeps the last.
+if (counts[groupId] == 0 || direction * Integer.signum(Values.compareValues(value, objects[groupId])) >= 0) {
+ objects[groupId] = value;
+}
+}
 
-        @Override
-        void mergeValue(int groupId, Accumulator other, int otherId) {
-            Extremum source = (Extremum) other;
-            if (source.longType == null) {
-                offerObject(groupId, source.objects[otherId]);
-            } else {
-                offerLong(groupId, source.longs[otherId], source.longType);
-            }
-        }
+@Override
+void addValues(int[] groupIds, ColumnVector values) {
+ if (!(values instanceof LongVector vector)) {
+  super.addValues(groupIds, values);
+  return;
+ }
+ longType = vector.getType();
+ long[] slots = vector.getValues();
+ boolean[] nulls = vector.getNulls();
+ for (int index = 0; index < groupIds.length; index++) {
+  if (nulls == null || !nulls[index]) {
+   offerLong(groupIds[index], slots[index]);
+   counts[groupIds[index]]++;
+  }
+ }
+}
 
-        /** Keeps {@code value} if it is more extreme. The result is negative if it is less extreme. */
-        @CanIgnoreReturnValue
-        private int offerLong(int groupId, long value, SqlType type) {
-            int order = counts[groupId] == 0 ? 1 : direction * Integer.signum(Long.compare(value, longs[groupId]));
-            if (order > 0) {
-                longType = type;
-                longs[groupId] = value;
-            }
-            return order;
-        }
+private void offerLong(int groupId, long value) {
+ if (counts[groupId] == 0 || (direction > 0 ? value > longs[groupId] : value < longs[groupId])) {
+  longs[groupId] = value;
+ }
+}
 
-        @CanIgnoreReturnValue
-        private int offerObject(int groupId, Object value) {
-            int order = counts[groupId] == 0
-                    ? 1
-                    : direction * Integer.signum(Values.compareValues(value, objects[groupId]));
-            // Of equal values, such as 1.0 and 1.00, PostgreSQL keeps the last.
-            if (order >= 0) {
-                objects[groupId] = value;
-            }
-            return order;
-        }
+
+
+
 
         @Override
         Object computeResult(int groupId) {

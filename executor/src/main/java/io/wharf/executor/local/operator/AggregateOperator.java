@@ -66,13 +66,9 @@ public final class AggregateOperator implements Operator {
         if (input instanceof Pipeline pipeline) {
             BoundScan scan = pipeline.access().bindScan(execution, null);
             execution.extendBudget(scan.getGeneralCost());
-            pipeline.access()
-                    .readChunks(
-                            scan.listZones(),
-                            execution,
-                            chunk -> total.applyRows(pipeline.applySteps(chunk, execution), 1));
+            pipeline.access().readChunks(scan.listZones(), execution, chunk -> total.addRows(pipeline.applySteps(chunk, execution)));
         } else {
-            total.applyRows(input.execute(execution), 1);
+            total.addRows(input.execute(execution));
         }
         return total.buildRows(execution.getContext().session());
     }

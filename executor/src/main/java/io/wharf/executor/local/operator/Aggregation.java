@@ -31,10 +31,10 @@ final class Aggregation {
     /** By the index of a DISTINCT call. */
     private final Map<Integer, DistinctValues> distinctValues = new HashMap<>(0);
 
-    /** By the index of a call that collects its values; its accumulator is unused. With one, rows cannot be merged or removed. */
+    /** By the index of a call that collects its values; its accumulator is unused. */
     private final Map<Integer, CollectedCall> collectedCalls = new HashMap<>(0);
 
-    private long[] rowCounts = new long[0];
+    
 
     Aggregation(
             Plan.Aggregate plan,
@@ -56,27 +56,16 @@ final class Aggregation {
         return groups.getGroupCount();
     }
 
-    /** Adds ({@code sign} 1) or removes ({@code sign} -1) rows. Returns false, leaving the state invalid, if it cannot remove them. */
-    @CanIgnoreReturnValue
-    boolean applyRows(Rows rows, int sign) {
-        if (rows.getRowCount() == 0) {
-            return true;
-        }
-        int[] groupIds = groups.addGroups(rows.getColumns(plan.keys()));
+    void addRows(Rows rows) { if (rows.getRowCount() == 0) { return; }
+        int[] groupIds = groups.addGroups(rows.encodeColumns(plan.keys()));
         reserveGroups();
-        for (int groupId : groupIds) {
-            rowCounts[groupId] += sign;
-        }
+        
         for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
             Plan.AggregateCall call = plan.calls().get(callIndex);
-            if (!applyCall(callIndex, call, rows, groupIds, sign)) {
-                return false;
-            }
-        }
-        return true;
+            addToCall(callIndex, call, rows, groupIds); }
     }
 
-    private boolean applyCall(int callIndex, Plan.AggregateCall call, Rows allRows, int[] allGroupIds, int sign) {
+    private void addToCall(int callIndex, Plan.AggregateCall call, Rows allRows, int[] allGroupIds) {
         Rows rows = allRows;
         int[] groupIds = allGroupIds;
         if (call.filter() != null) {
@@ -96,18 +85,13 @@ final class Aggregation {
         CollectedCall collected = collectedCalls.get(callIndex);
         if (collected != null) {
             collected.addRows(groupIds, rows);
-            return sign > 0;
+            return;
         }
         ColumnVector values = call.arguments().isEmpty()
                 ? new LongVector(SqlType.BOOLEAN, groupIds.length, null, new long[0])
                 : rows.getColumn(call.arguments().getFirst());
         if (call.distinct()) {
-            if (sign < 0 && !Vectors.hasExactEquality(values.getType())) {
-                return false;
-            }
-            groupIds = getDistinctValues(callIndex).countValues(groupIds, values, sign);
-        }
-        return accumulators[callIndex].applyValues(groupIds, values, sign);
+            getDistinctValues(callIndex).addNewValues(groupIds, values, accumulators[callIndex]); } else { accumulators[callIndex].addValues(groupIds, values); }
     }
 
     private DistinctValues getDistinctValues(int callIndex) {
@@ -117,27 +101,15 @@ final class Aggregation {
                         plan.calls().get(callIndex).arguments().getFirst().type()));
     }
 
-    /** Returns a row for each group that has rows; without keys, always one. */
+    /** Returns a row for each group; without keys, always one. */
     Rows buildRows(SessionContext session) {
-        int[] groupIds = new int[getGroupCount()];
-        int count = 0;
-        for (int groupId = 0; groupId < groupIds.length; groupId++) {
-            if (rowCounts[groupId] > 0 || plan.keys().isEmpty()) {
-                groupIds[count++] = groupId;
-            }
-        }
-        Rows allGroups = new GroupRows(Vectors.createIndexes(getGroupCount()), getGroupCount(), session);
-        return count == getGroupCount() ? allGroups : allGroups.selectRows(groupIds, count);
+        return new GroupRows(Vectors.createIndexes(getGroupCount()), getGroupCount(), session);
+        
     }
 
     private void reserveGroups() {
         requireGroupLimit(groups);
-        if (getGroupCount() > rowCounts.length) {
-            rowCounts = Arrays.copyOf(rowCounts, Math.max(getGroupCount(), 2 * rowCounts.length));
-            for (Accumulator accumulator : accumulators) {
-                accumulator.reserveGroups(rowCounts.length);
-            }
-        }
+        for (Accumulator accumulator : accumulators) { accumulator.reserveGroups(getGroupCount()); }
     }
 
     static void requireGroupLimit(GroupTable table) {

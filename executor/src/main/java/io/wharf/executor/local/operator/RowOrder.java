@@ -1,5 +1,6 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.vector.Vectors;
@@ -47,14 +48,18 @@ public final class RowOrder implements IntComparator {
         // Rows are often stored in ascending key order, so a descending sort finds its first rows at the end.
         boolean backwards = keys.getFirst().descending();
         IntHeapPriorityQueue lastOnTop = new IntHeapPriorityQueue(count, order.reversed());
-        for (int step = 0; step < rowCount; step++) {
-            int index = backwards ? rowCount - 1 - step : step;
+        ColumnVector firstKey = rows.getColumn(keys.getFirst().symbol());
+long[] slots = firstKey instanceof LongVector longs && firstKey.getNulls() == null ? longs.getValues() : null;
+// A slot with all bits flipped has the reverse order.
+long flippedBits = backwards ? -1 : 0;
+long lastRank = Long.MAX_VALUE;
+for (int step = 0; step < rowCount; step++) { int index = backwards ? rowCount - 1 - step : step;
+if (slots != null && (slots[index] ^ flippedBits) > lastRank) { continue; }
             if (lastOnTop.size() < count) {
                 lastOnTop.enqueue(index);
             } else if (order.compare(index, lastOnTop.firstInt()) < 0) {
-                lastOnTop.dequeueInt();
-                lastOnTop.enqueue(index);
-            }
+                lastOnTop.dequeueInt(); lastOnTop.enqueue(index); }
+if (slots != null && lastOnTop.size() == count) { lastRank = slots[lastOnTop.firstInt()] ^ flippedBits; }
         }
         int[] indexes = new int[count];
         for (int index = count - 1; index >= 0; index--) {

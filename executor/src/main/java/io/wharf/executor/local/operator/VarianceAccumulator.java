@@ -6,7 +6,7 @@ import io.wharf.executor.local.runtime.FallbackException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The variance or standard deviation of floating-point values, by the method of Youngs and Cramer, as in PostgreSQL. It cannot remove a value. */
+/** The variance or standard deviation of floating-point values, by the method of Youngs and Cramer, as in PostgreSQL. */
 final class VarianceAccumulator extends Accumulator {
     private final boolean isSample;
     private final boolean takesRoot;
@@ -25,7 +25,7 @@ final class VarianceAccumulator extends Accumulator {
     }
 
     @Override
-    boolean applyValue(int groupId, ColumnVector values, int index, int sign) {
+    void addValue(int groupId, ColumnVector values, int index) {
         double value = ((DoubleVector) values).getDouble(index);
         double count = (double) counts[groupId];
         sums[groupId] += value;
@@ -33,19 +33,8 @@ final class VarianceAccumulator extends Accumulator {
             double deviation = value * (count + 1) - sums[groupId];
             squaredDeviations[groupId] += deviation * deviation / ((count + 1) * count);
         }
-        return sign > 0;
     }
 
-    @Override
-    void mergeValue(int groupId, Accumulator other, int otherId) {
-        VarianceAccumulator source = (VarianceAccumulator) other;
-        double count = (double) counts[groupId];
-        double otherCount = (double) source.counts[otherId];
-        double difference = count == 0 ? 0 : sums[groupId] / count - source.sums[otherId] / otherCount;
-        sums[groupId] += source.sums[otherId];
-        squaredDeviations[groupId] +=
-                source.squaredDeviations[otherId] + count * otherCount * difference * difference / (count + otherCount);
-    }
 
     @Override
     @Nullable

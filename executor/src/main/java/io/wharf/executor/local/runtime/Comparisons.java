@@ -1,5 +1,6 @@
 package io.wharf.executor.local.runtime;
 
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.local.vector.Vectors;
@@ -21,7 +22,10 @@ final class Comparisons {
         int rightMask = Evaluator.getIndexMask(right);
         int acceptedSigns = getAcceptedSigns(operator);
         boolean comparesNulls = operator == ComparisonOperator.DISTINCT || operator == ComparisonOperator.NOT_DISTINCT;
-        Booleans result = new Booleans(size);
+        if (!comparesNulls && left instanceof LongVector leftLongs && right instanceof LongVector rightLongs) {
+ return compareLongs(acceptedSigns, leftLongs, rightLongs);
+}
+Booleans result = new Booleans(size);
         for (int index = 0; index < size; index++) {
             boolean leftNull = left.isNull(index & leftMask);
             boolean rightNull = right.isNull(index & rightMask);
@@ -35,6 +39,20 @@ final class Comparisons {
             result.setValue(index, (acceptedSigns >> (Integer.signum(order) + 1) & 1) != 0);
         }
         return result.build();
+    }
+
+    private static ColumnVector compareLongs(int acceptedSigns, LongVector left, LongVector right) {
+        long[] leftValues = left.getValues();
+        long[] rightValues = right.getValues();
+        int leftMask = Evaluator.getIndexMask(left);
+        int rightMask = Evaluator.getIndexMask(right);
+        long[] flags = new long[Math.max(left.size(), right.size())];
+        for (int index = 0; index < flags.length; index++) {
+            long leftValue = leftValues[index & leftMask];
+            long rightValue = rightValues[index & rightMask];
+            flags[index] = acceptedSigns >> (1 + Vectors.flagAtMost(rightValue, leftValue) - Vectors.flagAtMost(leftValue, rightValue)) & 1;
+        }
+        return Arithmetic.createVector(SqlType.BOOLEAN, flags, Arithmetic.combineNulls(left, right));
     }
 
     /** Returns three bits that tell, from the highest, whether the operator holds for greater, equal and less. */

@@ -1,5 +1,7 @@
 package io.wharf.executor.local.runtime;
 
+import io.wharf.sql.plan.Expressions;
+import io.wharf.data.vector.LongVector;
 import io.wharf.common.WharfException;
 import io.wharf.data.Casts;
 import io.wharf.data.SqlType;
@@ -61,17 +63,16 @@ public final class Evaluator {
     /** Returns the ascending indexes of the rows for which {@code condition} is TRUE. */
     public static IntArrayList findMatches(Expression condition, Rows rows, Execution execution) {
         ColumnVector flags = evaluateVector(condition, rows, execution);
-        IntArrayList indexes = new IntArrayList(flags.size());
-        for (int index = 0; index < flags.size(); index++) {
-            if (Booleans.isTrue(flags, index)) {
-                indexes.add(index);
-            }
-        }
-        return indexes;
+        long[] values = ((LongVector) flags).getValues();
+int[] indexes = new int[flags.size()];
+int matchCount = 0;
+for (int index = 0; index < indexes.length; index++) { indexes[matchCount] = index; matchCount += (int) values[index]; }
+return IntArrayList.wrap(indexes, matchCount);
     }
 
     public static Rows filterRows(Expression condition, Rows rows, Execution execution) {
-        IntArrayList indexes = findMatches(condition, rows, execution);
+        if (condition.equals(Expressions.TRUE)) { return rows; }
+IntArrayList indexes = findMatches(condition, rows, execution);
         return indexes.size() == rows.getRowCount() ? rows : rows.selectRows(indexes.elements(), indexes.size());
     }
 
@@ -86,6 +87,8 @@ public final class Evaluator {
 
     /** {@code rows} is not empty. The result has one value, or one for each row. */
     static ColumnVector evaluate(Expression expression, Rows rows, Execution execution) {
+ColumnVector expanded = DictionaryEvaluation.tryEvaluate(expression, rows, execution);
+if (expanded != null) { return expanded; }
         return switch (expression) {
             case Expression.Column column -> getColumn(column.symbol(), rows, execution);
             case Expression.Constant _, Expression.Parameter _ ->
@@ -150,7 +153,7 @@ public final class Evaluator {
         if (LosslessCasts.isLossless(cast)) {
             return Vectors.convertExactly(operand, cast.type());
         }
-        ColumnVector result = Arithmetic.tryCast(operand, cast.type());
+        ColumnVector result = TimeArithmetic.isTemporal(cast.type()) ? TimeArithmetic.tryCast(operand, cast.type(), execution.getContext().session().getTimeZone()) : Arithmetic.tryCast(operand, cast.type());
         return result != null
                 ? result
                 : BoxedCalls.applyFunction(
@@ -176,7 +179,7 @@ public final class Evaluator {
     private static ColumnVector evaluateCall(Call call, Rows rows, Execution execution) {
         ScalarFunction function = call.function();
         ColumnVector[] operands = evaluateOperands(call.arguments(), rows, execution);
-        ColumnVector result = Arithmetic.tryOperator(function, operands);
+        ColumnVector result = TimeArithmetic.isTemporal(call.type()) ? TimeArithmetic.tryCall(function, operands, execution.getContext().session().getTimeZone()) : Arithmetic.tryOperator(function, operands);
         return result != null
                 ? result
                 : BoxedCalls.applyFunction(

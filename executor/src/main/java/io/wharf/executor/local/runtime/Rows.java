@@ -1,5 +1,9 @@
 package io.wharf.executor.local.runtime;
 
+import java.util.Objects;
+import io.wharf.executor.local.vector.Encoding;
+import io.wharf.executor.local.vector.EncodedBatch;
+import io.wharf.executor.local.vector.ValueIds;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.vector.Vectors;
@@ -11,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows whose columns are computed on first use, so that a row that is filtered out or a column that is not read costs nothing. */
 public abstract class Rows {
-    private final int rowCount;
+    /** Fewer rows do not repay their encoding. */
+static final int MIN_ENCODED_ROW_COUNT = 32;
+
+private final int rowCount;
     private final Int2ObjectArrayMap<ColumnVector> columns = new Int2ObjectArrayMap<>();
 
     protected Rows(int rowCount) {
@@ -39,8 +46,13 @@ public abstract class Rows {
             @Override
             protected @Nullable ColumnVector computeColumn(Symbol symbol) {
                 ColumnVector column = left.findColumn(symbol);
-                return column == null ? right.findColumn(symbol) : column;
-            }
+                return column == null ? right.findColumn(symbol) : column; }
+
+@Override
+public long @Nullable [] findValueIds(Symbol symbol) {
+ long[] ids = left.findValueIds(symbol);
+ return ids == null ? right.findValueIds(symbol) : ids;
+}
 
             @Override
             public Rows selectRows(int[] indexes, int count) {
@@ -79,6 +91,27 @@ public abstract class Rows {
             vectors.add(Vectors.convertExactly(getColumn(symbol), symbol.type()));
         }
         return new RowBatch(vectors, rowCount);
+    }
+
+    /** Returns the same values as {@link #getColumns}, and computes a repeated one only once. */
+    public final EncodedBatch encodeColumns(List<Symbol> symbols) {
+        if (symbols.isEmpty() || rowCount < MIN_ENCODED_ROW_COUNT) {
+            return new EncodedBatch(getColumns(symbols), null);
+        }
+        long[] ids = Objects.requireNonNull(findValueIds(symbols.getFirst()));
+        for (Symbol symbol : symbols.subList(1, symbols.size())) {
+            ids = Encoding.combineIds(ids, Objects.requireNonNull(findValueIds(symbol)), rowCount);
+        }
+        Encoding encoding = Encoding.encodeIds(ids, rowCount);
+        return encoding.isCompact()
+                ? new EncodedBatch(selectRows(encoding.firstIndexes(), encoding.codeCount()).getColumns(symbols), encoding.codes())
+                : new EncodedBatch(getColumns(symbols), null);
+    }
+
+    /** Returns the {@link ValueIds} of a column, which the caller does not modify, or null if the rows have no such column. */
+    public long @Nullable [] findValueIds(Symbol symbol) {
+        ColumnVector column = findColumn(symbol);
+        return column == null ? null : ValueIds.computeIds(column);
     }
 
     /** Returns the rows at the first {@code count} entries of {@code indexes}, which the caller no longer modifies. */

@@ -91,11 +91,10 @@ public final class TableRows extends Rows {
         for (int index = 0; index < count; ) {
             int found = Arrays.binarySearch(runEnds, 0, readers.size(), indexes[index]);
             int run = found < 0 ? -found - 1 : found + 1;
-            for (int start = getRunStart(run);
-                    index < count && indexes[index] >= start && indexes[index] < runEnds[run];
-                    index++) {
-                selectedPositions[index] = positions[indexes[index]];
-            }
+            int start = getRunStart(run);
+int end = runEnds[run];
+int[] source = positions;
+for (; index < count && indexes[index] >= start && indexes[index] < end; index++) { selectedPositions[index] = source[indexes[index]]; }
             selectedReaders.add(readers.get(run));
             selectedEnds.add(index);
         }
@@ -109,6 +108,20 @@ public final class TableRows extends Rows {
             return column.type().getVectorKind() == VectorKind.LONG ? readLongColumn(column) : readColumn(column);
         }
         return symbol.equals(access.getScan().rowAddress()) ? computeAddresses() : null;
+    }
+
+    @Override
+    public long @Nullable [] findValueIds(Symbol symbol) {
+        ColumnDefinition column = ScanColumns.findColumn(access.getScan(), symbol);
+        if (column == null || column.type().getVectorKind() == VectorKind.LONG) {
+            return super.findValueIds(symbol);
+        }
+        long[] ids = new long[getRowCount()];
+        long nextId = 0;
+        for (int run = 0; run < readers.size(); run++) {
+            nextId = readers.get(run).getValues(column).gatherValueIds(positions, getRunStart(run), runEnds[run], nextId, ids);
+        }
+        return ids;
     }
 
     private ColumnVector readColumn(ColumnDefinition column) {

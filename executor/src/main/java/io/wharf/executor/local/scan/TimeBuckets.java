@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.executor.local.runtime.TimeArithmetic;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.DateTimes;
 import io.wharf.data.SqlType;
@@ -54,7 +55,7 @@ final class TimeBuckets {
         ColumnComparison comparison = ColumnComparison.findComparison(scan, condition);
         if (comparison == null
                 || !comparison.selectsRange()
-                || !isTemporal(comparison.operand().type())) {
+                || !TimeArithmetic.isTemporal(comparison.operand().type())) {
             return null;
         }
         Duration length = Duration.ZERO;
@@ -63,7 +64,7 @@ final class TimeBuckets {
         Expression operand = comparison.operand();
         while (!(operand instanceof Expression.Column)) {
             if (operand instanceof Expression.Cast cast
-                    && isTemporal(cast.operand().type())
+                    && TimeArithmetic.isTemporal(cast.operand().type())
                     && cast.type().precision() == SqlType.UNSPECIFIED) {
                 length = length.plusDays(cast.type().kind() == TypeKind.DATE ? 1 : 0);
                 sessionConversionCount += isZoned(cast) == isZoned(cast.operand()) ? 0 : 1;
@@ -115,9 +116,7 @@ final class TimeBuckets {
                 hasMaximum ? value * unitMicros + distance.lengthMicros() + margin : Long.MAX_VALUE);
     }
 
-    private static boolean isTemporal(SqlType type) {
-        return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
-    }
+    
 
     private static boolean isZoned(Expression expression) {
         return expression.type().kind() == TypeKind.TIMESTAMPTZ;

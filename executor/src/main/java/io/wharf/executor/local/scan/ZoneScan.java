@@ -112,10 +112,17 @@ public record ZoneScan(
         }
         int[] array = positions.elements();
         int liveCount = 0;
-        for (int index = 0, count = positions.size(); index < count; index++) {
-            array[liveCount] = array[index];
-            liveCount += deletions.isDeleted(array[index]) ? 0 : 1;
-        }
+        int wordIndex = -1;
+long liveBits = 0;
+for (int index = 0, count = positions.size(); index < count; index++) {
+ int position = array[index];
+ if (position / Long.SIZE != wordIndex) {
+  wordIndex = position / Long.SIZE;
+  liveBits = ~deletions.getWord(wordIndex);
+ }
+ array[liveCount] = position;
+ liveCount += (int) (liveBits >>> position) & 1;
+}
         positions.size(liveCount);
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
@@ -66,7 +67,8 @@ final class AggregateSummary implements Summary {
 
     @Override
     public void addRows(Rows rows) {
-        int[] groupIds = addGroups(rows.getColumns(layout.keys()));
+        EncodedBatch rowKeys = rows.encodeColumns(layout.keys());
+int[] groupIds = rowKeys.expandValues(addGroups(rowKeys.entries()));
         for (int groupId : groupIds) {
             rowCounts[groupId]++;
         }

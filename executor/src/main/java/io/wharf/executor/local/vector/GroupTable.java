@@ -1,5 +1,6 @@
 package io.wharf.executor.local.vector;
 
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -46,6 +47,11 @@ public final class GroupTable {
         return probeRows(rows, true);
     }
 
+    /** Like {@link #addGroups(RowBatch)}, with one lookup for each entry. */
+    public int[] addGroups(EncodedBatch rows) {
+        return rows.expandValues(addGroups(rows.entries()));
+    }
+
     /** Returns the group id of each row, or {@link #ABSENT}. */
     public int[] findGroups(RowBatch rows) {
         return probeRows(rows, false);
@@ -57,7 +63,11 @@ public final class GroupTable {
             return groupIds;
         }
         ColumnVector[] columns = rows.columns().toArray(new ColumnVector[keys.length]);
-        int[] hashes = new int[groupIds.length];
+        if (keys.length == 1 && columns[0] instanceof LongVector && columns[0].getNulls() == null && keys[0] instanceof LongVector && keys[0].getNulls() == null) {
+ probeLongs(columns, addMissing, groupIds);
+ return groupIds;
+}
+int[] hashes = new int[groupIds.length];
         for (ColumnVector column : columns) {
             Vectors.combineHashes(column, hashes);
         }
@@ -73,6 +83,26 @@ public final class GroupTable {
                     slots[slot] == 0 && addMissing ? addGroup(slot, hash, columns, rowIndex) : slots[slot] - 1;
         }
         return groupIds;
+    }
+
+    private void probeLongs(ColumnVector[] columns, boolean addMissing, int[] groupIds) {
+        long[] values = ((LongVector) columns[0]).getValues();
+        long[] groupKeys = ((LongVector) keys[0]).getValues();
+        int[] table = slots;
+        for (int rowIndex = 0; rowIndex < groupIds.length; rowIndex++) {
+            long value = values[rowIndex];
+            int hash = Vectors.hashLong(value);
+            int slot = hash & (table.length - 1);
+            while (table[slot] != 0 && groupKeys[table[slot] - 1] != value) {
+                slot = (slot + 1) & (table.length - 1);
+            }
+            groupIds[rowIndex] = table[slot] - 1;
+            if (table[slot] == 0 && addMissing) {
+                groupIds[rowIndex] = addGroup(slot, hash, columns, rowIndex);
+                groupKeys = ((LongVector) keys[0]).getValues();
+                table = slots;
+            }
+        }
     }
 
     private boolean hasKey(int groupId, ColumnVector[] columns, int rowIndex) {

@@ -106,7 +106,12 @@ public final class Vectors {
         }
     }
 
-    private static int hashLong(long value) {
+    /** Returns 1 if {@code left <= right}, otherwise 0, without a branch that the processor could mispredict. */
+    public static int flagAtMost(long left, long right) {
+        return (int) (((left | ~right) & ((left ^ right) | ~(right - left))) >>> (Long.SIZE - 1));
+    }
+
+    static int hashLong(long value) {
         return (int) HashCommon.mix(value);
     }
 
@@ -139,13 +144,13 @@ public final class Vectors {
         }
     }
 
-    private static int hashBytes(BytesVector vector, int index) {
+    static int hashBytes(BytesVector vector, int index) {
         return (int)
                 BYTES_HASHER.hashBytesToLong(vector.getBytes(), vector.getOffsets()[index], vector.getLength(index));
     }
 
     /** For a short value, two overlapping loads are cheaper than the call of {@link Arrays#equals}. */
-    private static boolean areEqual(BytesVector left, int leftIndex, BytesVector right, int rightIndex) {
+    static boolean areEqual(BytesVector left, int leftIndex, BytesVector right, int rightIndex) {
         int length = left.getLength(leftIndex);
         if (length != right.getLength(rightIndex)) {
             return false;

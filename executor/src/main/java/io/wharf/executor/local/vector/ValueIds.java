@@ -1,0 +1,81 @@
+package io.wharf.executor.local.vector;
+
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.LongVector;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import it.unimi.dsi.fastutil.HashCommon;
+/**
+ * Computes value ids: a number for each row, such as a dictionary code. Rows with equal ids have identical values, so a
+ * function or a hash lookup of the value is needed once for each id. Identical values may have different ids.
+ */
+public final class ValueIds {
+    private static final int MAX_CACHE_SIZE = 1024;
+
+    private ValueIds() {}
+
+    /** The result may be the vector's own array. */
+    public static long[] computeIds(ColumnVector vector) {
+        if (vector instanceof LongVector longs && vector.getNulls() == null) {
+            return longs.getValues();
+        }
+        long[] ids = new long[vector.size()];
+        if (!(vector instanceof LongVector longs && tryAppendNullFlags(longs, ids))) {
+            gatherIds(vector, Vectors.createIndexes(ids.length), 0, ids.length, 0, ids);
+        }
+        return ids;
+    }
+
+    /**
+     * Stores in {@code ids[i]} an id of the value at {@code positions[i]}, for {@code i} from {@code start} up to {@code end}.
+     * The ids are from {@code firstId} up to the result.
+     */
+    @CanIgnoreReturnValue
+    public static long gatherIds(ColumnVector vector, int[] positions, int start, int end, long firstId, long[] ids) {
+        if (!(vector instanceof BytesVector bytes)) {
+            return usePositions(positions, start, end, firstId, vector.size(), ids);
+        }
+        // A two-way cache of the indexes of earlier values, plus one.
+        int[] cache = new int[Math.min(MAX_CACHE_SIZE, HashCommon.nextPowerOfTwo(end - start + 2))];
+        long nextId = firstId;
+        for (int index = start; index < end; index++) {
+            int position = positions[index];
+            int slot = Vectors.hashBytes(bytes, position) & (cache.length - 2);
+            int known = cache[slot];
+            if (known != 0 && !areIdentical(bytes, position, positions[known - 1])) {
+                known = cache[++slot];
+                known = known != 0 && areIdentical(bytes, position, positions[known - 1]) ? known : 0;
+            }
+            if (known == 0) {
+                cache[slot] = index + 1;
+                ids[index] = nextId++;
+            } else {
+                ids[index] = ids[known - 1];
+            }
+        }
+        return nextId;
+    }
+
+    /** Like {@link #gatherIds} for a column of {@code size} values, without reading them. */
+    public static long usePositions(int[] positions, int start, int end, long firstId, int size, long[] ids) {
+        for (int index = start; index < end; index++) {
+            ids[index] = firstId + positions[index];
+        }
+        return firstId + size;
+    }
+
+    private static boolean areIdentical(BytesVector bytes, int index, int otherIndex) {
+        return Vectors.areEqual(bytes, index, bytes, otherIndex) && bytes.isNull(index) == bytes.isNull(otherIndex);
+    }
+
+    /** Returns false if a value needs all 64 bits. */
+    private static boolean tryAppendNullFlags(LongVector vector, long[] ids) {
+        long[] values = vector.getValues();
+        long lostBits = 0;
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = values[index] << 1 | (vector.isNull(index) ? 1 : 0);
+            lostBits |= (ids[index] >> 1) ^ values[index];
+        }
+        return lostBits == 0;
+    }
+}
