@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import io.wharf.executor.rewrite.TupleList;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -55,7 +56,7 @@ final class BoundQuery {
     BoundQuery(Plan preparedPlan, ExecutionContext context) {
         session = context.session();
         snapshot = context.snapshot();
-        plan = new ConstantFolder(context.parameters(), session).foldPlan(preparedPlan);
+        plan = TupleList.convertToJoins(new ConstantFolder(context.parameters(), session).foldPlan(preparedPlan));
         ScanConditions conditions = new ScanConditions(plan);
         Plans.forEachNode(plan, node -> {
             for (Expression expression : Plans.getExpressions(node)) {

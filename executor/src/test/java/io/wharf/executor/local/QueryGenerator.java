@@ -1,5 +1,7 @@
 package io.wharf.executor.local;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -50,7 +52,7 @@ public final class QueryGenerator {
             "f.weight",
             "f.shipped",
             "f.id",
-            "f.quantity + f.customer");
+            "f.note", "f.quantity + f.customer");
     private static final List<String> ORDERED_AGGREGATES = List.of(
             "percentile_cont(0.25) WITHIN GROUP (ORDER BY f.weight)",
             "percentile_cont(0.5) WITHIN GROUP (ORDER BY f.quantity DESC)",
@@ -229,7 +231,7 @@ public final class QueryGenerator {
 
     private String generateCondition() {
         String operator = choose(List.of(" < ", " <= ", " > ", " >= ", " = ", " <> "));
-        return switch (random.nextInt(24)) {
+        return switch (random.nextInt(30)) {
             case 0, 1, 2 -> "f.customer = " + generateValue(4);
             case 3, 4 -> "f.created" + operator + generateTimestamp();
             case 5 -> "f.created BETWEEN " + generateTimestamp() + " AND " + generateTimestamp();
@@ -265,9 +267,19 @@ public final class QueryGenerator {
                         "f.note LIKE 'note 77%'",
                         "f.note LIKE 'note\\ 9_1'", "f.status LIKE 'lo%'", "f.note ^@ 'note 123'"));
             case 22 -> "(f.quantity < " + generateValue(5) + " OR f.quantity BETWEEN 7 AND 9 AND f.flag)";
-            case 16 -> "f.quantity % 7 = " + generateValue(7);
+            case 24, 25 -> generateTupleList();
+case 26 -> choose(List.of("upper(f.note) = 'NOTE 77'", "upper(f.status) IN ('LOST', NULL)", "substr(f.note, 6)::int / 100 = 7", "coalesce(f.status, 'none') = 'none'", "f.quantity <> 0 AND 100 / f.quantity = 50"));
+case 27 -> "f.note" + operator + "'note ' || " + generateValue(1000);
+case 28 -> "(f.note, f.id)" + operator + "('note " + random.nextInt(1000) + "', 40000)";
+case 29 -> choose(List.of("f.note BETWEEN 'note 31' AND 'note 32'", "f.note BETWEEN 'note 5' AND 'note 4'", "f.status < 'closed'"));
+case 16 -> "f.quantity % 7 = " + generateValue(7);
             default -> "f.created > (SELECT max(created) FROM facts) - interval '20 minutes'";
         };
+    }
+
+    private String generateTupleList() {
+        String tuples = Stream.generate(() -> "(%d, %d)".formatted(random.nextInt(30), random.nextInt(100))).limit(choose(List.of(2, 40))).collect(Collectors.joining(", "));
+        return "(f.customer, f.quantity) " + choose(List.of("IN", "IN", "NOT IN")) + " (" + tuples + choose(List.of("", ", (3, NULL)", ", (2, 5000000000)", ", (1, 2.5)")) + ")";
     }
 
     private String generateTimestamp() {

@@ -1,11 +1,16 @@
 package io.wharf.executor.local.cache;
 
+import java.util.Map;
+import io.wharf.executor.local.column.ColumnFunction;
+import io.wharf.executor.local.column.FunctionIndex;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.column.BufferStore;
 import io.wharf.executor.local.column.EqualityIndex;
-import io.wharf.executor.local.column.PrefixIndex;
+import io.wharf.executor.local.column.OrderedIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
@@ -20,12 +25,16 @@ final class BufferColumn implements ColumnStructures {
     /** Scanning this many rows costs a few microseconds. A growing buffer is indexed again when more are not covered. */
     private static final int MAX_UNINDEXED_ROW_COUNT = 4096;
 
+    /** The same for an index of a function, which a query must call for each row that is not covered. */
+    private static final int MAX_UNEVALUATED_ROW_COUNT = 1024;
+
     private final ColumnDefinition column;
+    private final Map<ColumnFunction, FunctionIndex> functionIndexes = new ConcurrentHashMap<>();
     private final ReentrantLock lock = new ReentrantLock();
     private volatile ZoneMap zoneMap = ZoneMap.EMPTY;
     private volatile EqualityIndex index = EqualityIndex.EMPTY;
     private volatile @Nullable RangeIndex rangeIndex;
-    private volatile @Nullable PrefixIndex prefixIndex;
+    private volatile @Nullable OrderedIndex orderedIndex;
 
     BufferColumn(ColumnDefinition column) {
         this.column = column;
@@ -65,11 +74,22 @@ final class BufferColumn implements ColumnStructures {
     }
 
     @Override
-    public @Nullable PrefixIndex findPrefixIndex(SegmentData data) {
+    public @Nullable OrderedIndex findOrderedIndex(SegmentData data) {
         buildIfMissing(
-                () -> prefixIndex == null && ((MemoryRows) data).isSealed(),
-                () -> prefixIndex = new PrefixIndex(getValues(data), BufferStore.HEAP));
-        return prefixIndex;
+                () -> orderedIndex == null && ((MemoryRows) data).isSealed(),
+                () -> orderedIndex = new OrderedIndex(getValues(data), BufferStore.HEAP));
+        return orderedIndex;
+    }
+
+    @Override
+    public @Nullable FunctionIndex findFunctionIndex(SegmentData data, ColumnFunction function) {
+        if (functionIndexes.size() >= ColumnFunction.MAX_INDEXES_PER_COLUMN && !functionIndexes.containsKey(function)) {
+            return null;
+        }
+        int requiredRowCount = data.getRowCount() - (((MemoryRows) data).isSealed() ? 0 : MAX_UNEVALUATED_ROW_COUNT);
+        Supplier<FunctionIndex> current = () -> functionIndexes.getOrDefault(function, FunctionIndex.EMPTY);
+        buildIfMissing(() -> current.get().getRowCount() < requiredRowCount, () -> functionIndexes.put(function, current.get().extendTo(getValues(data), function, BufferStore.HEAP)));
+        return current.get();
     }
 
     private void buildIfMissing(BooleanSupplier isMissing, Runnable builder) {

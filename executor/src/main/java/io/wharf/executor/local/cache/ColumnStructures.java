@@ -1,7 +1,9 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.executor.local.column.FunctionIndex;
+import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.executor.local.column.EqualityIndex;
-import io.wharf.executor.local.column.PrefixIndex;
+import io.wharf.executor.local.column.OrderedIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
@@ -25,5 +27,8 @@ interface ColumnStructures {
 
     /** Returns null for a buffer that still grows. */
     @Nullable
-    PrefixIndex findPrefixIndex(SegmentData data);
+    OrderedIndex findOrderedIndex(SegmentData data);
+
+/** Like {@link #getIndex}. Returns null if the column has too many such indexes. */
+@Nullable FunctionIndex findFunctionIndex(SegmentData data, ColumnFunction function);
 }

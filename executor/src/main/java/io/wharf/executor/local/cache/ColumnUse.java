@@ -1,20 +1,24 @@
 package io.wharf.executor.local.cache;
 
+import org.jspecify.annotations.Nullable;
+import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.VectorKind;
 import io.wharf.table.DataFile;
 
-/** A structure of a column that a query needs. */
-public record ColumnUse(ColumnDefinition column, Kind kind) {
+/** A structure of a column that a query needs. An equality index is on the results of {@code function} if that is present. */
+public record ColumnUse(ColumnDefinition column, Kind kind, @Nullable ColumnFunction function) {
     public enum Kind {
         VALUES,
         EQUALITY,
-        PREFIX,
+        ORDER,
         RANGE
     }
 
     private static final int BYTES_PER_NUMBER = 3;
     private static final int BYTES_PER_STRING = 8;
+
+public ColumnUse(ColumnDefinition column, Kind kind) { this(column, kind, null); }
 
     /** Returns a typical size of the structure in {@code file}. */
     long estimateSizeBytes(DataFile file) {

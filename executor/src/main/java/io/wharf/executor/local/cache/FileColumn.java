@@ -2,10 +2,16 @@ package io.wharf.executor.local.cache;
 
 import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
+import java.util.Map;
+import io.wharf.executor.local.column.ColumnFunction;
+import io.wharf.executor.local.column.FunctionIndex;
+import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.column.EqualityIndex;
-import io.wharf.executor.local.column.PrefixIndex;
+import io.wharf.executor.local.column.OrderedIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
@@ -23,7 +29,9 @@ final class FileColumn implements ColumnStructures {
     private final LazyStructure<Decoded> decoded;
     private final LazyStructure<EqualityIndex> index;
     private final LazyStructure<RangeIndex> rangeIndex;
-    private final LazyStructure<PrefixIndex> prefixIndex;
+    private final LazyStructure<OrderedIndex> orderedIndex;
+private final Map<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexes = new ConcurrentHashMap<>();
+private final Function<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexFactory;
 
     FileColumn(Supplier<ColumnVector> reader, long vectorBytes, ColumnStorage.Allocation allocation, Executor loaders) {
         decoded = new LazyStructure<>(
@@ -32,10 +40,14 @@ final class FileColumn implements ColumnStructures {
                 () -> EqualityIndex.buildIndex(
                         decoded.getStructure().values(), decoded.getStructure().zoneMap(), allocation),
                 loaders);
-        prefixIndex =
-                new LazyStructure<>(() -> new PrefixIndex(decoded.getStructure().values(), allocation), loaders);
-        rangeIndex =
-                new LazyStructure<>(() -> buildRangeIndex(decoded.getStructure().values(), allocation), loaders);
+        orderedIndex =
+                new LazyStructure<>(() -> new OrderedIndex(decoded.getStructure().values(), allocation), loaders);
+                functionIndexFactory = function -> new LazyStructure<>(() -> {
+ FunctionIndex built = FunctionIndex.EMPTY.extendTo(decoded.getStructure().values(), function, allocation);
+ allocation.addHeapBytes(built.getHeapBytes());
+ return built;
+}, loaders);
+        rangeIndex = new LazyStructure<>(() -> buildRangeIndex(decoded.getStructure().values(), allocation), loaders);
     }
 
     private static RangeIndex buildRangeIndex(StoredColumn values, ColumnStorage.Allocation allocation) {
@@ -52,11 +64,10 @@ final class FileColumn implements ColumnStructures {
     }
 
     /** Returns the lazy structure that a query needs for {@code use}. */
-    LazyStructure<?> getLazyStructure(ColumnUse.Kind use) {
-        return switch (use) {
+    LazyStructure<?> getLazyStructure(ColumnUse use) { ColumnFunction function = use.function(); return switch (use.kind()) {
             case VALUES -> decoded;
-            case EQUALITY -> index;
-            case PREFIX -> prefixIndex;
+            case EQUALITY -> function == null ? index : Objects.<LazyStructure<?>>requireNonNullElse(findLazyIndex(function), decoded);
+            case ORDER -> orderedIndex;
             case RANGE ->
                 decoded.isBuilt() && RangeIndex.isUseful(decoded.getStructure().zoneMap()) ? rangeIndex : decoded;
         };
@@ -83,7 +94,16 @@ final class FileColumn implements ColumnStructures {
     }
 
     @Override
-    public PrefixIndex findPrefixIndex(SegmentData data) {
-        return prefixIndex.getStructure();
+public @Nullable FunctionIndex findFunctionIndex(SegmentData data, ColumnFunction function) {
+ LazyStructure<FunctionIndex> lazyIndex = findLazyIndex(function);
+ return lazyIndex == null ? null : lazyIndex.getStructure();
+}
+
+private @Nullable LazyStructure<FunctionIndex> findLazyIndex(ColumnFunction function) {
+ return functionIndexes.size() < ColumnFunction.MAX_INDEXES_PER_COLUMN ? functionIndexes.computeIfAbsent(function, functionIndexFactory) : functionIndexes.get(function);
+}
+
+@Override public OrderedIndex findOrderedIndex(SegmentData data) {
+        return orderedIndex.getStructure();
     }
 }

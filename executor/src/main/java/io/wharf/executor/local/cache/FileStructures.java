@@ -70,7 +70,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     }
 
     LazyStructure<?> getLazyStructure(ColumnUse use) {
-        return getColumn(use.column()).getLazyStructure(use.kind());
+        return getColumn(use.column()).getLazyStructure(use);
     }
 
     /** Returns the estimated size of those of {@code uses} that are neither built nor queued. */

@@ -1,12 +1,15 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.executor.local.column.ByteRange;
+import io.wharf.executor.local.column.ColumnFunction;
+import io.wharf.executor.local.column.FunctionIndex;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.local.column.EqualityIndex;
 import io.wharf.executor.local.column.KeySet;
 import io.wharf.executor.local.column.Positions;
-import io.wharf.executor.local.column.PrefixIndex;
+import io.wharf.executor.local.column.OrderedIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
@@ -89,27 +92,6 @@ public final class SegmentReader {
         return keys.size() > 1 ? Positions.sortPositions(positions, rowCount) : Positions.of(positions);
     }
 
-    /** Returns the positions at which the text {@code column} starts with {@code prefix}, or null if there may be more than {@code maxCount}. */
-    public @Nullable Positions findByPrefix(ColumnDefinition column, byte[] prefix, int maxCount) {
-        PrefixIndex index = structures.getColumn(column).findPrefixIndex(data);
-        boolean indexed = index != null && index.getRowCount() == rowCount;
-        IntArrayList candidates = index != null && indexed
-                ? index.findPositions(prefix, maxCount)
-                : IntArrayList.wrap(Vectors.createIndexes(rowCount));
-        if (candidates == null) {
-            return null;
-        }
-        ColumnVector values = indexed
-                ? getValues(column).readValues(candidates.elements(), candidates.size())
-                : ((MemoryRows) data).getColumn(column);
-        IntArrayList positions = new IntArrayList();
-        for (int valueIndex = 0; valueIndex < candidates.size(); valueIndex++) {
-            if (PrefixIndex.compareToPrefix((BytesVector) values, valueIndex, prefix) == 0) {
-                positions.add(candidates.getInt(valueIndex));
-            }
-        }
-        return Positions.sortPositions(positions, rowCount);
-    }
 
     /**
      * Returns, in no order, a superset of the positions at which the LONG {@code column} is in the range, or null if a scan
@@ -121,6 +103,35 @@ public final class SegmentReader {
         return index == null || index.getRowCount() != rowCount
                 ? null
                 : index.findPositions(minimum, maximum, Math.min(maxCount, rowCount / MAX_RANGE_FRACTION_DIVISOR));
+    }
+
+    /** Returns a superset of the positions at which the BYTES {@code column} is in {@code range}, or null if that may exceed {@code maxCount}. */
+    public @Nullable Positions findInRange(ColumnDefinition column, ByteRange range, int maxCount) {
+        OrderedIndex index = structures.getColumn(column).findOrderedIndex(data);
+        if (index != null && index.getRowCount() == rowCount) {
+            IntArrayList candidates = index.findPositions(range, maxCount);
+            return candidates == null ? null : Positions.sortPositions(candidates, rowCount);
+        }
+        BytesVector values = (BytesVector) ((MemoryRows) data).getColumn(column);
+        IntArrayList positions = new IntArrayList();
+        for (int position = 0; position < rowCount; position++) {
+            if (range.includesValue(values, position)) {
+                positions.add(position);
+            }
+        }
+        return Positions.of(positions);
+    }
+
+    /** As {@link OrderedIndex#sampleFirstPositions}. The sample of a buffer that still grows is empty. */
+    public Positions sampleFirstPositions(ColumnDefinition column, ByteRange range, int count, boolean descending) {
+        OrderedIndex index = structures.getColumn(column).findOrderedIndex(data);
+        return index == null || index.getRowCount() != rowCount ? Positions.EMPTY : Positions.sortPositions(index.sampleFirstPositions(range, count, descending), rowCount);
+    }
+
+    /** Like {@link #findCandidates} for the results of {@code function}. Returns null if the segment does not index it. */
+    public @Nullable Positions findByFunction(ColumnDefinition column, ColumnFunction function, KeySet keys, int maxCount) {
+        FunctionIndex index = structures.getColumn(column).findFunctionIndex(data, function);
+        return index == null ? null : index.findPositions(keys, rowCount, maxCount);
     }
 
     SegmentStructures<?> getStructures() {

@@ -1,6 +1,8 @@
 package io.wharf.executor.local.cache;
 
 import com.google.common.collect.Maps;
+import org.jspecify.annotations.Nullable;
+import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.DataFile;
@@ -23,7 +25,7 @@ public final class TableUsage {
     private static final long LOOKUP_DISTANCE_ROWS = 2_000_000;
 
     /** Unlike a {@link ColumnUse}, it is cheap to hash and survives the renaming of a column. */
-    private record UseKey(int columnId, ColumnUse.Kind kind) {}
+    private record UseKey(int columnId, ColumnUse.Kind kind, @Nullable ColumnFunction function) {}
 
     private final Map<UseKey, Long> lastScanSeconds = new ConcurrentHashMap<>();
     private final Map<UseKey, Long> lastLookupSeconds = new ConcurrentHashMap<>();
@@ -97,7 +99,7 @@ public final class TableUsage {
 
     private static void recordUses(Map<UseKey, Long> lastUseSeconds, List<ColumnUse> uses, long clockSeconds) {
         for (ColumnUse use : uses) {
-            UseKey key = new UseKey(use.column().id(), use.kind());
+            UseKey key = new UseKey(use.column().id(), use.kind(), use.function());
             if (lastUseSeconds.getOrDefault(key, 0L) != clockSeconds) {
                 lastUseSeconds.put(key, clockSeconds);
             }
@@ -106,14 +108,11 @@ public final class TableUsage {
 
     private static List<ColumnUse> listRecentUses(Map<UseKey, Long> lastUseSeconds, TableDefinition table) {
         long idleBefore = ColumnCache.getClockSeconds() - IDLE_SECONDS;
-        List<ColumnUse> uses = new ArrayList<>();
+lastUseSeconds.values().removeIf(seconds -> seconds <= idleBefore);
+List<ColumnUse> uses = new ArrayList<>();
         for (ColumnDefinition column : table.columns()) {
 
-            for (ColumnUse.Kind kind : ColumnUse.Kind.values()) {
-                if (lastUseSeconds.getOrDefault(new UseKey(column.id(), kind), 0L) > idleBefore) {
-                    uses.add(new ColumnUse(column, kind));
-                }
-            }
+            for (UseKey key : lastUseSeconds.keySet()) { if (key.columnId() == column.id()) { uses.add(new ColumnUse(column, key.kind(), key.function())); } }
         }
         return uses;
     }

@@ -38,11 +38,19 @@ final class PositionBuckets {
     IntArrayList copyBuckets(int firstId, int lastId, int maxCount) {
         int start = offsets.getInt(firstId);
         int count = offsets.getInt(lastId + 1) - start;
-        if (count > maxCount) {
-            return null;
-        }
-        int[] copy = new int[count];
-        Arrays.setAll(copy, index -> positions.getInt(start + index));
+        return count > maxCount ? null : copyPositions(start, count);
+}
+
+/** Returns the first {@code maxCount} positions in the buckets from {@code firstId} to {@code lastId}, or the last if {@code fromLast}. */
+IntArrayList copyEnd(int firstId, int lastId, int maxCount, boolean fromLast) {
+ int start = offsets.getInt(firstId);
+ int end = offsets.getInt(lastId + 1);
+ int count = Math.min(maxCount, end - start);
+ return copyPositions(fromLast ? end - count : start, count);
+}
+
+private IntArrayList copyPositions(int start, int count) {
+int[] copy = new int[count]; positions.unpackInts(start, start + count, copy, 0);
         return IntArrayList.wrap(copy);
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.executor.local.scan.IndexProbe;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.Evaluator;
@@ -46,7 +47,7 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
             // Before the columns are loaded in vain.
             execution.requireBudget(access.getTable(execution).getRowCount());
         }
-        return readZones(access.bindScan(execution, filter).listZones(), execution);
+        return readZones(access.bindScan(execution, filter == null ? null : new IndexProbe.Keys(filter)).listZones(), execution);
     }
 
     /** Returns the distinct values of {@code key} in the output, or null if the scan is not selective enough for a cheap hint. */

@@ -1,5 +1,9 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.executor.local.scan.IndexProbe;
+import io.wharf.executor.local.column.ByteRange;
+import io.wharf.executor.local.scan.TableAccess;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
@@ -25,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the table rows that yield the first {@code limit} output rows of a pipeline. If the first sort key is a LONG
- * column, it visits zones by their best bound and stops when no zone can improve the result.
+ * column, it visits zones by their best bound and stops when no zone can improve the result. If it is a BYTES column, a sample from the
+ * ordered index yields a value that no row of the result sorts after.
  */
 final class TopRowSearch {
     /** A zone and the best rank that any of its rows can have. A lower rank sorts earlier. */
@@ -37,10 +42,16 @@ final class TopRowSearch {
     /** Numbers the table rows on their way through the steps. No plan has a negative symbol id. */
     private static final Symbol ORDINAL = new Symbol(-1, SqlType.BIGINT);
 
+    /** Finding the first of this many rows takes under a millisecond without an ordered index. */
+    private static final int MAX_SORTED_ROW_COUNT = 20_000;
+
+    private static final int SAMPLE_GROWTH = 8;
+
     private final Pipeline pipeline;
     private final List<SortKey> keys;
     private final int limit;
     private final @Nullable ColumnDefinition rankColumn;
+private final @Nullable ColumnDefinition bytesColumn;
 
     TopRowSearch(Pipeline pipeline, List<SortKey> keys, int limit) {
         this.pipeline = pipeline;
@@ -54,14 +65,44 @@ final class TopRowSearch {
                 && Vectors.haveSameLayout(
                         column.type(), keys.getFirst().symbol().type());
         this.rankColumn = hasRanks ? column : null;
+this.bytesColumn = column != null && column.type().getVectorKind() == VectorKind.BYTES ? column : null;
     }
 
-    TableRows findRows(Execution execution) {
-        BoundScan scan = pipeline.access().bindScan(execution, null);
+    /** Returns a scan that includes the rows of the result. */
+private BoundScan bindScan(Execution execution) {
+ TableAccess access = pipeline.access();
+ if (bytesColumn == null) { return access.bindScan(execution, null); }
+ if (access.hasEqualityCondition() || !access.bindRanges(execution).isEmpty()) {
+  BoundScan scan = access.bindScan(execution, null);
+  if (countCandidates(scan.listZones()) <= MAX_SORTED_ROW_COUNT) { return scan; }
+ }
+ SortKey key = keys.getFirst();
+ long previousCount = 0;
+ for (int sampleSize = limit; sampleSize <= MAX_SORTED_ROW_COUNT; sampleSize *= SAMPLE_GROWTH) {
+  BoundScan scan = access.bindScan(execution, new IndexProbe.Range(bytesColumn, ByteRange.ALL, new IndexProbe.Range.Sample(sampleSize, key.descending())));
+  execution.extendBudget(previousCount == 0 ? scan.getGeneralCost() : 0);
+  List<ZoneScan> zones = scan.listZones();
+  if (countCandidates(zones) == previousCount) { break; }
+  previousCount = countCandidates(zones);
+  Result sample = addZones(createEmptyResult(), zones, execution);
+  if (sample.full()) {
+   Rows sorted = RowOrder.sortRows(pipeline.applySteps(sample.rows(), execution), keys, limit);
+   Object last = sorted.getColumn(key.symbol()).getValue(limit - 1);
+   return access.bindScan(execution, last == null ? null : new IndexProbe.Range(bytesColumn, ByteRange.createForBound(BytesVector.unboxValue(last), key.descending(), key.nullsFirst()), null));
+  }
+ }
+ return access.bindScan(execution, null);
+}
+
+private static long countCandidates(List<ZoneScan> zones) { return zones.stream().mapToLong(ZoneScan::getCandidateCount).sum(); }
+
+private Result createEmptyResult() { return new Result(pipeline.access().createBuilder().build(), false, Long.MAX_VALUE); }
+
+TableRows findRows(Execution execution) { BoundScan scan = bindScan(execution);
         execution.extendBudget(scan.getGeneralCost());
         PriorityQueue<Candidate> queue = new PriorityQueue<>(Comparator.comparingLong(Candidate::bestRank));
         scan.listZones().forEach(zone -> queue.add(createCandidate(zone)));
-        Result result = new Result(pipeline.access().createBuilder().build(), false, Long.MAX_VALUE);
+        Result result = createEmptyResult();
         List<ZoneScan> pendingZones = new ArrayList<>();
         long pendingRowCount = 0;
         long batchRowCount = limit;

@@ -104,7 +104,9 @@ if (expanded != null) { return expanded; }
                         ? evaluateLeniently(call.arguments().getFirst(), rows, execution)
                         : evaluateCall(call, rows, execution);
             case Expression.And and -> Conditionals.evaluateConnective(and.operands(), false, rows, execution);
-            case Expression.Or or -> Conditionals.evaluateConnective(or.operands(), true, rows, execution);
+            case Expression.Or or -> {
+Membership membership = Membership.findMembership(or);
+yield membership == null ? Conditionals.evaluateConnective(or.operands(), true, rows, execution) : membership.evaluate(rows, execution); }
             case Expression.Not not -> Booleans.negateVector(evaluate(not.operand(), rows, execution));
             case Expression.IsNull isNull -> testNulls(evaluate(isNull.operand(), rows, execution));
             case Expression.Case caseExpression -> Conditionals.evaluateCase(caseExpression, rows, execution);

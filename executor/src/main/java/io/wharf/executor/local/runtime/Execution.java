@@ -1,5 +1,8 @@
 package io.wharf.executor.local.runtime;
 
+import java.util.List;
+import io.wharf.data.SessionContext;
+import io.wharf.common.Cancellation;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.plan.Plan;
@@ -44,6 +47,12 @@ public final class Execution {
         this.outerValues = outerValues;
         this.parent = parent;
         this.budget = parent == null ? new Budget() : parent.budget;
+    }
+
+    /** Returns an execution for expressions that read no table and no parameter. */
+    @SuppressWarnings("NullAway") // Only a scan reads the snapshot.
+    public static Execution createDetached(SessionContext session) {
+        return new Execution(new ExecutionContext(null, List.of(), _ -> List.of(), session, new Cancellation()), new IdentityHashMap<>(0));
     }
 
     public ExecutionContext getContext() {

@@ -1,5 +1,8 @@
 package io.wharf.executor.local.runtime;
 
+import io.wharf.executor.rewrite.TupleList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -15,12 +18,15 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A test whether {@code operands} are in a set that is the same for all rows: IN with a list or a subquery, {@code = ANY},
+ * A test whether {@code operands} are in a set that is the same for all rows: IN with values, tuples or a subquery, {@code = ANY},
  * or, if {@code negated}, {@code <> ALL}.
  */
 public record Membership(Expression source, List<Expression> operands, boolean negated) {
-    /** The members in the operands' layout. {@code table} is null if the set itself is NULL. */
-    private record MemberSet(@Nullable GroupTable table, boolean empty, boolean hasNull) {}
+    /** The members that the operands' layout can hold. {@code table} is null if the set itself is NULL. */
+private record MemberSet(@Nullable GroupTable table, boolean empty, boolean hasNull) {}
+
+/** Comparing a row with this many members costs as much as processing one row. */
+private static final int COMPARISONS_PER_ROW = 8;
 
     /** Returns null if {@code expression} is no such test. */
     public static @Nullable Membership findMembership(Expression expression) {
@@ -30,11 +36,13 @@ public record Membership(Expression source, List<Expression> operands, boolean n
                 createQuantified(comparison, List.of(comparison.operand()), comparison.operator(), comparison.all());
             case Expression.SubqueryComparison comparison ->
                 createQuantified(comparison, comparison.operands(), comparison.operator(), comparison.all());
-            default -> null;
-        };
-    }
+            case Expression.Or or -> {
+ TupleList list = TupleList.findTuples(or);
+ yield list == null ? null : new Membership(or, list.operands(), false);
+}
+default -> null; }; }
 
-    static Membership of(Expression expression) {
+static Membership of(Expression expression) {
         return Objects.requireNonNull(findMembership(expression));
     }
 
@@ -47,6 +55,7 @@ public record Membership(Expression source, List<Expression> operands, boolean n
 
     /** Returns whether the set refers to no column and is not volatile, as evaluation requires. */
     public boolean hasConstantSet() {
+if (source instanceof Expression.Or) { return true; }
         if (source instanceof Expression.SubqueryComparison comparison) {
             return Plans.getFreeSymbols(comparison.query()).isEmpty();
         }
@@ -58,7 +67,7 @@ public record Membership(Expression source, List<Expression> operands, boolean n
                         && Expressions.getVolatility(item) != Volatility.VOLATILE);
     }
 
-    /** Returns the distinct members, in the operands' types. A member that equals no value of those types has a NULL. */
+    /** Returns the distinct members, in the operands' types. It omits those that equal no value of those types. */
     public RowBatch getMembers(Execution execution) {
         GroupTable table = getMemberSet(execution).table();
         return (table == null ? new GroupTable(getOperandTypes()) : table).getKeys();
@@ -68,20 +77,36 @@ public record Membership(Expression source, List<Expression> operands, boolean n
         MemberSet members = getMemberSet(execution);
         RowBatch values = Evaluator.evaluateVectors(operands, rows, execution);
         boolean[] nullRows = Vectors.findNullRows(values);
-        if (operands.size() > 1 && (members.hasNull() || hasAny(nullRows))) {
-            throw new FallbackException("a row comparison meets a NULL");
-        }
+        
         int[] groupIds = members.table() == null ? null : members.table().findGroups(values);
         Booleans result = new Booleans(values.rowCount());
         for (int index = 0; index < values.rowCount(); index++) {
             boolean found = groupIds != null && !nullRows[index] && groupIds[index] != GroupTable.ABSENT;
-            if (!found && !members.empty() && (members.hasNull() || nullRows[index])) {
+            if (!found && !members.empty() && (members.hasNull() || nullRows[index]) && (operands.size() == 1 || matchesApartFromNulls(values, index, members, execution))) {
                 result.setNull(index);
             } else {
                 result.setValue(index, found != negated);
             }
         }
         return result.build();
+    }
+
+    /** Returns whether a member equals row {@code index} of {@code values} in all columns in which neither is NULL. */
+    private static boolean matchesApartFromNulls(RowBatch values, int index, MemberSet members, Execution execution) {
+        RowBatch keys = Objects.requireNonNull(members.table()).getKeys();
+        execution.chargeRows(keys.rowCount() / COMPARISONS_PER_ROW);
+        for (int memberIndex = 0; memberIndex < keys.rowCount(); memberIndex++) {
+            boolean matches = true;
+            for (int columnIndex = 0; matches && columnIndex < keys.columns().size(); columnIndex++) {
+                ColumnVector value = values.getColumn(columnIndex);
+                ColumnVector key = keys.getColumn(columnIndex);
+                matches = value.isNull(index) || key.isNull(memberIndex) || Vectors.areNotDistinct(value, index, key, memberIndex);
+            }
+            if (matches) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<SqlType> getOperandTypes() {
@@ -102,10 +127,27 @@ public record Membership(Expression source, List<Expression> operands, boolean n
         boolean hasNull = false;
         for (RowBatch batch : batches) {
             hasNull |= hasAny(Vectors.findNullRows(batch));
-            table.addGroups(Vectors.convertExactly(batch, types));
-        }
-        return new MemberSet(table, table.getGroupCount() == 0, hasNull);
-    }
+            table.addGroups(convertMembers(batch, types)); } return new MemberSet(table, batches.stream().allMatch(batch -> batch.rowCount() == 0), hasNull); }
+
+/** Omits each member with a value that {@code types} cannot hold. */
+private static RowBatch convertMembers(RowBatch members, List<SqlType> types) {
+ RowBatch converted = Vectors.convertExactly(members, types);
+ IntArrayList indexes = new IntArrayList(members.rowCount());
+ for (int index = 0; index < members.rowCount(); index++) {
+  boolean isExact = true;
+  for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
+   isExact &= converted.getColumn(columnIndex).isNull(index) == members.getColumn(columnIndex).isNull(index);
+  }
+  if (isExact) { indexes.add(index); }
+ }
+ return indexes.size() == members.rowCount() ? converted : converted.gather(indexes.elements(), indexes.size());
+}
+
+private static RowBatch evaluateTuple(List<Expression> items, Execution execution) {
+ List<ColumnVector> columns = new ArrayList<>(items.size());
+ for (Expression item : items) { columns.add(Vectors.createSingleton(item.type(), Evaluator.evaluateScalar(item, execution))); }
+ return new RowBatch(columns, 1);
+}
 
     /** Returns null for a NULL array. */
     private @Nullable List<RowBatch> evaluateMembers(Execution execution) {
@@ -118,11 +160,10 @@ public record Membership(Expression source, List<Expression> operands, boolean n
         }
         if (source instanceof Expression.InList list) {
             return list.items().stream()
-                    .map(item -> new RowBatch(
-                            List.of(Vectors.createSingleton(item.type(), Evaluator.evaluateScalar(item, execution))),
-                            1))
-                    .toList();
-        }
+                    .map(item -> evaluateTuple(List.of(item), execution)).toList(); }
+if (source instanceof Expression.Or or) {
+ return Objects.requireNonNull(TupleList.findTuples(or)).tuples().stream().map(tuple -> evaluateTuple(tuple, execution)).toList();
+}
         Expression array = ((Expression.ArrayComparison) source).array();
         if (Evaluator.evaluateScalar(array, execution) instanceof List<?> elements) {
             return List.of(new RowBatch(

@@ -1,5 +1,8 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.executor.local.column.ByteRange;
+import io.wharf.executor.local.column.ColumnFunction;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.executor.local.cache.ColumnUse;
 import io.wharf.executor.local.cache.SegmentReader;
@@ -11,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A search of an index that yields a superset of the rows that a condition accepts, in one execution. */
-sealed interface IndexProbe {
+public sealed interface IndexProbe {
     /** Returns the probe for an execution, or null if the condition does not narrow the scan in it. */
     @FunctionalInterface
     interface Source {
@@ -30,7 +33,7 @@ sealed interface IndexProbe {
 
     /** Searches for the first column of {@code filter}. */
     record Keys(KeyFilter filter, KeySet keys) implements IndexProbe {
-        Keys(KeyFilter filter) {
+        public Keys(KeyFilter filter) {
             this(filter, new KeySet(filter.keys().getColumn(0)));
         }
 
@@ -50,13 +53,33 @@ sealed interface IndexProbe {
         }
     }
 
-    @SuppressWarnings("ArrayRecordComponent") // Probes are never compared.
-    record Prefix(ColumnDefinition column, byte[] prefix) implements IndexProbe {
+    record FunctionKeys(ColumnDefinition column, ColumnFunction function, KeySet keys) implements IndexProbe {
+        @Override
+        public void addUses(List<ColumnUse> uses) {
+            uses.add(new ColumnUse(column, ColumnUse.Kind.EQUALITY, function));
+        }
+
+        @Override
+        public int getLookupCount() {
+            return keys.size();
+        }
+
+        @Override
+        public @Nullable Positions findCandidates(SegmentReader reader, int maxCount) {
+            return reader.findByFunction(column, function, keys, maxCount);
+        }
+    }
+
+    /** Searches a BYTES column. With a {@code sample}, it yields only some of the rows at one end of the range. */
+    record Range(ColumnDefinition column, ByteRange range, @Nullable Sample sample) implements IndexProbe {
         private static final int BINARY_SEARCH_LOOKUP_COUNT = 16;
+
+        /** About {@code rowCount} rows of each segment. */
+        public record Sample(int rowCount, boolean descending) {}
 
         @Override
         public void addUses(List<ColumnUse> uses) {
-            uses.add(new ColumnUse(column, ColumnUse.Kind.PREFIX));
+            uses.add(new ColumnUse(column, ColumnUse.Kind.ORDER));
         }
 
         @Override
@@ -66,11 +89,19 @@ sealed interface IndexProbe {
 
         @Override
         public @Nullable Positions findCandidates(SegmentReader reader, int maxCount) {
-            return reader.findByPrefix(column, prefix, maxCount);
+            return sample == null ? reader.findInRange(column, range, maxCount) : reader.sampleFirstPositions(column, range, sample.rowCount, sample.descending);
         }
     }
 
     record Union(List<IndexProbe> probes) implements IndexProbe {
+/** Returns a single range for a range and the keys at its bounds, which is how a row comparison is bound. */
+static IndexProbe combineProbes(List<IndexProbe> probes) {
+ if (probes.size() == 1) { return probes.getFirst(); }
+ return probes.getFirst() instanceof Range first && probes.stream().skip(1).allMatch(probe -> probe instanceof Keys(KeyFilter filter, var _)
+   && filter.columns().getFirst().equals(first.column()) && filter.keys().rowCount() == 1 && first.range().includesValue((BytesVector) filter.keys().getColumn(0), 0))
+   ? first : new Union(probes);
+}
+
         @Override
         public void addUses(List<ColumnUse> uses) {
             probes.forEach(probe -> probe.addUses(uses));

@@ -1,5 +1,13 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.sql.plan.Expressions;
+import io.wharf.executor.local.column.ByteRange;
+import io.wharf.data.VectorKind;
+import java.util.function.Function;
+import java.util.ArrayList;
+import io.wharf.executor.local.column.KeySet;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.data.vector.RowBatch;
@@ -26,12 +34,11 @@ record ProbeFinder(Plan.TableScan scan) {
     IndexProbe.@Nullable Source findSource(Expression condition) {
         ColumnComparison comparison = ColumnComparison.findComparison(scan, condition);
         if (comparison != null) {
-            return findEqualitySource(comparison);
+            return comparison.operator() == ComparisonOperator.EQUAL ? findEqualitySource(comparison) : findRangeSource(comparison);
         }
         Membership membership = Membership.findMembership(condition);
-        if (membership != null) {
-            return findMembershipSource(membership);
-        }
+        IndexProbe.Source members = membership == null || membership.negated() ? null : findKeySource(membership.operands(), membership::getMembers);
+if (members != null) { return members; }
         return switch (condition) {
             case Expression.Or or -> findUnionSource(or);
             case Expression.And and ->
@@ -47,27 +54,47 @@ record ProbeFinder(Plan.TableScan scan) {
         };
     }
 
-    private IndexProbe.@Nullable Source findEqualitySource(ColumnComparison comparison) {
-        ColumnDefinition column = ScanColumns.findColumn(scan, comparison.operand());
-        Expression value = comparison.value();
-        if (column == null || comparison.operator() != ComparisonOperator.EQUAL) {
-            return null;
-        }
-        return execution -> new IndexProbe.Keys(KeyFilter.createFilter(
-                List.of(column),
-                new RowBatch(
-                        List.of(Vectors.createSingleton(value.type(), Evaluator.evaluateScalar(value, execution))),
-                        1)));
+
+
+    /** Returns whether {@code condition} has an inequality, so that a probe for it may leave most rows. */
+    static boolean hasInequality(Expression condition) {
+        return Expressions.anyMatch(condition, node -> node instanceof Expression.Comparison comparison && comparison.operator() != ComparisonOperator.EQUAL && comparison.left().type().getVectorKind() == VectorKind.BYTES);
     }
 
-    private IndexProbe.@Nullable Source findMembershipSource(Membership membership) {
-        List<ColumnDefinition> columns = membership.operands().stream()
-                .map(operand -> ScanColumns.findColumn(scan, operand))
-                .filter(Objects::nonNull)
-                .toList();
-        return membership.negated() || columns.size() < membership.operands().size()
-                ? null
-                : execution -> new IndexProbe.Keys(KeyFilter.createFilter(columns, membership.getMembers(execution)));
+    private IndexProbe.@Nullable Source findEqualitySource(ColumnComparison comparison) {
+        Expression value = comparison.value();
+        return findKeySource(List.of(comparison.operand()), execution -> new RowBatch(List.of(Vectors.createSingleton(value.type(), Evaluator.evaluateScalar(value, execution))), 1));
+    }
+
+    /** Searches for those of {@code operands} that are columns, or else for the first if it is a function of one. */
+    private IndexProbe.@Nullable Source findKeySource(List<Expression> operands, Function<Execution, RowBatch> keys) {
+        List<ColumnDefinition> columns = new ArrayList<>();
+        List<Integer> operandIndexes = new ArrayList<>();
+        for (int index = 0; index < operands.size(); index++) {
+            ColumnDefinition column = ScanColumns.findColumn(scan, operands.get(index));
+            if (column != null) {
+                columns.add(column);
+                operandIndexes.add(index);
+            }
+        }
+        if (!columns.isEmpty()) {
+            return execution -> new IndexProbe.Keys(KeyFilter.createFilter(columns, keys.apply(execution).selectColumns(operandIndexes)));
+        }
+        Expression operand = operands.getFirst();
+        ColumnDefinition argument = IndexedExpression.findColumn(scan, operand);
+        return argument == null ? null : execution -> new IndexProbe.FunctionKeys(argument, IndexedExpression.bindExpression(operand, argument, execution), new KeySet(Vectors.convertExactly(keys.apply(execution).getColumn(0), operand.type())));
+    }
+
+    private IndexProbe.@Nullable Source findRangeSource(ColumnComparison comparison) {
+        ColumnDefinition column = ScanColumns.findColumn(scan, comparison.operand());
+        if (column == null || column.type().getVectorKind() != VectorKind.BYTES || !comparison.selectsRange()) {
+            return null;
+        }
+        boolean isMinimum = comparison.operator() == ComparisonOperator.GREATER || comparison.operator() == ComparisonOperator.GREATER_OR_EQUAL;
+        return execution -> {
+            Object bound = Evaluator.evaluateScalar(comparison.value(), execution);
+            return bound == null ? null : new IndexProbe.Range(column, ByteRange.createForBound(BytesVector.unboxValue(bound), isMinimum, false), null);
+        };
     }
 
     private IndexProbe.@Nullable Source findUnionSource(Expression.Or or) {
@@ -82,7 +109,7 @@ record ProbeFinder(Plan.TableScan scan) {
         return execution -> {
             List<IndexProbe> probes =
                     disjunction.bindOperands(sources, source -> source.bindProbe(execution), execution);
-            return probes == null ? null : probes.size() == 1 ? probes.getFirst() : new IndexProbe.Union(probes);
+            return probes == null ? null : IndexProbe.Union.combineProbes(probes);
         };
     }
 
@@ -101,7 +128,7 @@ record ProbeFinder(Plan.TableScan scan) {
         return execution -> {
             String text = Evaluator.evaluateScalar(pattern, execution) instanceof String value ? value : "";
             String prefix = isLike ? getLiteralPrefix(text) : text;
-            return prefix.isEmpty() ? null : new IndexProbe.Prefix(column, prefix.getBytes(StandardCharsets.UTF_8));
+            return prefix.isEmpty() ? null : new IndexProbe.Range(column, ByteRange.createForPrefix(prefix), null);
         };
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import org.jspecify.annotations.Nullable;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
@@ -35,15 +36,13 @@ record ScanFilter(
             }
             residualConditions.add(condition);
             IndexProbe.Source probe = new ProbeFinder(scan).findSource(condition);
-            if (probe != null) {
-                probes.add(probe);
-            } else {
-                rangeFinder.listImpliedRanges(condition).stream()
+            if (probe != null) { probes.add(probe); }
+if (probe != null && !ProbeFinder.hasInequality(condition)) { hasEquality = true; } else { rangeFinder.listImpliedRanges(condition).stream()
                         .limit(MAX_RANGE_COUNT - ranges.size())
                         .forEach(ranges::add);
             }
         }
-        return new ScanFilter(ranges, probes, residualConditions, hasEquality || !probes.isEmpty());
+        return new ScanFilter(ranges, probes, residualConditions, hasEquality);
     }
 
     ScanFilter addProbe(IndexProbe.Source probe) {
@@ -73,8 +72,8 @@ record ScanFilter(
         return bound;
     }
 
-    /** Includes a probe for each of {@code boundRanges} that is a single value. */
-    List<IndexProbe> bindProbes(List<ColumnRange> boundRanges, Execution execution) {
+    /** Includes a probe for each of {@code boundRanges} that is a single value, and at most one range for each column. */
+List<IndexProbe> bindProbes(List<ColumnRange> boundRanges, @Nullable IndexProbe extraProbe, Execution execution) {
         List<IndexProbe> bound = new ArrayList<>(2);
         for (ColumnRange range : boundRanges) {
             if (range.isSingleValue()) {
@@ -85,9 +84,17 @@ record ScanFilter(
         for (IndexProbe.Source source : probes) {
             IndexProbe probe = source.bindProbe(execution);
             if (probe != null) {
-                bound.add(probe);
-            }
-        }
-        return bound;
-    }
+                addBoundProbe(bound, probe); } }
+if (extraProbe != null) { addBoundProbe(bound, extraProbe); }
+return bound; }
+
+private static void addBoundProbe(List<IndexProbe> bound, IndexProbe probe) {
+ for (int index = 0; index < bound.size(); index++) {
+  if (probe instanceof IndexProbe.Range added && bound.get(index) instanceof IndexProbe.Range known && known.column().equals(added.column())) {
+   bound.set(index, new IndexProbe.Range(added.column(), added.range().intersectRange(known.range()), added.sample()));
+   return;
+  }
+ }
+ bound.add(probe);
+}
 }

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -41,7 +42,6 @@ record SegmentSelector(
 
     private static final int MIN_CANDIDATE_LIMIT = 4096;
 
-    /** Reorders {@code probes}. */
     BoundScan selectSegments(List<IndexProbe> probes) {
         List<KeyFilter> filters = new ArrayList<>(probes.size());
         for (IndexProbe probe : probes) {
@@ -50,8 +50,24 @@ record SegmentSelector(
             }
         }
         RowBatch primaryKeys = combinePrimaryKeys(filters);
-        return primaryKeys == null ? selectByIndexes(probes) : selectByPrimaryKeys(primaryKeys);
-    }
+        if (primaryKeys != null) { return selectByPrimaryKeys(primaryKeys); }
+List<IndexProbe> columnProbes = new ArrayList<>(probes.size());
+probes.forEach(probe -> addColumnProbes(probe, columnProbes));
+return selectByIndexes(columnProbes); }
+
+/** Any column of a tuple may be the selective one. */
+private static void addColumnProbes(IndexProbe probe, List<IndexProbe> columnProbes) {
+ if (!(probe instanceof IndexProbe.Keys(KeyFilter filter, var _)) || filter.columns().size() == 1) {
+  columnProbes.add(probe);
+  return;
+ }
+ for (int index = 0; index < filter.columns().size(); index++) {
+  ColumnDefinition column = filter.columns().get(index);
+  GroupTable keys = new GroupTable(List.of(column.type()));
+  keys.addGroups(filter.keys().selectColumns(List.of(index)));
+  columnProbes.add(new IndexProbe.Keys(new KeyFilter(List.of(column), keys.getKeys())));
+ }
+}
 
     /** Returns null unless the filters cover the primary key, with at most one of them holding several keys. */
     private @Nullable RowBatch combinePrimaryKeys(List<KeyFilter> filters) {
@@ -142,7 +158,9 @@ record SegmentSelector(
             if (best != null && best.size() <= probe.getLookupCount()) {
                 break;
             }
-            execution.chargeRows((long) PROBE_COST * probe.getLookupCount());
+            long lookupCost = (long) PROBE_COST * probe.getLookupCount();
+execution.extendBudget(Math.min(lookupCost, BoundScan.estimateGeneralCost(reader.getRowCount())));
+execution.chargeRows(lookupCost);
             Positions candidates =
                     probe.findCandidates(reader, best == null ? maxCount : Math.min(maxCount, best.size()));
             if (candidates != null && (best == null || candidates.size() < best.size())) {

@@ -136,7 +136,7 @@ public final class TableAccess {
     }
 
     public boolean hasRangeCondition() {
-        return !filter.ranges().isEmpty();
+        return !filter.ranges().isEmpty() || (!filter.hasEquality() && !filter.probes().isEmpty());
     }
 
     /** Returns the column of this table that {@code expression} is, apart from lossless casts, or null. */
@@ -149,17 +149,14 @@ public final class TableAccess {
     }
 
     /** Evaluates the conditions' values and finds the segments that may hold matching rows. */
-    public BoundScan bindScan(Execution execution, @Nullable KeyFilter joinFilter) {
+    public BoundScan bindScan(Execution execution, @Nullable IndexProbe extraProbe) {
         List<ColumnRange> ranges = filter.bindRanges(execution);
         for (ColumnRange range : ranges) {
             if (range.isEmpty()) {
                 return new BoundScan(List.of(), 0);
             }
         }
-        List<IndexProbe> probes = filter.bindProbes(ranges, execution);
-        if (joinFilter != null) {
-            probes.add(new IndexProbe.Keys(joinFilter));
-        }
+        List<IndexProbe> probes = filter.bindProbes(ranges, extraProbe, execution);
         return new SegmentSelector(
                         getTable(execution), cache.getTable(scan.table().id()), valueUses, pruner, ranges, execution)
                 .selectSegments(probes);

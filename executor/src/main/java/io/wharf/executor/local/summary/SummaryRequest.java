@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.executor.local.runtime.DetachedSession;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import io.wharf.executor.ExecutionContext;

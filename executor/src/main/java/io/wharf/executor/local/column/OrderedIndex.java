@@ -9,18 +9,18 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the positions at which a text column may start with a prefix. Buckets are ordered, and hold about equally many rows. */
-public final class PrefixIndex {
+/** Finds the positions at which a BYTES column may be in a range. Buckets are ordered, and hold about equally many rows. */
+public final class OrderedIndex {
     private static final int ROWS_PER_BUCKET = 32;
     private static final int CHUNK_ROW_COUNT = 4096;
 
-    /** Bucket {@code b} holds the values from boundary {@code b - 1} up to boundary {@code b}. */
+    /** Bucket {@code b} holds the values from boundary {@code b - 1} up to boundary {@code b}. A further bucket holds the NULLs. */
     private final StoredColumn boundaries;
 
     private final PositionBuckets buckets;
     private final int rowCount;
 
-    public PrefixIndex(StoredColumn column, BufferStore store) {
+    public OrderedIndex(StoredColumn column, BufferStore store) {
         rowCount = column.size();
         BytesVector samples = sortSamples(column);
         int[] bucketIds = new int[rowCount];
@@ -29,42 +29,49 @@ public final class PrefixIndex {
             for (int index = 0; index < chunk.size(); index++) {
                 int valueIndex = index;
                 bucketIds[start + index] = chunk.isNull(index)
-                        ? -1
+                        ? samples.size() + 1
                         : countLeading(
                                 samples.size(),
                                 sample -> Vectors.compareValues(samples, sample, chunk, valueIndex) <= 0);
             }
         }
         boundaries = StoredColumn.compressVector(samples, store);
-        buckets = new PositionBuckets(bucketIds, samples.size() + 1, store);
+        buckets = new PositionBuckets(bucketIds, samples.size() + 2, store);
     }
 
     public int getRowCount() {
         return rowCount;
     }
 
-    /** Returns, in no order, a superset of the positions whose value starts with {@code prefix}, or null if that exceeds {@code maxCount}. */
-    public @Nullable IntArrayList findPositions(byte[] prefix, int maxCount) {
-        return buckets.copyBuckets(
-                countLeading(boundaries.size(), index -> compareBoundary(index, prefix) < 0),
-                countLeading(boundaries.size(), index -> compareBoundary(index, prefix) <= 0),
-                maxCount);
+
+
+
+    /** Returns, in no order, a superset of the positions whose value is in {@code range}, or null if that exceeds {@code maxCount}. */
+    public @Nullable IntArrayList findPositions(ByteRange range, int maxCount) {
+        IntArrayList positions = buckets.copyBuckets(findBucket(range.minimum()), findLastBucket(range), maxCount);
+        if (positions == null || !range.includesNull()) {
+            return positions;
+        }
+        int nullBucketId = boundaries.size() + 1;
+        IntArrayList nullPositions = buckets.copyBuckets(nullBucketId, nullBucketId, maxCount - positions.size());
+        if (nullPositions != null) {
+            nullPositions.addAll(positions);
+        }
+        return nullPositions;
     }
 
-    /** Compares the start of a value with {@code prefix}. The result is 0 if the value starts with it. */
-    public static int compareToPrefix(BytesVector values, int index, byte[] prefix) {
-        int start = values.getOffsets()[index];
-        return Arrays.compareUnsigned(
-                values.getBytes(),
-                start,
-                start + Math.min(prefix.length, values.getLength(index)),
-                prefix,
-                0,
-                prefix.length);
+    /** Returns, in no order, the positions of about the {@code count} lowest values in {@code range}, or the highest if {@code descending}. */
+    public IntArrayList sampleFirstPositions(ByteRange range, int count, boolean descending) {
+        return buckets.copyEnd(findBucket(range.minimum()), findLastBucket(range), count + ROWS_PER_BUCKET, descending);
     }
 
-    private int compareBoundary(int index, byte[] prefix) {
-        return compareToPrefix((BytesVector) boundaries.readRange(index, index + 1), 0, prefix);
+    private int findLastBucket(ByteRange range) {
+        byte[] maximum = range.maximum();
+        return maximum == null ? boundaries.size() : findBucket(Arrays.compareUnsigned(maximum, range.minimum()) < 0 ? range.minimum() : maximum);
+    }
+
+    private int findBucket(byte[] value) {
+        return countLeading(boundaries.size(), index -> ByteRange.compareValue((BytesVector) boundaries.readRange(index, index + 1), 0, value) <= 0);
     }
 
     private static BytesVector sortSamples(StoredColumn column) {

@@ -1,21 +1,16 @@
-package io.wharf.executor.local.summary;
+package io.wharf.executor.local.runtime;
 
 import io.wharf.data.SessionContext;
-import io.wharf.executor.local.runtime.FallbackException;
+
 import java.time.ZoneId;
 import java.util.List;
 
-/** The part of a session that a summary's expressions can read after its statement has ended. */
-record DetachedSession(
-        ZoneId getTimeZone,
-        long getTransactionStartMicros,
-        long getStatementStartMicros,
-        String getUserName,
-        String getDatabaseName,
-        int getProcessId)
+/** The part of a session that the expressions of a summary or an index can read after their statement has ended. */
+public record DetachedSession(
+        ZoneId getTimeZone, long getTransactionStartMicros, long getStatementStartMicros, String getUserName, String getDatabaseName, int getProcessId)
         implements SessionContext {
 
-    static DetachedSession copySession(SessionContext session) {
+    public static DetachedSession copySession(SessionContext session) {
         return new DetachedSession(
                 session.getTimeZone(),
                 session.getTransactionStartMicros(),

@@ -1,0 +1,78 @@
+package io.wharf.executor.local.column;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.stream.Stream;
+import io.wharf.data.vector.Indexes;
+import org.jspecify.annotations.Nullable;
+import io.wharf.data.vector.VectorBuilder;
+import java.util.List;
+import io.wharf.data.vector.ColumnVector;
+/** Finds the positions at which a function of a column may have a given result. It consists of an index for each range of positions. */
+public final class FunctionIndex {
+    public static final FunctionIndex EMPTY = new FunctionIndex(List.of(), 0);
+
+    private static final int CHUNK_ROW_COUNT = 256;
+
+    /** {@code failedPositions} are in the chunks for which the function failed, so a query decides whether that matters. */
+    private record Part(int start, EqualityIndex index, IntArrayList failedPositions) {}
+
+    private final List<Part> parts;
+    private final int rowCount;
+
+    private FunctionIndex(List<Part> parts, int rowCount) {
+        this.parts = parts;
+        this.rowCount = rowCount;
+    }
+
+    /** Returns how many leading rows of the segment the index covers. */
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the size of what is not in the {@link BufferStore}. */
+    public long getHeapBytes() {
+        return parts.stream().mapToLong(part -> (long) Integer.BYTES * part.failedPositions.size()).sum();
+    }
+
+    /** Returns the index of {@code column}, of which this index covers a proper prefix. */
+    public FunctionIndex extendTo(StoredColumn column, ColumnFunction function, BufferStore store) {
+        VectorBuilder results = new VectorBuilder(function.getResultType(), column.size() - rowCount);
+        IntArrayList failedPositions = new IntArrayList();
+        for (int start = rowCount; start < column.size(); start += CHUNK_ROW_COUNT) {
+            int end = Math.min(column.size(), start + CHUNK_ROW_COUNT);
+            ColumnVector chunk = function.tryApply(column.readRange(start, end));
+            if (chunk != null) {
+                results.appendRange(chunk, 0, chunk.size());
+                continue;
+            }
+            for (int position = start; position < end; position++) {
+                results.appendNull();
+                failedPositions.add(position);
+            }
+        }
+        Part part = new Part(rowCount, EqualityIndex.buildIndex(StoredColumn.wrapVector(results.build()), ZoneMap.EMPTY, store), failedPositions);
+        return new FunctionIndex(Stream.concat(parts.stream(), Stream.of(part)).toList(), column.size());
+    }
+
+    /** Returns a superset of the first {@code segmentRowCount} positions whose result is one of {@code keys}, or null if the index lists over {@code maxCount}. */
+    public @Nullable Positions findPositions(KeySet keys, int segmentRowCount, int maxCount) {
+        IntArrayList positions = new IntArrayList();
+        for (Part part : parts) {
+            int firstIndex = positions.size();
+            for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+                Positions bucket = part.index.findPositions(keys, keyIndex);
+                if (positions.size() + bucket.size() > maxCount) {
+                    return null;
+                }
+                bucket.appendTo(positions);
+            }
+            for (int index = firstIndex; index < positions.size(); index++) {
+                positions.elements()[index] += part.start;
+            }
+            positions.addAll(part.failedPositions);
+        }
+        positions.removeIf((int position) -> position >= segmentRowCount);
+        positions.addElements(positions.size(), Indexes.createRange(Math.min(rowCount, segmentRowCount), segmentRowCount));
+        return Positions.sortPositions(positions, segmentRowCount);
+    }
+}
