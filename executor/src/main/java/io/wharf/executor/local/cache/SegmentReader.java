@@ -122,6 +122,11 @@ public final class SegmentReader {
         return Positions.of(positions);
     }
 
+    /** Returns whether {@link #findCandidates} returns only positions that hold a key. */
+    public boolean hasExactIndex(ColumnDefinition column) {
+        return !(data instanceof MemoryRows) && structures.getColumn(column).getIndex(data).isExact();
+    }
+
     /** As {@link OrderedIndex#sampleFirstPositions}. The sample of a buffer that still grows is empty. */
     public Positions sampleFirstPositions(ColumnDefinition column, ByteRange range, int count, boolean descending) {
         OrderedIndex index = structures.getColumn(column).findOrderedIndex(data);

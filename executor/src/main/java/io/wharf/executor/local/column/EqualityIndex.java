@@ -61,6 +61,11 @@ public final class EqualityIndex {
         return rowCount;
     }
 
+    /** Returns whether each bucket holds only one value. */
+    public boolean isExact() {
+        return direct;
+    }
+
     /** Returns a superset of the covered positions that hold value {@code keyIndex} of {@code keys}. */
     public Positions findPositions(KeySet keys, int keyIndex) {
         long bucketId = direct

@@ -13,8 +13,8 @@ public final class FunctionIndex {
 
     private static final int CHUNK_ROW_COUNT = 256;
 
-    /** {@code failedPositions} are in the chunks for which the function failed, so a query decides whether that matters. */
-    private record Part(int start, EqualityIndex index, IntArrayList failedPositions) {}
+    /** {@code failedChunks} are the starts of the chunks for which the function failed. Their rows are always candidates. */
+    private record Part(int start, EqualityIndex index, IntArrayList failedChunks) {}
 
     private final List<Part> parts;
     private final int rowCount;
@@ -31,13 +31,13 @@ public final class FunctionIndex {
 
     /** Returns the size of what is not in the {@link BufferStore}. */
     public long getHeapBytes() {
-        return parts.stream().mapToLong(part -> (long) Integer.BYTES * part.failedPositions.size()).sum();
+        return parts.stream().mapToLong(part -> (long) Integer.BYTES * part.failedChunks.size()).sum();
     }
 
     /** Returns the index of {@code column}, of which this index covers a proper prefix. */
     public FunctionIndex extendTo(StoredColumn column, ColumnFunction function, BufferStore store) {
         VectorBuilder results = new VectorBuilder(function.getResultType(), column.size() - rowCount);
-        IntArrayList failedPositions = new IntArrayList();
+        IntArrayList failedChunks = new IntArrayList();
         for (int start = rowCount; start < column.size(); start += CHUNK_ROW_COUNT) {
             int end = Math.min(column.size(), start + CHUNK_ROW_COUNT);
             ColumnVector chunk = function.tryApply(column.readRange(start, end));
@@ -45,12 +45,10 @@ public final class FunctionIndex {
                 results.appendRange(chunk, 0, chunk.size());
                 continue;
             }
-            for (int position = start; position < end; position++) {
-                results.appendNull();
-                failedPositions.add(position);
-            }
+            failedChunks.add(start);
+for (int position = start; position < end; position++) { results.appendNull(); }
         }
-        Part part = new Part(rowCount, EqualityIndex.buildIndex(StoredColumn.wrapVector(results.build()), ZoneMap.EMPTY, store), failedPositions);
+        Part part = new Part(rowCount, EqualityIndex.buildIndex(StoredColumn.wrapVector(results.build()), ZoneMap.EMPTY, store), failedChunks);
         return new FunctionIndex(Stream.concat(parts.stream(), Stream.of(part)).toList(), column.size());
     }
 
@@ -69,7 +67,8 @@ public final class FunctionIndex {
             for (int index = firstIndex; index < positions.size(); index++) {
                 positions.elements()[index] += part.start;
             }
-            positions.addAll(part.failedPositions);
+            if (part.failedChunks.size() > maxCount / CHUNK_ROW_COUNT) { return null; }
+part.failedChunks.forEach((int start) -> positions.addElements(positions.size(), Indexes.createRange(start, start + CHUNK_ROW_COUNT)));
         }
         positions.removeIf((int position) -> position >= segmentRowCount);
         positions.addElements(positions.size(), Indexes.createRange(Math.min(rowCount, segmentRowCount), segmentRowCount));

@@ -29,7 +29,9 @@ abstract sealed class PackedColumn extends StoredColumn permits PackedNumberColu
     }
 
     @Override
-    public final boolean isNull(int position) {
+public final long matchNulls(int[] positions, int start, int end) { return nullFlags == null ? 0 : nullFlags.matchOnes(positions, start, end); }
+
+@Override public final boolean isNull(int position) {
         return nullFlags != null && nullFlags.getLong(position) != 0;
     }
 }

@@ -120,20 +120,34 @@ void unpackInts(int start, int end, int[] target, int targetIndex) {
  }
 }
 
-/** See {@link StoredColumn#retainSlots}. */
-int retainIndexes(int[] indexes, int count, long offset, long limit) {
+/** See {@link StoredColumn#matchSlots}. */
+long matchLongs(int[] indexes, int start, int end, long offset, long limit) {
  byte[] heapBytes = array;
  MappedByteBuffer mappedBytes = mapped;
  long width = bitWidth;
  long fieldMask = mask;
  long base = minimum + offset;
- int matchCount = 0;
- for (int entry = 0; entry < count; entry++) {
-  int index = indexes[entry];
-  indexes[matchCount] = index;
-  matchCount += Vectors.flagAtMost(base + (readBits(heapBytes, mappedBytes, index * width) & fieldMask), limit);
+ long flags = 0;
+ for (int index = end - 1; index >= start; index--) {
+  flags = flags << 1 | Vectors.flagAtMost(base + (readBits(heapBytes, mappedBytes, indexes[index] * width) & fieldMask), limit);
  }
- return matchCount;
+ return flags;
+}
+
+/** Like {@link #matchLongs} for the values that are 1, if all are 0 or 1. One load serves neighboring indexes. */
+long matchOnes(int[] indexes, int start, int end) {
+ long flags = 0;
+ int wordStart = -1;
+ long word = 0;
+ for (int entry = end - 1; entry >= start; entry--) {
+  int index = indexes[entry];
+  if ((index & -Long.SIZE) != wordStart) {
+   wordStart = index & -Long.SIZE;
+   word = readBits(array, mapped, wordStart);
+  }
+  flags = flags << 1 | (word >>> index & 1);
+ }
+ return flags;
 }
 
 private static long readBits(byte[] heapBytes, @Nullable MappedByteBuffer mappedBytes, long bitOffset) {

@@ -1,5 +1,9 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.data.VectorKind;
+import io.wharf.data.vector.ObjectVector;
+import io.wharf.data.vector.BytesVector;
+import org.jspecify.annotations.Nullable;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
@@ -9,20 +13,21 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
-/** A bit-packed LONG or DOUBLE column. */
+/** A bit-packed LONG or DOUBLE column, or one of {@link PackedDecimals}. */
 final class PackedNumberColumn extends PackedColumn {
     private final PackedLongs slots;
-    private final boolean floatingPoint;
+    private final VectorKind vectorKind;
 
     private PackedNumberColumn(ColumnVector vector, List<ByteBuffer> buffers) {
         super(vector, buffers.get(0));
         this.slots = new PackedLongs(buffers.get(1));
-        this.floatingPoint = vector instanceof DoubleVector;
+        this.vectorKind = vector.getType().getVectorKind();
     }
 
-    static StoredColumn encodeVector(ColumnVector vector, BufferStore store) {
-        LongVector slots = vector instanceof DoubleVector doubles ? convertToBits(doubles) : (LongVector) vector;
-        return new PackedNumberColumn(
+    /** Returns null if the values do not fit in longs. */
+static @Nullable StoredColumn tryEncode(ColumnVector vector, BufferStore store) {
+LongVector slots = switch (vector) { case LongVector longs -> longs; case DoubleVector doubles -> convertToBits(doubles); case ObjectVector objects -> PackedDecimals.tryEncode(objects); case BytesVector _ -> null; };
+return slots == null ? null : new PackedNumberColumn(
                 vector, store.storeBuffers(List.of(packNullFlags(vector), PackedLongs.packVector(slots))));
     }
 
@@ -39,7 +44,7 @@ final class PackedNumberColumn extends PackedColumn {
         for (int index = start; index < end; index++) {
             if (isNull(positions[index])) {
                 builder.appendNull();
-            } else if (floatingPoint) {
+            } else if (vectorKind == VectorKind.OBJECT) { builder.appendValue(PackedDecimals.decodeSlot(values[index - start])); } else if (vectorKind == VectorKind.DOUBLE) {
                 builder.appendDouble(Double.longBitsToDouble(values[index - start]));
             } else {
                 builder.appendLong(values[index - start]);
@@ -48,12 +53,10 @@ final class PackedNumberColumn extends PackedColumn {
     }
 
     @Override
-    public void gatherSlots(int[] positions, int start, int end, long[] target) {
+long matchSlots(int[] positions, int start, int end, long offset, long limit) { return slots.matchLongs(positions, start, end, offset, limit); }
+
+@Override public void gatherSlots(int[] positions, int start, int end, long[] target) {
         slots.gatherLongs(positions, start, end, 0, target);
     }
 
-    @Override
-    int retainSlots(int[] positions, int count, long offset, long limit) {
-        return slots.retainIndexes(positions, count, offset, limit);
-    }
 }

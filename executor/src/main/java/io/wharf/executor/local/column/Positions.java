@@ -70,6 +70,22 @@ public final class Positions {
         return new Positions(array, null, 0, distinctCount);
     }
 
+    /**
+     * Moves {@code positions[start + b]}, for each set bit {@code b} of {@code flags}, to the indexes from {@code targetIndex},
+     * which is at most {@code start}, and returns the next index. In a loop that also tests the values, each load would wait
+     * for the address of the preceding store.
+     */
+    public static int moveFlagged(int[] positions, int start, long flags, int targetIndex) {
+        if (start == targetIndex && flags == -1) {
+            return start + Long.SIZE;
+        }
+        int nextIndex = targetIndex;
+        for (long remaining = flags; remaining != 0; remaining &= remaining - 1) {
+            positions[nextIndex++] = positions[start + Long.numberOfTrailingZeros(remaining)];
+        }
+        return nextIndex;
+    }
+
     public int size() {
         return end - start;
     }

@@ -27,9 +27,8 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
 
     /** Copies {@code vector} into {@code store}, in the most compact form that keeps random access. */
     public static StoredColumn compressVector(ColumnVector vector, BufferStore store) {
-        return vector instanceof LongVector || vector instanceof DoubleVector
-                ? PackedNumberColumn.encodeVector(vector, store)
-                : PackedBytesColumn.encodeVector(vector, store);
+        StoredColumn numbers = PackedNumberColumn.tryEncode(vector, store);
+return numbers != null ? numbers : PackedBytesColumn.encodeVector(vector, store);
     }
 
     public final int size() {
@@ -43,23 +42,24 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
     public final int retainInRange(int[] positions, int count, long minimum, long maximum) {
         // Shifted like this, one signed comparison tests both bounds.
         long offset = Long.MIN_VALUE - minimum;
-        int matchCount = retainSlots(positions, count, offset, maximum + offset);
-        if (!hasNulls()) {
-            return matchCount;
-        }
-        int nonNullCount = 0;
-        for (int index = 0; index < matchCount; index++) {
-            if (!isNull(positions[index])) {
-                positions[nonNullCount++] = positions[index];
-            }
-        }
-        return nonNullCount;
-    }
+        int matchCount = 0;
+for (int start = 0; start < count; start += Long.SIZE) {
+ int end = Math.min(count, start + Long.SIZE);
+ long flags = matchSlots(positions, start, end, offset, maximum + offset) & ~matchNulls(positions, start, end);
+ matchCount = Positions.moveFlagged(positions, start, flags, matchCount);
+}
+return matchCount; }
 
-    /** Like {@link #retainInRange}, for the slots that are at most {@code limit} after adding {@code offset}. Each subclass has its own loop, free of virtual calls. */
-    int retainSlots(int[] positions, int count, long offset, long limit) {
-        throw createNoSlotsError();
-    }
+/**
+ * Returns a flag, lowest bit first, for each of the at most 64 positions from {@code positions[start]} up to {@code positions[end]}:
+ * whether its slot is at most {@code limit} after adding {@code offset}.
+ */
+long matchSlots(int[] positions, int start, int end, long offset, long limit) { throw createNoSlotsError(); }
+
+/** Like {@link #matchSlots} for the positions whose value is NULL. */
+public abstract long matchNulls(int[] positions, int start, int end);
+
+
 
     /** Returns the values from position {@code start} up to {@code end}. */
     final ColumnVector readRange(int start, int end) {

@@ -35,22 +35,26 @@ public long gatherValueIds(int[] positions, int start, int end, long firstId, lo
     }
 
     @Override
-    public void gatherSlots(int[] positions, int start, int end, long[] slots) {
+long matchSlots(int[] positions, int start, int end, long offset, long limit) {
+ long[] values = ((LongVector) vector).getValues();
+ long flags = 0;
+ for (int index = end - 1; index >= start; index--) { flags = flags << 1 | Vectors.flagAtMost(values[positions[index]] + offset, limit); }
+ return flags;
+}
+
+@Override
+public long matchNulls(int[] positions, int start, int end) {
+ boolean[] nulls = vector.getNulls();
+ long flags = 0;
+ for (int index = end - 1; nulls != null && index >= start; index--) { flags = flags << 1 | (nulls[positions[index]] ? 1 : 0); }
+ return flags;
+}
+
+@Override public void gatherSlots(int[] positions, int start, int end, long[] slots) {
         long[] values = ((LongVector) vector).getValues();
         for (int index = start; index < end; index++) {
             slots[index] = values[positions[index]];
         }
     }
 
-    @Override
-    int retainSlots(int[] positions, int count, long offset, long limit) {
-        long[] values = ((LongVector) vector).getValues();
-        int matchCount = 0;
-        for (int index = 0; index < count; index++) {
-            int position = positions[index];
-            positions[matchCount] = position;
-            matchCount += Vectors.flagAtMost(values[position] + offset, limit);
-        }
-        return matchCount;
-    }
 }

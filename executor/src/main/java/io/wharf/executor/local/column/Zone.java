@@ -31,9 +31,13 @@ public record Zone(int level, int index) {
         return Math.min(rowCount, (index + 1) << getSizeBits(level));
     }
 
+    public int countChildren(int rowCount) {
+        return Math.ceilDiv(getEnd(rowCount) - getStart(), 1 << getSizeBits(level - 1));
+    }
+
     /** Returns the zones of the next lower level that hold any of the first {@code rowCount} positions. */
     public List<Zone> getChildren(int rowCount) {
-        int lastIndex = (getEnd(rowCount) - 1) >> getSizeBits(level - 1);
+        int lastIndex = (index << FAN_OUT_BITS) + countChildren(rowCount) - 1;
         List<Zone> children = new ArrayList<>(1 << FAN_OUT_BITS);
         for (int childIndex = index << FAN_OUT_BITS; childIndex <= lastIndex; childIndex++) {
             children.add(new Zone(level - 1, childIndex));

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.operator;
 
+import org.jspecify.annotations.Nullable;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.executor.local.runtime.Execution;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
 public final class AggregateOperator implements Operator {
     private final Plan.Aggregate plan;
     private final Operator input;
+private final @Nullable ScanBudget budget;
     private final List<SqlType> keyTypes;
     private final List<Supplier<Accumulator>> factories = new ArrayList<>();
     private final Map<Integer, CollectedCall.Finisher> finishers = new HashMap<>();
@@ -28,6 +30,7 @@ public final class AggregateOperator implements Operator {
     public AggregateOperator(Plan.Aggregate plan, Operator input) {
         this.plan = plan;
         this.input = input;
+this.budget = input instanceof Pipeline pipeline ? ScanBudget.estimateCost(pipeline) : null;
         this.keyTypes = plan.keys().stream().map(Symbol::type).toList();
         for (Plan.AggregateCall call : plan.calls()) {
             CollectedCall.Finisher finisher = Finishers.findFinisher(call.function());
@@ -63,10 +66,10 @@ public final class AggregateOperator implements Operator {
     @Override
     public Rows execute(Execution execution) {
         Aggregation total = new Aggregation(plan, keyTypes, factories, finishers);
-        if (input instanceof Pipeline pipeline) {
+        if (input instanceof Pipeline pipeline && budget != null) {
             BoundScan scan = pipeline.access().bindScan(execution, null);
-            execution.extendBudget(scan.getGeneralCost());
-            pipeline.access().readChunks(scan.listZones(), execution, chunk -> total.addRows(pipeline.applySteps(chunk, execution)));
+            
+            pipeline.access().readChunks(budget.admitZones(scan, execution), execution, chunk -> total.addRows(pipeline.applySteps(chunk, execution)));
         } else {
             total.addRows(input.execute(execution));
         }

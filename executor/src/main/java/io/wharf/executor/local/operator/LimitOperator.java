@@ -39,10 +39,9 @@ public final class LimitOperator implements Operator {
     }
 
     private static TopRowSource createSearch(Pipeline pipeline, List<SortKey> keys) {
-        Pipeline searchable =
-                pipeline.removeRedundantSteps(keys.stream().map(SortKey::symbol).toList());
-        return (limit, execution) ->
-                pipeline.applySteps(new TopRowSearch(searchable, keys, limit).findRows(execution), execution);
+        Pipeline searchable = pipeline.removeRedundantSteps(keys.stream().map(SortKey::symbol).toList());
+        ScanBudget budget = ScanBudget.estimateCost(searchable);
+return (limit, execution) -> pipeline.applySteps(new TopRowSearch(searchable, budget, keys, limit).findRows(execution), execution);
     }
 
     @Override

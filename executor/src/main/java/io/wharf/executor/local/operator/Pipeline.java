@@ -53,7 +53,7 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
     /** Returns the distinct values of {@code key} in the output, or null if the scan is not selective enough for a cheap hint. */
     public @Nullable RowBatch findFewKeys(Expression key, Execution execution) {
         List<ZoneScan> zones = access.bindScan(execution, null).listZones();
-        if (zones.stream().mapToLong(ZoneScan::getCandidateCount).sum() > MAX_HINT_ROW_COUNT) {
+        if (ZoneScan.countCandidates(zones) > MAX_HINT_ROW_COUNT) {
             return null;
         }
         GroupTable keys = new GroupTable(List.of(key.type()));

@@ -48,13 +48,15 @@ final class TopRowSearch {
     private static final int SAMPLE_GROWTH = 8;
 
     private final Pipeline pipeline;
+private final ScanBudget budget;
     private final List<SortKey> keys;
     private final int limit;
     private final @Nullable ColumnDefinition rankColumn;
 private final @Nullable ColumnDefinition bytesColumn;
 
-    TopRowSearch(Pipeline pipeline, List<SortKey> keys, int limit) {
+    TopRowSearch(Pipeline pipeline, ScanBudget budget, List<SortKey> keys, int limit) {
         this.pipeline = pipeline;
+this.budget = budget;
         this.keys = keys;
         this.limit = limit;
         ColumnDefinition column = keys.isEmpty()
@@ -74,7 +76,7 @@ private BoundScan bindScan(Execution execution) {
  if (bytesColumn == null) { return access.bindScan(execution, null); }
  if (access.hasEqualityCondition() || !access.bindRanges(execution).isEmpty()) {
   BoundScan scan = access.bindScan(execution, null);
-  if (countCandidates(scan.listZones()) <= MAX_SORTED_ROW_COUNT) { return scan; }
+  if (ZoneScan.countCandidates(scan.listZones()) <= MAX_SORTED_ROW_COUNT) { return scan; }
  }
  SortKey key = keys.getFirst();
  long previousCount = 0;
@@ -82,8 +84,8 @@ private BoundScan bindScan(Execution execution) {
   BoundScan scan = access.bindScan(execution, new IndexProbe.Range(bytesColumn, ByteRange.ALL, new IndexProbe.Range.Sample(sampleSize, key.descending())));
   execution.extendBudget(previousCount == 0 ? scan.getGeneralCost() : 0);
   List<ZoneScan> zones = scan.listZones();
-  if (countCandidates(zones) == previousCount) { break; }
-  previousCount = countCandidates(zones);
+  if (ZoneScan.countCandidates(zones) == previousCount) { break; }
+  previousCount = ZoneScan.countCandidates(zones);
   Result sample = addZones(createEmptyResult(), zones, execution);
   if (sample.full()) {
    Rows sorted = RowOrder.sortRows(pipeline.applySteps(sample.rows(), execution), keys, limit);
@@ -94,14 +96,13 @@ private BoundScan bindScan(Execution execution) {
  return access.bindScan(execution, null);
 }
 
-private static long countCandidates(List<ZoneScan> zones) { return zones.stream().mapToLong(ZoneScan::getCandidateCount).sum(); }
+
 
 private Result createEmptyResult() { return new Result(pipeline.access().createBuilder().build(), false, Long.MAX_VALUE); }
 
-TableRows findRows(Execution execution) { BoundScan scan = bindScan(execution);
-        execution.extendBudget(scan.getGeneralCost());
+TableRows findRows(Execution execution) { 
         PriorityQueue<Candidate> queue = new PriorityQueue<>(Comparator.comparingLong(Candidate::bestRank));
-        scan.listZones().forEach(zone -> queue.add(createCandidate(zone)));
+        budget.admitZones(bindScan(execution), execution).forEach(zone -> queue.add(createCandidate(zone)));
         Result result = createEmptyResult();
         List<ZoneScan> pendingZones = new ArrayList<>();
         long pendingRowCount = 0;

@@ -1,77 +1,80 @@
 package io.wharf.executor.local.runtime;
 
-import io.wharf.data.SqlType;
-import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.VectorBuilder;
-import io.wharf.executor.local.vector.Vectors;
-import io.wharf.sql.plan.Expression;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import io.wharf.data.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.wharf.data.vector.ColumnVector;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
-
+import io.wharf.data.vector.LongVector;
+import io.wharf.executor.local.vector.Vectors;
+import io.wharf.data.SqlType;
+import io.wharf.sql.plan.Expression;
 /** Evaluates AND, OR, CASE and COALESCE. A later operand sees only the rows that are still undecided. */
 final class Conditionals {
     private final Execution execution;
     private Rows pendingRows;
+
     /** For each pending row, its index among all rows. */
     private final int[] pendingIndexes;
 
-    private final ColumnVector[] resultVectors;
+    private final List<ColumnVector> results = new ArrayList<>();
+
+    /** For each row, the index of its value in the concatenation of {@code results}. */
     private final int[] resultIndexes;
+
+    private int resultCount;
 
     private Conditionals(Rows rows, Execution execution) {
         this.execution = execution;
         this.pendingRows = rows;
         this.pendingIndexes = Vectors.createIndexes(rows.getRowCount());
-        this.resultVectors = new ColumnVector[rows.getRowCount()];
         this.resultIndexes = new int[rows.getRowCount()];
     }
 
     /** Evaluates OR if {@code decisiveValue} is true, otherwise AND. */
-    static ColumnVector evaluateConnective(
-            List<Expression> operands, boolean decisiveValue, Rows rows, Execution execution) {
+    static ColumnVector evaluateConnective(List<Expression> operands, boolean decisiveValue, Rows rows, Execution execution) {
         Conditionals state = new Conditionals(rows, execution);
-        Booleans result = new Booleans(rows.getRowCount());
-        for (int index = 0; index < rows.getRowCount(); index++) {
-            result.setValue(index, !decisiveValue);
-        }
+        long undecidedSlot = decisiveValue ? 0 : 1;
+        boolean[] hasNullOperand = null;
         for (Expression operand : operands) {
-            ColumnVector values = state.evaluatePending(operand);
-            for (int index = 0; index < values.size(); index++) {
-                if (values.isNull(index)) {
-                    result.setNull(state.pendingIndexes[index]);
-                } else if (Booleans.isTrue(values, index) == decisiveValue) {
-                    result.setValue(state.pendingIndexes[index], decisiveValue);
-                }
+            LongVector values = (LongVector) state.evaluatePending(operand);
+            boolean[] nulls = values.getNulls();
+            for (int index = 0; nulls != null && index < values.size(); index++) {
+                hasNullOperand = hasNullOperand == null ? new boolean[rows.getRowCount()] : hasNullOperand;
+                hasNullOperand[state.pendingIndexes[index]] |= nulls[index];
             }
-            state.retainPending(index -> values.isNull(index) || Booleans.isTrue(values, index) != decisiveValue);
+            state.retainPending(decisiveValue ? Booleans.findSlots(values, 0) : Booleans.findSlots(Booleans.negateVector(values), 0));
         }
-        return result.build();
+        long[] slots = new long[rows.getRowCount()];
+        boolean[] nulls = hasNullOperand == null ? null : new boolean[slots.length];
+        Arrays.fill(slots, 1 - undecidedSlot);
+        for (int index = 0; index < state.pendingRows.getRowCount(); index++) {
+            int rowIndex = state.pendingIndexes[index];
+            slots[rowIndex] = undecidedSlot;
+            if (nulls != null && hasNullOperand != null) {
+                nulls[rowIndex] = hasNullOperand[rowIndex];
+            }
+        }
+        return Arithmetic.createVector(SqlType.BOOLEAN, slots, nulls);
     }
 
     static ColumnVector evaluateCase(Expression.Case expression, Rows rows, Execution execution) {
-        // Null for as long as all rows take the same branch.
-        Conditionals state = null;
+        Conditionals state = new Conditionals(rows, execution);
         for (Expression.When when : expression.whens()) {
-            ColumnVector flags =
-                    Evaluator.evaluateVector(when.condition(), state == null ? rows : state.pendingRows, execution);
-            if (state == null) {
-                int trueCount = countTrue(flags);
-                if (trueCount == 0) {
-                    continue;
-                }
-                if (trueCount == flags.size()) {
-                    return Evaluator.evaluateVector(when.result(), rows, execution);
-                }
-                state = new Conditionals(rows, execution);
+            ColumnVector flags = state.evaluatePending(when.condition());
+            IntArrayList chosen = Booleans.findSlots(flags, 1);
+            if (chosen.isEmpty()) {
+                continue;
             }
-            state.decideRows(when.result(), index -> Booleans.isTrue(flags, index));
+            if (chosen.size() == rows.getRowCount()) {
+                return state.evaluatePending(when.result());
+            }
+            state.addResult(Evaluator.evaluateVector(when.result(), state.selectPending(chosen), execution), chosen.elements());
+            state.retainPending(Booleans.findSlots(flags, 0));
         }
-        if (state == null) {
-            return Evaluator.evaluateVector(expression.otherwise(), rows, execution);
-        }
-        state.decideRows(expression.otherwise(), _ -> true);
+        ColumnVector values = state.evaluatePending(expression.otherwise());
+        state.addResult(values, Vectors.createIndexes(values.size()));
         return state.buildResult(expression.type());
     }
 
@@ -79,73 +82,47 @@ final class Conditionals {
         Conditionals state = new Conditionals(rows, execution);
         for (Expression operand : expression.operands()) {
             ColumnVector values = Vectors.convertExactly(state.evaluatePending(operand), expression.type());
-            for (int index = 0; index < values.size(); index++) {
-                state.setResult(index, values, index);
-            }
-            state.retainPending(values::isNull);
+            state.addResult(values, Vectors.createIndexes(values.size()));
+            state.retainPending(Booleans.findSlots(Booleans.testNulls(values), 1));
         }
         return state.buildResult(expression.type());
-    }
-
-    private static int countTrue(ColumnVector flags) {
-        int count = 0;
-        for (int index = 0; index < flags.size(); index++) {
-            count += Booleans.isTrue(flags, index) ? 1 : 0;
-        }
-        return count;
     }
 
     private ColumnVector evaluatePending(Expression expression) {
         return Evaluator.evaluateVector(expression, pendingRows, execution);
     }
 
-    private void decideRows(Expression result, IntPredicate isChosen) {
-        IntArrayList chosen = findPending(isChosen);
-        ColumnVector values = Evaluator.evaluateVector(result, selectPending(chosen), execution);
-        for (int index = 0; index < chosen.size(); index++) {
-            setResult(chosen.getInt(index), values, index);
+    /** Makes each of {@code values} the result of the pending row with the corresponding one of {@code indexes}. */
+    private void addResult(ColumnVector values, int[] indexes) {
+        for (int index = 0; index < values.size(); index++) {
+            resultIndexes[pendingIndexes[indexes[index]]] = resultCount + index;
         }
-        retainPending(isChosen.negate());
+        if (values.size() > 0) {
+            results.add(values);
+            resultCount += values.size();
+        }
     }
 
-    private void setResult(int pendingIndex, ColumnVector values, int valueIndex) {
-        resultVectors[pendingIndexes[pendingIndex]] = values;
-        resultIndexes[pendingIndexes[pendingIndex]] = valueIndex;
-    }
-
-    private void retainPending(IntPredicate isRetained) {
-        IntArrayList retained = findPending(isRetained);
+    private void retainPending(IntArrayList retained) {
         pendingRows = selectPending(retained);
+        int[] indexes = retained.elements();
         for (int index = 0; index < retained.size(); index++) {
-            pendingIndexes[index] = pendingIndexes[retained.getInt(index)];
+            pendingIndexes[index] = pendingIndexes[indexes[index]];
         }
-    }
-
-    private IntArrayList findPending(IntPredicate predicate) {
-        IntArrayList indexes = new IntArrayList(pendingRows.getRowCount());
-        for (int index = 0; index < pendingRows.getRowCount(); index++) {
-            if (predicate.test(index)) {
-                indexes.add(index);
-            }
-        }
-        return indexes;
     }
 
     private Rows selectPending(IntArrayList indexes) {
-        return indexes.size() == pendingRows.getRowCount()
-                ? pendingRows
-                : pendingRows.selectRows(indexes.elements(), indexes.size());
+        return indexes.size() == pendingRows.getRowCount() ? pendingRows : pendingRows.selectRows(indexes.elements(), indexes.size());
     }
 
     private ColumnVector buildResult(SqlType type) {
-        if (resultVectors[0].size() == resultVectors.length
-                && Arrays.stream(resultVectors).allMatch(resultVectors[0]::equals)) {
-            return resultVectors[0];
+        if (results.size() == 1) {
+            return results.getFirst();
         }
-        VectorBuilder builder = new VectorBuilder(type, resultVectors.length);
-        for (int index = 0; index < resultVectors.length; index++) {
-            builder.appendFrom(resultVectors[index], resultIndexes[index]);
+        VectorBuilder builder = new VectorBuilder(type, resultCount);
+        for (ColumnVector values : results) {
+            builder.appendRange(values, 0, values.size());
         }
-        return builder.build();
+        return builder.build().gather(resultIndexes, resultIndexes.length);
     }
 }

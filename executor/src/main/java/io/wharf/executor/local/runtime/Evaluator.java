@@ -62,12 +62,9 @@ public final class Evaluator {
 
     /** Returns the ascending indexes of the rows for which {@code condition} is TRUE. */
     public static IntArrayList findMatches(Expression condition, Rows rows, Execution execution) {
-        ColumnVector flags = evaluateVector(condition, rows, execution);
-        long[] values = ((LongVector) flags).getValues();
-int[] indexes = new int[flags.size()];
-int matchCount = 0;
-for (int index = 0; index < indexes.length; index++) { indexes[matchCount] = index; matchCount += (int) values[index]; }
-return IntArrayList.wrap(indexes, matchCount);
+        Membership membership = rows.getRowCount() == 0 ? null : Membership.findMembership(condition);
+ColumnVector flags = membership != null && membership.operands().size() > 1 ? membership.evaluate(rows, true, execution) : evaluateVector(condition, rows, execution);
+        return Booleans.findSlots(flags, 1);
     }
 
     public static Rows filterRows(Expression condition, Rows rows, Execution execution) {
@@ -108,7 +105,7 @@ if (expanded != null) { return expanded; }
 Membership membership = Membership.findMembership(or);
 yield membership == null ? Conditionals.evaluateConnective(or.operands(), true, rows, execution) : membership.evaluate(rows, execution); }
             case Expression.Not not -> Booleans.negateVector(evaluate(not.operand(), rows, execution));
-            case Expression.IsNull isNull -> testNulls(evaluate(isNull.operand(), rows, execution));
+            case Expression.IsNull isNull -> Booleans.testNulls(evaluate(isNull.operand(), rows, execution));
             case Expression.Case caseExpression -> Conditionals.evaluateCase(caseExpression, rows, execution);
             case Expression.Coalesce coalesce -> Conditionals.evaluateCoalesce(coalesce, rows, execution);
             case Expression.ArrayConstructor array ->
@@ -143,13 +140,6 @@ yield membership == null ? Conditionals.evaluateConnective(or.operands(), true, 
         }
     }
 
-    private static ColumnVector testNulls(ColumnVector operand) {
-        Booleans result = new Booleans(operand.size());
-        for (int index = 0; index < operand.size(); index++) {
-            result.setValue(index, operand.isNull(index));
-        }
-        return result.build();
-    }
 
     private static ColumnVector evaluateCast(Cast cast, ColumnVector operand, Execution execution) {
         if (LosslessCasts.isLossless(cast)) {

@@ -73,7 +73,10 @@ if (source instanceof Expression.Or) { return true; }
         return (table == null ? new GroupTable(getOperandTypes()) : table).getKeys();
     }
 
-    ColumnVector evaluate(Rows rows, Execution execution) {
+    ColumnVector evaluate(Rows rows, Execution execution) { return evaluate(rows, false, execution); }
+
+/** If {@code isFilter}, the result may be NULL instead of FALSE, which saves a pass over the members for a row with a NULL. */
+ColumnVector evaluate(Rows rows, boolean isFilter, Execution execution) {
         MemberSet members = getMemberSet(execution);
         RowBatch values = Evaluator.evaluateVectors(operands, rows, execution);
         boolean[] nullRows = Vectors.findNullRows(values);
@@ -82,7 +85,7 @@ if (source instanceof Expression.Or) { return true; }
         Booleans result = new Booleans(values.rowCount());
         for (int index = 0; index < values.rowCount(); index++) {
             boolean found = groupIds != null && !nullRows[index] && groupIds[index] != GroupTable.ABSENT;
-            if (!found && !members.empty() && (members.hasNull() || nullRows[index]) && (operands.size() == 1 || matchesApartFromNulls(values, index, members, execution))) {
+            if (!found && !members.empty() && (members.hasNull() || nullRows[index]) && (operands.size() == 1 || (isFilter && !negated) || matchesApartFromNulls(values, index, members, execution))) {
                 result.setNull(index);
             } else {
                 result.setValue(index, found != negated);

@@ -1,5 +1,7 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.executor.local.column.KeySet;
+import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
@@ -41,6 +43,8 @@ record SegmentSelector(
     private static final int MAX_CANDIDATE_FRACTION_DIVISOR = 8;
 
     private static final int MIN_CANDIDATE_LIMIT = 4096;
+
+    private record ProbeResult(IndexProbe probe, Positions positions) {}
 
     BoundScan selectSegments(List<IndexProbe> probes) {
         List<KeyFilter> filters = new ArrayList<>(probes.size());
@@ -139,20 +143,17 @@ private static void addColumnProbes(IndexProbe probe, List<IndexProbe> columnPro
         probes.sort(Comparator.comparingInt(IndexProbe::getLookupCount));
         List<SegmentScan> segments = new ArrayList<>(readers.size());
         for (SegmentReader reader : readers) {
-            Positions candidates = findCandidates(reader, probes);
-            if (candidates == null || candidates.size() > MAX_CANDIDATES_WITHOUT_RANGE_INDEX) {
-                candidates = findRangeCandidates(reader, candidates);
-            }
-            if (candidates == null || candidates.size() > 0) {
-                segments.add(new SegmentScan(reader, ranges, candidates));
-            }
+            ProbeResult probed = findCandidates(reader, probes);
+Positions candidates = probed == null ? null : probed.positions();
+if (candidates == null || candidates.size() > MAX_CANDIDATES_WITHOUT_RANGE_INDEX) { candidates = findRangeCandidates(reader, candidates); }
+if (candidates == null || candidates.size() > 0) { segments.add(new SegmentScan(reader, probed != null && probed.positions().equals(candidates) ? listUndecidedRanges(reader, probed.probe()) : ranges, candidates)); }
         }
         return new BoundScan(segments, rowCount);
     }
 
     /** Returns the fewest candidates that any probe yields, or null if none narrows the segment. The cheapest probe is first. */
-    private @Nullable Positions findCandidates(SegmentReader reader, List<IndexProbe> probes) {
-        Positions best = null;
+    private @Nullable ProbeResult findCandidates(SegmentReader reader, List<IndexProbe> probes) { Positions best = null;
+ProbeResult result = null;
         int maxCount = Math.max(MIN_CANDIDATE_LIMIT, reader.getRowCount() / MAX_CANDIDATE_FRACTION_DIVISOR);
         for (IndexProbe probe : probes) {
             if (best != null && best.size() <= probe.getLookupCount()) {
@@ -165,10 +166,18 @@ execution.chargeRows(lookupCost);
                     probe.findCandidates(reader, best == null ? maxCount : Math.min(maxCount, best.size()));
             if (candidates != null && (best == null || candidates.size() < best.size())) {
                 best = candidates;
-            }
-        }
-        return best;
-    }
+result = new ProbeResult(probe, candidates); } } return result; }
+
+/** Omits the range that an exact index has answered, which saves a cache miss for each candidate. */
+private List<ColumnRange> listUndecidedRanges(SegmentReader reader, IndexProbe probe) {
+ if (!(probe instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys)) || keys.size() != 1 || filter.keys().rowCount() != 1 || !reader.hasExactIndex(filter.columns().getFirst())) { return ranges; }
+ long key = ((LongVector) filter.keys().getColumn(0)).getLong(0);
+ List<ColumnRange> undecided = new ArrayList<>(ranges.size());
+ for (ColumnRange range : ranges) {
+  if (range.column().id() != filter.columns().getFirst().id() || key < range.minimum() || key > range.maximum()) { undecided.add(range); }
+ }
+ return undecided;
+}
 
     /** Returns the matches of the first range that is narrow enough for an index and narrower than {@code known}, or else {@code known}. */
     private @Nullable Positions findRangeCandidates(SegmentReader reader, @Nullable Positions known) {

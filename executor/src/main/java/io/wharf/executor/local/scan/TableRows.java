@@ -140,11 +140,8 @@ for (; index < count && indexes[index] >= start && indexes[index] < end; index++
             int end = runEnds[run];
             StoredColumn values = readers.get(run).getValues(column);
             values.gatherSlots(positions, start, end, slots);
-            for (int index = values.hasNulls() ? start : end; index < end; index++) {
-                if (values.isNull(positions[index])) {
-                    nulls = nulls == null ? new boolean[slots.length] : nulls;
-                    nulls[index] = true;
-                    slots[index] = 0;
+            for (int index = values.hasNulls() ? start : end; index < end; index += Long.SIZE) { for (long flags = values.matchNulls(positions, index, Math.min(end, index + Long.SIZE)); flags != 0; flags &= flags - 1) { int nullIndex = index + Long.numberOfTrailingZeros(flags); nulls = nulls == null ? new boolean[slots.length] : nulls;
+                    nulls[nullIndex] = true; slots[nullIndex] = 0;
                 }
             }
         }

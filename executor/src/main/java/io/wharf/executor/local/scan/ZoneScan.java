@@ -26,6 +26,12 @@ public record ZoneScan(
     /** Testing a range on a run of positions costs this many times less than processing a row. */
     private static final int RANGE_TEST_DISCOUNT = 16;
 
+    public static long countCandidates(List<ZoneScan> zones) {
+        long candidateCount = 0;
+        for (ZoneScan zone : zones) { candidateCount += zone.getCandidateCount(); }
+        return candidateCount;
+    }
+
     public SegmentReader getReader() {
         return segment.getReader();
     }
@@ -63,7 +69,7 @@ public record ZoneScan(
     public void collectZones(List<ZoneScan> zones) {
         if (canSplit() && hasOpenInequality()) {
             List<ZoneScan> children = splitZone();
-            if (children.size() < zone.getChildren(getReader().getRowCount()).size()
+            if (children.size() < zone.countChildren(getReader().getRowCount())
                     || children.size() == 1
                     || children.stream().anyMatch(child -> child.openRanges != openRanges)) {
                 children.forEach(child -> child.collectZones(zones));
@@ -114,15 +120,15 @@ public record ZoneScan(
         int liveCount = 0;
         int wordIndex = -1;
 long liveBits = 0;
-for (int index = 0, count = positions.size(); index < count; index++) {
- int position = array[index];
+for (int start = 0; start < positions.size(); start += Long.SIZE) {
+long flags = 0;
+for (int index = Math.min(positions.size(), start + Long.SIZE) - 1; index >= start; index--) { int position = array[index];
  if (position / Long.SIZE != wordIndex) {
   wordIndex = position / Long.SIZE;
   liveBits = ~deletions.getWord(wordIndex);
  }
- array[liveCount] = position;
- liveCount += (int) (liveBits >>> position) & 1;
-}
+ flags = flags << 1 | (liveBits >>> position & 1); }
+liveCount = Positions.moveFlagged(array, start, flags, liveCount); }
         positions.size(liveCount);
     }
 }
