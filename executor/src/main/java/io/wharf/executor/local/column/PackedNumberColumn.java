@@ -55,6 +55,9 @@ return slots == null ? null : new PackedNumberColumn(
     @Override
 long matchSlots(int[] positions, int start, int end, long offset, long limit) { return slots.matchLongs(positions, start, end, offset, limit); }
 
+@Override
+public long matchRange(int start, int end, long minimum, long maximum) { return slots.matchRange(start, end, minimum, maximum) & ~getNullFlags(start); }
+
 @Override public void gatherSlots(int[] positions, int start, int end, long[] target) {
         slots.gatherLongs(positions, start, end, 0, target);
     }

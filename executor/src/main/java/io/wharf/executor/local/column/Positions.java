@@ -61,13 +61,16 @@ public final class Positions {
         for (int index = 0; index < count; index++) {
             words[array[index] / Long.SIZE] |= 1L << array[index];
         }
-        int distinctCount = 0;
-        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+        return of(listSetBits(words, 0)); }
+
+/** Returns {@code firstPosition} plus the index of each set bit of {@code words}. */
+public static IntArrayList listSetBits(long[] words, int firstPosition) {
+int bitCount = 0;
+for (long word : words) { bitCount += Long.bitCount(word); }
+int[] positions = new int[bitCount];
+int nextIndex = 0; for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
             for (long word = words[wordIndex]; word != 0; word &= word - 1) {
-                array[distinctCount++] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
-            }
-        }
-        return new Positions(array, null, 0, distinctCount);
+                positions[nextIndex++] = firstPosition + wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word); } } return IntArrayList.wrap(positions);
     }
 
     /**

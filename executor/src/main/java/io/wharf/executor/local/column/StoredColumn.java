@@ -56,6 +56,12 @@ return matchCount; }
  */
 long matchSlots(int[] positions, int start, int end, long offset, long limit) { throw createNoSlotsError(); }
 
+/**
+ * Returns a flag, lowest bit first, for each of the at most 64 positions from {@code start}, a multiple of 64, up to {@code end}:
+ * whether its LONG value is in the range. The other flags are arbitrary.
+ */
+public long matchRange(int start, int end, long minimum, long maximum) { throw createNoSlotsError(); }
+
 /** Like {@link #matchSlots} for the positions whose value is NULL. */
 public abstract long matchNulls(int[] positions, int start, int end);
 

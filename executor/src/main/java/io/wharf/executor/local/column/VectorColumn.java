@@ -50,6 +50,17 @@ public long matchNulls(int[] positions, int start, int end) {
  return flags;
 }
 
+@Override
+public long matchRange(int start, int end, long minimum, long maximum) {
+ long[] values = ((LongVector) vector).getValues();
+ boolean[] nulls = vector.getNulls();
+ long offset = Long.MIN_VALUE - minimum;
+ long limit = maximum + offset;
+ long flags = 0;
+ for (int position = end - 1; position >= start; position--) { flags = flags << 1 | (nulls != null && nulls[position] ? 0 : Vectors.flagAtMost(values[position] + offset, limit)); }
+ return flags;
+}
+
 @Override public void gatherSlots(int[] positions, int start, int end, long[] slots) {
         long[] values = ((LongVector) vector).getValues();
         for (int index = start; index < end; index++) {

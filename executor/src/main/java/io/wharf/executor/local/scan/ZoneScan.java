@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.data.vector.Indexes;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Positions;
@@ -91,17 +92,31 @@ public record ZoneScan(
 
     /** Returns the live candidates from {@code start} up to {@code end}, both within the zone, that are in all ranges. */
     public IntArrayList findMatches(int start, int end) {
-        IntArrayList positions;
-        if (candidates == null) {
-            positions = IntArrayList.wrap(Indexes.createRange(start, end));
-        } else {
-            Positions selected = candidates.selectRange(start, end);
-            positions = new IntArrayList(selected.size());
-            selected.appendTo(positions);
-        }
+        if (candidates == null) { return scanPositions(start, end); }
+Positions selected = candidates.selectRange(start, end); IntArrayList positions = new IntArrayList(selected.size()); selected.appendTo(positions);
         retainInRanges(positions);
         retainLive(positions);
         return positions;
+    }
+
+    /** Filters a bitmap of all positions, 64 at a time. */
+    private IntArrayList scanPositions(int start, int end) {
+        int firstPosition = start & -Long.SIZE;
+        long[] words = new long[Math.ceilDiv(end - firstPosition, Long.SIZE)];
+        if (words.length == 0) { return new IntArrayList(); }
+        DeletionMask deletions = getReader().getDeletions();
+        for (int index = 0; index < words.length; index++) { words[index] = ~deletions.getWord(start / Long.SIZE + index); }
+        words[0] &= -1L << start;
+        words[words.length - 1] &= -1L >>> -end;
+        for (int remaining = openRanges; remaining != 0; remaining &= remaining - 1) {
+            ColumnRange range = segment.getFirstRange(remaining);
+            StoredColumn values = getReader().getValues(range.column());
+            for (int index = 0; index < words.length; index++) {
+                int wordStart = firstPosition + index * Long.SIZE;
+                words[index] &= words[index] == 0 ? 0 : values.matchRange(wordStart, Math.min(end, wordStart + Long.SIZE), range.minimum(), range.maximum());
+            }
+        }
+        return Positions.listSetBits(words, firstPosition);
     }
 
     private void retainInRanges(IntArrayList positions) {
