@@ -1,6 +1,5 @@
 package io.wharf.executor.general;
 
-import io.wharf.executor.rewrite.TupleList;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -15,6 +14,7 @@ import io.wharf.executor.pruning.FilePruner;
 import io.wharf.executor.pruning.ScanConditions;
 import io.wharf.executor.rewrite.DecimalNarrowing;
 import io.wharf.executor.rewrite.SumRewriter;
+import io.wharf.executor.rewrite.TupleList;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;

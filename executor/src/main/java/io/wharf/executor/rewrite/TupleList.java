@@ -1,20 +1,21 @@
 package io.wharf.executor.rewrite;
 
-import io.wharf.sql.plan.Expressions;
-import io.wharf.sql.plan.Plan;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.ArrayList;
+import com.google.common.collect.Lists;
+import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.vector.Vectors;
-import io.wharf.data.SqlType;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.ConstantRows;
-import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The condition {@code (operands) IN (tuples)}, which is bound as an OR of ANDs of equalities, and which users also write
  * in that form. The tuples read no column, and all parts are repeatable.
@@ -31,8 +32,11 @@ public record TupleList(List<Expression> operands, List<List<Expression>> tuples
         List<List<Expression>> tuples = new ArrayList<>();
         for (Expression alternative : or.operands()) {
             List<Expression> tuple = new ArrayList<>(operands.size());
-            for (Expression conjunct : alternative instanceof Expression.And and ? and.operands() : List.of(alternative)) {
-                if (!(conjunct instanceof Expression.Comparison(var operator, var left, var right)) || operator != ComparisonOperator.EQUAL || !isValue(right)) {
+            for (Expression conjunct :
+                    alternative instanceof Expression.And and ? and.operands() : List.of(alternative)) {
+                if (!(conjunct instanceof Expression.Comparison(var operator, var left, var right))
+                        || operator != ComparisonOperator.EQUAL
+                        || !isValue(right)) {
                     return null;
                 }
                 if (tuples.isEmpty()) {
@@ -48,7 +52,9 @@ public record TupleList(List<Expression> operands, List<List<Expression>> tuples
             tuples.add(tuple);
         }
         // An earlier equality may guard an operand that can fail.
-        boolean isEquivalent = !tuples.isEmpty() && operands.stream().allMatch(operand -> Expressions.isRepeatable(operand) && Vectors.isComparable(operand.type()))
+        boolean isEquivalent = !tuples.isEmpty()
+                && operands.stream()
+                        .allMatch(operand -> Expressions.isRepeatable(operand) && Vectors.isComparable(operand.type()))
                 && operands.stream().skip(1).noneMatch(Fallibility::canFail);
         return isEquivalent ? new TupleList(operands, tuples) : null;
     }
@@ -56,13 +62,21 @@ public record TupleList(List<Expression> operands, List<List<Expression>> tuples
     /** Replaces the long lists of constants in the filters of {@code plan} by forms that DuckDB hashes. */
     public static Plan convertToJoins(Plan plan) {
         AtomicInteger nextSymbolId = new AtomicInteger(FIRST_SYMBOL_ID);
-        return Plans.rewrite(plan, node -> node instanceof Plan.Filter(Plan input, Expression condition)
-                ? new Plan.Filter(input, Expressions.combineConjuncts(Expressions.splitConjuncts(condition).stream().map(conjunct -> convertConjunct(conjunct, nextSymbolId)).toList()))
-                : node);
+        return Plans.rewrite(
+                plan,
+                node -> node instanceof Plan.Filter(Plan input, Expression condition)
+                        ? new Plan.Filter(
+                                input,
+                                Expressions.combineConjuncts(Expressions.splitConjuncts(condition).stream()
+                                        .map(conjunct -> convertConjunct(conjunct, nextSymbolId))
+                                        .toList()))
+                        : node);
     }
 
     private static Expression convertConjunct(Expression conjunct, AtomicInteger nextSymbolId) {
-        TupleList list = conjunct instanceof Expression.Or or && or.operands().size() >= MIN_JOINED_TUPLE_COUNT ? findTuples(or) : null;
+        TupleList list = conjunct instanceof Expression.Or or && or.operands().size() >= MIN_JOINED_TUPLE_COUNT
+                ? findTuples(or)
+                : null;
         if (list == null) {
             return conjunct;
         }
@@ -71,7 +85,8 @@ public record TupleList(List<Expression> operands, List<List<Expression>> tuples
         List<Symbol> symbols = new ArrayList<>();
         for (Expression operand : list.operands) {
             List<Expression> items = list.listItems(symbols.size());
-            conditions.add(new Expression.InList(operand, items.stream().distinct().toList()));
+            conditions.add(
+                    new Expression.InList(operand, items.stream().distinct().toList()));
             SqlType type = findCommonType(items);
             if (type == null) {
                 return conjunct;
@@ -79,8 +94,15 @@ public record TupleList(List<Expression> operands, List<List<Expression>> tuples
             symbols.add(new Symbol(nextSymbolId.getAndIncrement(), type));
         }
         if (symbols.size() > 1) {
-            RowBatch rows = RowBatch.of(symbols.stream().map(Symbol::type).toList(), list.tuples.stream().map(tuple -> tuple.stream().<@Nullable Object>map(item -> ((Expression.Constant) item).value()).toList()).toList());
-            conditions.add(new Expression.SubqueryComparison(ComparisonOperator.EQUAL, false, list.operands, new Plan.Values(symbols, new ConstantRows(rows))));
+            RowBatch rows = RowBatch.of(
+                    symbols.stream().map(Symbol::type).toList(),
+                    list.tuples.stream()
+                            .map(tuple -> tuple.stream()
+                                    .<@Nullable Object>map(item -> ((Expression.Constant) item).value())
+                                    .toList())
+                            .toList());
+            conditions.add(new Expression.SubqueryComparison(
+                    ComparisonOperator.EQUAL, false, list.operands, new Plan.Values(symbols, new ConstantRows(rows))));
         }
         return Expressions.combineConjuncts(conditions);
     }
@@ -108,7 +130,8 @@ public record TupleList(List<Expression> operands, List<List<Expression>> tuples
     }
 
     private static boolean isValue(Expression expression) {
-        return expression instanceof Expression.Constant || expression instanceof Expression.Parameter
+        return expression instanceof Expression.Constant
+                || expression instanceof Expression.Parameter
                 || (expression instanceof Expression.Cast cast && isValue(cast.operand()));
     }
 }

@@ -1,10 +1,10 @@
 package io.wharf.executor.local;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Generates dashboard-like queries over the tables of {@link MutatingDatabase}. */
 public final class QueryGenerator {
@@ -16,7 +16,13 @@ public final class QueryGenerator {
             "f.customer",
             "f.flag",
             "f.shipped",
-            "f.quantity % 3", "(f.quantity - 50) / 7", "upper(f.status) || '!'", "f.created::timestamptz::date", "date_trunc('day', (f.created + interval '9 days')::timestamptz)", "date_bin('7 minutes', f.created, timestamp '2026-03-07 10:00:01')", "f.weight * f.quantity - 1",
+            "f.quantity % 3",
+            "(f.quantity - 50) / 7",
+            "upper(f.status) || '!'",
+            "f.created::timestamptz::date",
+            "date_trunc('day', (f.created + interval '9 days')::timestamptz)",
+            "date_bin('7 minutes', f.created, timestamp '2026-03-07 10:00:01')",
+            "f.weight * f.quantity - 1",
             "date_trunc('hour', f.created)",
             "coalesce(f.status, 'none')",
             "f.price",
@@ -52,7 +58,8 @@ public final class QueryGenerator {
             "f.weight",
             "f.shipped",
             "f.id",
-            "f.note", "f.quantity + f.customer");
+            "f.note",
+            "f.quantity + f.customer");
     private static final List<String> ORDERED_AGGREGATES = List.of(
             "percentile_cont(0.25) WITHIN GROUP (ORDER BY f.weight)",
             "percentile_cont(0.5) WITHIN GROUP (ORDER BY f.quantity DESC)",
@@ -268,18 +275,31 @@ public final class QueryGenerator {
                         "f.note LIKE 'note\\ 9_1'", "f.status LIKE 'lo%'", "f.note ^@ 'note 123'"));
             case 22 -> "(f.quantity < " + generateValue(5) + " OR f.quantity BETWEEN 7 AND 9 AND f.flag)";
             case 24, 25 -> generateTupleList();
-case 26 -> choose(List.of("upper(f.note) = 'NOTE 77'", "upper(f.status) IN ('LOST', NULL)", "substr(f.note, 6)::int / 100 = 7", "coalesce(f.status, 'none') = 'none'", "f.quantity <> 0 AND 100 / f.quantity = 50"));
-case 27 -> "f.note" + operator + "'note ' || " + generateValue(1000);
-case 28 -> "(f.note, f.id)" + operator + "('note " + random.nextInt(1000) + "', 40000)";
-case 29 -> choose(List.of("f.note BETWEEN 'note 31' AND 'note 32'", "f.note BETWEEN 'note 5' AND 'note 4'", "f.status < 'closed'"));
-case 16 -> "f.quantity % 7 = " + generateValue(7);
+            case 26 ->
+                choose(List.of(
+                        "upper(f.note) = 'NOTE 77'",
+                        "upper(f.status) IN ('LOST', NULL)",
+                        "substr(f.note, 6)::int / 100 = 7",
+                        "coalesce(f.status, 'none') = 'none'",
+                        "f.quantity <> 0 AND 100 / f.quantity = 50"));
+            case 27 -> "f.note" + operator + "'note ' || " + generateValue(1000);
+            case 28 -> "(f.note, f.id)" + operator + "('note " + random.nextInt(1000) + "', 40000)";
+            case 29 ->
+                choose(List.of(
+                        "f.note BETWEEN 'note 31' AND 'note 32'",
+                        "f.note BETWEEN 'note 5' AND 'note 4'",
+                        "f.status < 'closed'"));
+            case 16 -> "f.quantity % 7 = " + generateValue(7);
             default -> "f.created > (SELECT max(created) FROM facts) - interval '20 minutes'";
         };
     }
 
     private String generateTupleList() {
-        String tuples = Stream.generate(() -> "(%d, %d)".formatted(random.nextInt(30), random.nextInt(100))).limit(choose(List.of(2, 40))).collect(Collectors.joining(", "));
-        return "(f.customer, f.quantity) " + choose(List.of("IN", "IN", "NOT IN")) + " (" + tuples + choose(List.of("", ", (3, NULL)", ", (2, 5000000000)", ", (1, 2.5)")) + ")";
+        String tuples = Stream.generate(() -> "(%d, %d)".formatted(random.nextInt(30), random.nextInt(100)))
+                .limit(choose(List.of(2, 40)))
+                .collect(Collectors.joining(", "));
+        return "(f.customer, f.quantity) " + choose(List.of("IN", "IN", "NOT IN")) + " (" + tuples
+                + choose(List.of("", ", (3, NULL)", ", (2, 5000000000)", ", (1, 2.5)")) + ")";
     }
 
     private String generateTimestamp() {

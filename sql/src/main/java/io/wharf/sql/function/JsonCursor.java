@@ -1,6 +1,7 @@
 package io.wharf.sql.function;
 
 import io.wharf.data.format.JsonText;
+
 /** Finds the boundaries of the children of valid JSON text, without decoding them. */
 final class JsonCursor {
     private final String json;
@@ -24,7 +25,8 @@ final class JsonCursor {
     static String unquoteString(String json, int start, int end) {
         return json.indexOf('\\', start, end) < 0
                 ? json.substring(json.indexOf('"', start) + 1, json.lastIndexOf('"', end - 1))
-                : JsonText.checkString(JsonText.parseJson(json.substring(start, end)).textValue());
+                : JsonText.checkString(
+                        JsonText.parseJson(json.substring(start, end)).textValue());
     }
 
     boolean isObject() {
@@ -53,7 +55,9 @@ final class JsonCursor {
     }
 
     boolean hasKey(String key) {
-        return hasEscapes ? getKey().equals(key) : keyEnd - keyStart - 2 == key.length() && json.startsWith(key, keyStart + 1);
+        return hasEscapes
+                ? getKey().equals(key)
+                : keyEnd - keyStart - 2 == key.length() && json.startsWith(key, keyStart + 1);
     }
 
     /** Returns the empty string for an element of an array. */

@@ -1,8 +1,5 @@
 package io.wharf.sql.function;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.primitives.Ints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -10,8 +7,6 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.JsonText;
 import io.wharf.data.format.TextFormat;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class JsonValues {
     /** A member of an object, or with an empty key an element of an array. */
     record Child(String key, String json) {}
-
-    
 
     private JsonValues() {}
 
@@ -94,9 +87,7 @@ final class JsonValues {
         if (json == null || hasType(json, "null")) {
             return null;
         }
-        return hasType(json, "string")
-                ? JsonCursor.unquoteString(json, 0, json.length())
-                : json;
+        return hasType(json, "string") ? JsonCursor.unquoteString(json, 0, json.length()) : json;
     }
 
     /** Returns what {@code to_json} returns, with NULL as JSON null. */

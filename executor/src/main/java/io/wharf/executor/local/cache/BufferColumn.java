@@ -1,23 +1,23 @@
 package io.wharf.executor.local.cache;
 
-import java.util.Map;
-import io.wharf.executor.local.column.ColumnFunction;
-import io.wharf.executor.local.column.FunctionIndex;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.column.BufferStore;
+import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.executor.local.column.EqualityIndex;
+import io.wharf.executor.local.column.FunctionIndex;
 import io.wharf.executor.local.column.OrderedIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.SegmentData;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The structures of one column of an append-only buffer. They are in the heap, and queries build them on their own threads. */
@@ -88,7 +88,10 @@ final class BufferColumn implements ColumnStructures {
         }
         int requiredRowCount = data.getRowCount() - (((MemoryRows) data).isSealed() ? 0 : MAX_UNEVALUATED_ROW_COUNT);
         Supplier<FunctionIndex> current = () -> functionIndexes.getOrDefault(function, FunctionIndex.EMPTY);
-        buildIfMissing(() -> current.get().getRowCount() < requiredRowCount, () -> functionIndexes.put(function, current.get().extendTo(getValues(data), function, BufferStore.HEAP)));
+        buildIfMissing(
+                () -> current.get().getRowCount() < requiredRowCount,
+                () -> functionIndexes.put(
+                        function, current.get().extendTo(getValues(data), function, BufferStore.HEAP)));
         return current.get();
     }
 

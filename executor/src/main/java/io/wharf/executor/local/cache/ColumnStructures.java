@@ -1,8 +1,8 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.executor.local.column.FunctionIndex;
 import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.executor.local.column.EqualityIndex;
+import io.wharf.executor.local.column.FunctionIndex;
 import io.wharf.executor.local.column.OrderedIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
@@ -29,6 +29,7 @@ interface ColumnStructures {
     @Nullable
     OrderedIndex findOrderedIndex(SegmentData data);
 
-/** Like {@link #getIndex}. Returns null if the column has too many such indexes. */
-@Nullable FunctionIndex findFunctionIndex(SegmentData data, ColumnFunction function);
+    /** Like {@link #getIndex}. Returns null if the column has too many such indexes. */
+    @Nullable
+    FunctionIndex findFunctionIndex(SegmentData data, ColumnFunction function);
 }

@@ -2,21 +2,21 @@ package io.wharf.executor.local.cache;
 
 import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
-import java.util.Map;
-import io.wharf.executor.local.column.ColumnFunction;
-import io.wharf.executor.local.column.FunctionIndex;
-import java.util.function.Function;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
+import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.executor.local.column.EqualityIndex;
+import io.wharf.executor.local.column.FunctionIndex;
 import io.wharf.executor.local.column.OrderedIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
 import io.wharf.table.SegmentData;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +30,8 @@ final class FileColumn implements ColumnStructures {
     private final LazyStructure<EqualityIndex> index;
     private final LazyStructure<RangeIndex> rangeIndex;
     private final LazyStructure<OrderedIndex> orderedIndex;
-private final Map<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexes = new ConcurrentHashMap<>();
-private final Function<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexFactory;
+    private final Map<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexes = new ConcurrentHashMap<>();
+    private final Function<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexFactory;
 
     FileColumn(Supplier<ColumnVector> reader, long vectorBytes, ColumnStorage.Allocation allocation, Executor loaders) {
         decoded = new LazyStructure<>(
@@ -40,14 +40,18 @@ private final Function<ColumnFunction, LazyStructure<FunctionIndex>> functionInd
                 () -> EqualityIndex.buildIndex(
                         decoded.getStructure().values(), decoded.getStructure().zoneMap(), allocation),
                 loaders);
-        orderedIndex =
-                new LazyStructure<>(() -> new OrderedIndex(decoded.getStructure().values(), allocation), loaders);
-                functionIndexFactory = function -> new LazyStructure<>(() -> {
- FunctionIndex built = FunctionIndex.EMPTY.extendTo(decoded.getStructure().values(), function, allocation);
- allocation.addHeapBytes(built.getHeapBytes());
- return built;
-}, loaders);
-        rangeIndex = new LazyStructure<>(() -> buildRangeIndex(decoded.getStructure().values(), allocation), loaders);
+        orderedIndex = new LazyStructure<>(
+                () -> new OrderedIndex(decoded.getStructure().values(), allocation), loaders);
+        functionIndexFactory = function -> new LazyStructure<>(
+                () -> {
+                    FunctionIndex built =
+                            FunctionIndex.EMPTY.extendTo(decoded.getStructure().values(), function, allocation);
+                    allocation.addHeapBytes(built.getHeapBytes());
+                    return built;
+                },
+                loaders);
+        rangeIndex =
+                new LazyStructure<>(() -> buildRangeIndex(decoded.getStructure().values(), allocation), loaders);
     }
 
     private static RangeIndex buildRangeIndex(StoredColumn values, ColumnStorage.Allocation allocation) {
@@ -64,9 +68,14 @@ private final Function<ColumnFunction, LazyStructure<FunctionIndex>> functionInd
     }
 
     /** Returns the lazy structure that a query needs for {@code use}. */
-    LazyStructure<?> getLazyStructure(ColumnUse use) { ColumnFunction function = use.function(); return switch (use.kind()) {
+    LazyStructure<?> getLazyStructure(ColumnUse use) {
+        ColumnFunction function = use.function();
+        return switch (use.kind()) {
             case VALUES -> decoded;
-            case EQUALITY -> function == null ? index : Objects.<LazyStructure<?>>requireNonNullElse(findLazyIndex(function), decoded);
+            case EQUALITY ->
+                function == null
+                        ? index
+                        : Objects.<LazyStructure<?>>requireNonNullElse(findLazyIndex(function), decoded);
             case ORDER -> orderedIndex;
             case RANGE ->
                 decoded.isBuilt() && RangeIndex.isUseful(decoded.getStructure().zoneMap()) ? rangeIndex : decoded;
@@ -94,16 +103,19 @@ private final Function<ColumnFunction, LazyStructure<FunctionIndex>> functionInd
     }
 
     @Override
-public @Nullable FunctionIndex findFunctionIndex(SegmentData data, ColumnFunction function) {
- LazyStructure<FunctionIndex> lazyIndex = findLazyIndex(function);
- return lazyIndex == null ? null : lazyIndex.getStructure();
-}
+    public @Nullable FunctionIndex findFunctionIndex(SegmentData data, ColumnFunction function) {
+        LazyStructure<FunctionIndex> lazyIndex = findLazyIndex(function);
+        return lazyIndex == null ? null : lazyIndex.getStructure();
+    }
 
-private @Nullable LazyStructure<FunctionIndex> findLazyIndex(ColumnFunction function) {
- return functionIndexes.size() < ColumnFunction.MAX_INDEXES_PER_COLUMN ? functionIndexes.computeIfAbsent(function, functionIndexFactory) : functionIndexes.get(function);
-}
+    private @Nullable LazyStructure<FunctionIndex> findLazyIndex(ColumnFunction function) {
+        return functionIndexes.size() < ColumnFunction.MAX_INDEXES_PER_COLUMN
+                ? functionIndexes.computeIfAbsent(function, functionIndexFactory)
+                : functionIndexes.get(function);
+    }
 
-@Override public OrderedIndex findOrderedIndex(SegmentData data) {
+    @Override
+    public OrderedIndex findOrderedIndex(SegmentData data) {
         return orderedIndex.getStructure();
     }
 }

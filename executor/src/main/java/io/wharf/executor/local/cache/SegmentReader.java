@@ -1,19 +1,17 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.executor.local.column.ByteRange;
-import io.wharf.executor.local.column.ColumnFunction;
-import io.wharf.executor.local.column.FunctionIndex;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.BytesVector;
-import io.wharf.data.vector.ColumnVector;
+import io.wharf.executor.local.column.ByteRange;
+import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.executor.local.column.EqualityIndex;
+import io.wharf.executor.local.column.FunctionIndex;
 import io.wharf.executor.local.column.KeySet;
-import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.column.OrderedIndex;
+import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
-import io.wharf.executor.local.vector.Vectors;
 import io.wharf.table.DeletionMask;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
@@ -92,7 +90,6 @@ public final class SegmentReader {
         return keys.size() > 1 ? Positions.sortPositions(positions, rowCount) : Positions.of(positions);
     }
 
-
     /**
      * Returns, in no order, a superset of the positions at which the LONG {@code column} is in the range, or null if a scan
      * by the zone map is cheaper or there are more than {@code maxCount}.
@@ -124,17 +121,21 @@ public final class SegmentReader {
 
     /** Returns whether {@link #findCandidates} returns only positions that hold a key. */
     public boolean hasExactIndex(ColumnDefinition column) {
-        return !(data instanceof MemoryRows) && structures.getColumn(column).getIndex(data).isExact();
+        return !(data instanceof MemoryRows)
+                && structures.getColumn(column).getIndex(data).isExact();
     }
 
     /** As {@link OrderedIndex#sampleFirstPositions}. The sample of a buffer that still grows is empty. */
     public Positions sampleFirstPositions(ColumnDefinition column, ByteRange range, int count, boolean descending) {
         OrderedIndex index = structures.getColumn(column).findOrderedIndex(data);
-        return index == null || index.getRowCount() != rowCount ? Positions.EMPTY : Positions.sortPositions(index.sampleFirstPositions(range, count, descending), rowCount);
+        return index == null || index.getRowCount() != rowCount
+                ? Positions.EMPTY
+                : Positions.sortPositions(index.sampleFirstPositions(range, count, descending), rowCount);
     }
 
     /** Like {@link #findCandidates} for the results of {@code function}. Returns null if the segment does not index it. */
-    public @Nullable Positions findByFunction(ColumnDefinition column, ColumnFunction function, KeySet keys, int maxCount) {
+    public @Nullable Positions findByFunction(
+            ColumnDefinition column, ColumnFunction function, KeySet keys, int maxCount) {
         FunctionIndex index = structures.getColumn(column).findFunctionIndex(data, function);
         return index == null ? null : index.findPositions(keys, rowCount, maxCount);
     }

@@ -1,10 +1,9 @@
 package io.wharf.executor.local.cache;
 
 import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
-import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What this node's queries have recently done with one table. It alone decides what is warmed. Thread-safe. */
 public final class TableUsage {
@@ -25,7 +25,8 @@ public final class TableUsage {
     private static final long LOOKUP_DISTANCE_ROWS = 2_000_000;
 
     /** Unlike a {@link ColumnUse}, it is cheap to hash and survives the renaming of a column. */
-    private record UseKey(int columnId, ColumnUse.Kind kind, @Nullable ColumnFunction function) {}
+    private record UseKey(
+            int columnId, ColumnUse.Kind kind, @Nullable ColumnFunction function) {}
 
     private final Map<UseKey, Long> lastScanSeconds = new ConcurrentHashMap<>();
     private final Map<UseKey, Long> lastLookupSeconds = new ConcurrentHashMap<>();
@@ -108,11 +109,15 @@ public final class TableUsage {
 
     private static List<ColumnUse> listRecentUses(Map<UseKey, Long> lastUseSeconds, TableDefinition table) {
         long idleBefore = ColumnCache.getClockSeconds() - IDLE_SECONDS;
-lastUseSeconds.values().removeIf(seconds -> seconds <= idleBefore);
-List<ColumnUse> uses = new ArrayList<>();
+        lastUseSeconds.values().removeIf(seconds -> seconds <= idleBefore);
+        List<ColumnUse> uses = new ArrayList<>();
         for (ColumnDefinition column : table.columns()) {
 
-            for (UseKey key : lastUseSeconds.keySet()) { if (key.columnId() == column.id()) { uses.add(new ColumnUse(column, key.kind(), key.function())); } }
+            for (UseKey key : lastUseSeconds.keySet()) {
+                if (key.columnId() == column.id()) {
+                    uses.add(new ColumnUse(column, key.kind(), key.function()));
+                }
+            }
         }
         return uses;
     }

@@ -1,10 +1,11 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.data.vector.BytesVector;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import java.nio.charset.StandardCharsets;
 import com.google.common.primitives.Bytes;
+import io.wharf.data.vector.BytesVector;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** The byte strings from {@code minimum} to {@code maximum}, which is null if there is no upper bound. */
 @SuppressWarnings("ArrayRecordComponent") // Ranges are never compared.
 public record ByteRange(byte[] minimum, byte @Nullable [] maximum, boolean includesNull) {
@@ -23,17 +24,22 @@ public record ByteRange(byte[] minimum, byte @Nullable [] maximum, boolean inclu
     }
 
     public ByteRange intersectRange(ByteRange other) {
-        return new ByteRange(startsBefore(other) ? other.minimum : minimum, endsBefore(other) ? maximum : other.maximum, includesNull && other.includesNull);
+        return new ByteRange(
+                startsBefore(other) ? other.minimum : minimum,
+                endsBefore(other) ? maximum : other.maximum,
+                includesNull && other.includesNull);
     }
 
-
-
     public boolean includesValue(BytesVector values, int index) {
-        return values.isNull(index) ? includesNull : compareValue(values, index, minimum) >= 0 && (maximum == null || compareValue(values, index, maximum) <= 0);
+        return values.isNull(index)
+                ? includesNull
+                : compareValue(values, index, minimum) >= 0
+                        && (maximum == null || compareValue(values, index, maximum) <= 0);
     }
 
     static int compareValue(BytesVector values, int index, byte[] bound) {
-        return Arrays.compareUnsigned(values.getBytes(), values.getOffsets()[index], values.getOffsets()[index + 1], bound, 0, bound.length);
+        return Arrays.compareUnsigned(
+                values.getBytes(), values.getOffsets()[index], values.getOffsets()[index + 1], bound, 0, bound.length);
     }
 
     private boolean startsBefore(ByteRange other) {

@@ -1,8 +1,9 @@
 package io.wharf.executor.local.column;
 
-import org.jspecify.annotations.Nullable;
-import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import org.jspecify.annotations.Nullable;
+
 /** An immutable function of one column's value. Equal functions share their indexes. */
 public interface ColumnFunction {
     /** A segment indexes at most this many functions of a column, and is scanned for further ones. */
@@ -11,5 +12,6 @@ public interface ColumnFunction {
     SqlType getResultType();
 
     /** Returns the result for each of {@code values}, or null if the function fails for one of them. */
-    @Nullable ColumnVector tryApply(ColumnVector values);
+    @Nullable
+    ColumnVector tryApply(ColumnVector values);
 }

@@ -1,12 +1,13 @@
 package io.wharf.executor.local.column;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.Stream;
-import io.wharf.data.vector.Indexes;
-import org.jspecify.annotations.Nullable;
-import io.wharf.data.vector.VectorBuilder;
-import java.util.List;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the positions at which a function of a column may have a given result. It consists of an index for each range of positions. */
 public final class FunctionIndex {
     public static final FunctionIndex EMPTY = new FunctionIndex(List.of(), 0);
@@ -31,7 +32,9 @@ public final class FunctionIndex {
 
     /** Returns the size of what is not in the {@link BufferStore}. */
     public long getHeapBytes() {
-        return parts.stream().mapToLong(part -> (long) Integer.BYTES * part.failedChunks.size()).sum();
+        return parts.stream()
+                .mapToLong(part -> (long) Integer.BYTES * part.failedChunks.size())
+                .sum();
     }
 
     /** Returns the index of {@code column}, of which this index covers a proper prefix. */
@@ -46,9 +49,14 @@ public final class FunctionIndex {
                 continue;
             }
             failedChunks.add(start);
-for (int position = start; position < end; position++) { results.appendNull(); }
+            for (int position = start; position < end; position++) {
+                results.appendNull();
+            }
         }
-        Part part = new Part(rowCount, EqualityIndex.buildIndex(StoredColumn.wrapVector(results.build()), ZoneMap.EMPTY, store), failedChunks);
+        Part part = new Part(
+                rowCount,
+                EqualityIndex.buildIndex(StoredColumn.wrapVector(results.build()), ZoneMap.EMPTY, store),
+                failedChunks);
         return new FunctionIndex(Stream.concat(parts.stream(), Stream.of(part)).toList(), column.size());
     }
 
@@ -67,11 +75,15 @@ for (int position = start; position < end; position++) { results.appendNull(); }
             for (int index = firstIndex; index < positions.size(); index++) {
                 positions.elements()[index] += part.start;
             }
-            if (part.failedChunks.size() > maxCount / CHUNK_ROW_COUNT) { return null; }
-part.failedChunks.forEach((int start) -> positions.addElements(positions.size(), Indexes.createRange(start, start + CHUNK_ROW_COUNT)));
+            if (part.failedChunks.size() > maxCount / CHUNK_ROW_COUNT) {
+                return null;
+            }
+            part.failedChunks.forEach((int start) ->
+                    positions.addElements(positions.size(), Indexes.createRange(start, start + CHUNK_ROW_COUNT)));
         }
         positions.removeIf((int position) -> position >= segmentRowCount);
-        positions.addElements(positions.size(), Indexes.createRange(Math.min(rowCount, segmentRowCount), segmentRowCount));
+        positions.addElements(
+                positions.size(), Indexes.createRange(Math.min(rowCount, segmentRowCount), segmentRowCount));
         return Positions.sortPositions(positions, segmentRowCount);
     }
 }

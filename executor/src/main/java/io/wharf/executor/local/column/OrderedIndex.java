@@ -43,9 +43,6 @@ public final class OrderedIndex {
         return rowCount;
     }
 
-
-
-
     /** Returns, in no order, a superset of the positions whose value is in {@code range}, or null if that exceeds {@code maxCount}. */
     public @Nullable IntArrayList findPositions(ByteRange range, int maxCount) {
         IntArrayList positions = buckets.copyBuckets(findBucket(range.minimum()), findLastBucket(range), maxCount);
@@ -67,11 +64,15 @@ public final class OrderedIndex {
 
     private int findLastBucket(ByteRange range) {
         byte[] maximum = range.maximum();
-        return maximum == null ? boundaries.size() : findBucket(Arrays.compareUnsigned(maximum, range.minimum()) < 0 ? range.minimum() : maximum);
+        return maximum == null
+                ? boundaries.size()
+                : findBucket(Arrays.compareUnsigned(maximum, range.minimum()) < 0 ? range.minimum() : maximum);
     }
 
     private int findBucket(byte[] value) {
-        return countLeading(boundaries.size(), index -> ByteRange.compareValue((BytesVector) boundaries.readRange(index, index + 1), 0, value) <= 0);
+        return countLeading(
+                boundaries.size(),
+                index -> ByteRange.compareValue((BytesVector) boundaries.readRange(index, index + 1), 0, value) <= 0);
     }
 
     private static BytesVector sortSamples(StoredColumn column) {

@@ -29,12 +29,17 @@ abstract sealed class PackedColumn extends StoredColumn permits PackedNumberColu
     }
 
     @Override
-public final long matchNulls(int[] positions, int start, int end) { return nullFlags == null ? 0 : nullFlags.matchOnes(positions, start, end); }
+    public final long matchNulls(int[] positions, int start, int end) {
+        return nullFlags == null ? 0 : nullFlags.matchOnes(positions, start, end);
+    }
 
-/** Returns the NULL flags of the 64 positions from {@code start}, a multiple of 64. */
-final long getNullFlags(int start) { return nullFlags == null ? 0 : nullFlags.getFlags(start); }
+    /** Returns the NULL flags of the 64 positions from {@code start}, a multiple of 64. */
+    final long getNullFlags(int start) {
+        return nullFlags == null ? 0 : nullFlags.getFlags(start);
+    }
 
-@Override public final boolean isNull(int position) {
+    @Override
+    public final boolean isNull(int position) {
         return nullFlags != null && nullFlags.getLong(position) != 0;
     }
 }

@@ -1,11 +1,12 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.ObjectVector;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
-import io.wharf.data.TypeKind;
-import io.wharf.data.vector.LongVector;
-import io.wharf.data.SqlType;
+
 /** Represents a numeric of up to 17 digits as one long: its unscaled value, followed by its scale. */
 final class PackedDecimals {
     private static final int SCALE_BITS = 5;
@@ -24,7 +25,10 @@ final class PackedDecimals {
             if (vector.isNull(index)) {
                 continue;
             }
-            if (!(vector.getValue(index) instanceof BigDecimal value) || value.precision() > MAX_PRECISION || value.scale() < 0 || value.scale() > MAX_SCALE) {
+            if (!(vector.getValue(index) instanceof BigDecimal value)
+                    || value.precision() > MAX_PRECISION
+                    || value.scale() < 0
+                    || value.scale() > MAX_SCALE) {
                 return null;
             }
             slots[index] = value.scaleByPowerOfTen(value.scale()).longValue() << SCALE_BITS | value.scale();

@@ -1,14 +1,14 @@
 package io.wharf.executor.local.column;
 
+import com.google.common.base.Preconditions;
+import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.vector.Vectors;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import org.jspecify.annotations.Nullable;
-import java.nio.MappedByteBuffer;
-import com.google.common.base.Preconditions;
-import io.wharf.data.vector.LongVector;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.MappedByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Longs stored as fixed-width bit fields, relative to their minimum. */
 final class PackedLongs {
@@ -58,24 +58,25 @@ final class PackedLongs {
     private final int bitWidth;
     private final long mask;
 
-/** The lowest bit of each field that one load reads whole. */
-private final long lowBits;
+    /** The lowest bit of each field that one load reads whole. */
+    private final long lowBits;
 
-/** The content, unless it is {@code mapped}. Loads from these exact types are inlined, unlike those from a ByteBuffer. */
-private final byte[] array;
+    /** The content, unless it is {@code mapped}. Loads from these exact types are inlined, unlike those from a ByteBuffer. */
+    private final byte[] array;
 
-private final @Nullable MappedByteBuffer mapped;
+    private final @Nullable MappedByteBuffer mapped;
 
     /** {@code buffer} has the content of a {@link Writer}'s. */
     PackedLongs(ByteBuffer buffer) {
         buffer.order(ByteOrder.LITTLE_ENDIAN);
-Preconditions.checkArgument(buffer.isDirect() || buffer.arrayOffset() == 0, "buffer must start at index 0 of its array");
-this.mapped = buffer.isDirect() ? (MappedByteBuffer) buffer : null;
-this.array = buffer.isDirect() ? new byte[0] : buffer.array();
+        Preconditions.checkArgument(
+                buffer.isDirect() || buffer.arrayOffset() == 0, "buffer must start at index 0 of its array");
+        this.mapped = buffer.isDirect() ? (MappedByteBuffer) buffer : null;
+        this.array = buffer.isDirect() ? new byte[0] : buffer.array();
         this.minimum = buffer.getLong(0);
         this.bitWidth = (int) buffer.getLong(Long.BYTES);
         this.mask = -1L >>> (Long.SIZE - bitWidth);
-this.lowBits = bitWidth == Long.SIZE ? 1 : ((1L << (MAX_UNALIGNED_WIDTH / bitWidth * bitWidth)) - 1) / mask;
+        this.lowBits = bitWidth == Long.SIZE ? 1 : ((1L << (MAX_UNALIGNED_WIDTH / bitWidth * bitWidth)) - 1) / mask;
     }
 
     /** Packs the first {@code count} of {@code values}, which are from 0 to {@code maximum}. */
@@ -103,113 +104,134 @@ this.lowBits = bitWidth == Long.SIZE ? 1 : ((1L << (MAX_UNALIGNED_WIDTH / bitWid
     }
 
     /** Stores the values from {@code start} up to {@code end} in {@code target}, from {@code targetIndex}. */
-void unpackInts(int start, int end, int[] target, int targetIndex) {
- byte[] heapBytes = array;
- MappedByteBuffer mappedBytes = mapped;
- long width = bitWidth;
- long fieldMask = mask;
- long base = minimum;
- for (int index = start; index < end; index++) {
-  target[targetIndex - start + index] = (int) (base + (readBits(heapBytes, mappedBytes, index * width) & fieldMask));
- }
-}
+    void unpackInts(int start, int end, int[] target, int targetIndex) {
+        byte[] heapBytes = array;
+        MappedByteBuffer mappedBytes = mapped;
+        long width = bitWidth;
+        long fieldMask = mask;
+        long base = minimum;
+        for (int index = start; index < end; index++) {
+            target[targetIndex - start + index] =
+                    (int) (base + (readBits(heapBytes, mappedBytes, index * width) & fieldMask));
+        }
+    }
 
-/** Stores in {@code target[i]} {@code addend} plus the value at {@code indexes[i]}, for {@code i} from {@code start} up to {@code end}. The loop is short, so its cache misses overlap. */
-void gatherLongs(int[] indexes, int start, int end, long addend, long[] target) {
- long width = bitWidth;
- long fieldMask = mask;
- long base = minimum + addend;
- MappedByteBuffer mappedBytes = mapped;
- if (mappedBytes == null) {
-  gatherFields(array, HEADER_BYTES, indexes, start, end, base, target);
- } else if (isDense(indexes, start, end)) {
-  // One copy costs less than the checks of each load from a mapping.
-  int firstByte = (int) (indexes[start] * width >>> 3);
-  byte[] bytes = new byte[(int) (indexes[end - 1] * width >>> 3) - firstByte + Long.BYTES];
-  mappedBytes.get(HEADER_BYTES + firstByte, bytes);
-  gatherFields(bytes, -firstByte, indexes, start, end, base, target);
- } else {
-  for (int index = start; index < end; index++) {
-   target[index] = base + (readBits(array, mappedBytes, indexes[index] * width) & fieldMask);
-  }
- }
-}
+    /** Stores in {@code target[i]} {@code addend} plus the value at {@code indexes[i]}, for {@code i} from {@code start} up to {@code end}. The loop is short, so its cache misses overlap. */
+    void gatherLongs(int[] indexes, int start, int end, long addend, long[] target) {
+        long width = bitWidth;
+        long fieldMask = mask;
+        long base = minimum + addend;
+        MappedByteBuffer mappedBytes = mapped;
+        if (mappedBytes == null) {
+            gatherFields(array, HEADER_BYTES, indexes, start, end, base, target);
+        } else if (isDense(indexes, start, end)) {
+            // One copy costs less than the checks of each load from a mapping.
+            int firstByte = (int) ((indexes[start] * width) >>> 3);
+            byte[] bytes = new byte[(int) ((indexes[end - 1] * width) >>> 3) - firstByte + Long.BYTES];
+            mappedBytes.get(HEADER_BYTES + firstByte, bytes);
+            gatherFields(bytes, -firstByte, indexes, start, end, base, target);
+        } else {
+            for (int index = start; index < end; index++) {
+                target[index] = base + (readBits(array, mappedBytes, indexes[index] * width) & fieldMask);
+            }
+        }
+    }
 
-private void gatherFields(byte[] bytes, int firstFieldOffset, int[] indexes, int start, int end, long base, long[] target) {
- long width = bitWidth;
- long fieldMask = mask;
- for (int index = start; index < end; index++) {
-  long bitOffset = indexes[index] * width;
-  target[index] = base + ((long) LONGS.get(bytes, firstFieldOffset + (int) (bitOffset >>> 3)) >>> (bitOffset & 7) & fieldMask);
- }
-}
+    private void gatherFields(
+            byte[] bytes, int firstFieldOffset, int[] indexes, int start, int end, long base, long[] target) {
+        long width = bitWidth;
+        long fieldMask = mask;
+        for (int index = start; index < end; index++) {
+            long bitOffset = indexes[index] * width;
+            target[index] = base
+                    + ((long) LONGS.get(bytes, firstFieldOffset + (int) (bitOffset >>> 3)) >>> (bitOffset & 7)
+                            & fieldMask);
+        }
+    }
 
-/** Returns whether the indexes are many, and lie between their first and their last, which are close. */
-private static boolean isDense(int[] indexes, int start, int end) {
- if (end - start < Long.SIZE || indexes[end - 1] - indexes[start] > MAX_DENSE_STRIDE * (end - start)) { return false; }
- int first = indexes[start];
- int last = indexes[end - 1];
- int signBits = 0;
- for (int index = start; index < end; index++) { signBits |= (indexes[index] - first) | (last - indexes[index]); }
- return signBits >= 0;
-}
+    /** Returns whether the indexes are many, and lie between their first and their last, which are close. */
+    private static boolean isDense(int[] indexes, int start, int end) {
+        if (end - start < Long.SIZE || indexes[end - 1] - indexes[start] > MAX_DENSE_STRIDE * (end - start)) {
+            return false;
+        }
+        int first = indexes[start];
+        int last = indexes[end - 1];
+        int signBits = 0;
+        for (int index = start; index < end; index++) {
+            signBits |= (indexes[index] - first) | (last - indexes[index]);
+        }
+        return signBits >= 0;
+    }
 
-/** Returns the 64 values from {@code start}, a multiple of 64, lowest bit first, if all are 0 or 1. */
-long getFlags(int start) { return readBits(array, mapped, start); }
+    /** Returns the 64 values from {@code start}, a multiple of 64, lowest bit first, if all are 0 or 1. */
+    long getFlags(int start) {
+        return readBits(array, mapped, start);
+    }
 
-/**
- * Returns a flag, lowest bit first, for each of the at most 64 values from {@code start} up to {@code end}: whether it is
- * from {@code lowest} to {@code highest}. The other flags are arbitrary. All fields of one load are compared at once.
- */
-long matchRange(int start, int end, long lowest, long highest) {
- long lowestField = lowest <= minimum ? 0 : lowest - minimum;
- if (highest < minimum || Long.compareUnsigned(lowestField, mask) > 0) { return 0; }
- long lowestFields = lowestField * lowBits;
- long highestFields = (Long.compareUnsigned(highest - minimum, mask) > 0 ? mask : highest - minimum) * lowBits;
- long highBits = lowBits << (bitWidth - 1);
- int fieldsPerLoad = Long.bitCount(highBits);
- long flags = 0;
- for (int index = start; index < end; index += fieldsPerLoad) {
-  long fields = readBits(array, mapped, (long) index * bitWidth);
-  flags |= Long.compress(compareFields(lowestFields, fields, highBits) & compareFields(fields, highestFields, highBits), highBits) << (index - start);
- }
- return flags;
-}
+    /**
+     * Returns a flag, lowest bit first, for each of the at most 64 values from {@code start} up to {@code end}: whether it is
+     * from {@code lowest} to {@code highest}. The other flags are arbitrary. All fields of one load are compared at once.
+     */
+    long matchRange(int start, int end, long lowest, long highest) {
+        long lowestField = lowest <= minimum ? 0 : lowest - minimum;
+        if (highest < minimum || Long.compareUnsigned(lowestField, mask) > 0) {
+            return 0;
+        }
+        long lowestFields = lowestField * lowBits;
+        long highestFields = (Long.compareUnsigned(highest - minimum, mask) > 0 ? mask : highest - minimum) * lowBits;
+        long highBits = lowBits << (bitWidth - 1);
+        int fieldsPerLoad = Long.bitCount(highBits);
+        long flags = 0;
+        for (int index = start; index < end; index += fieldsPerLoad) {
+            long fields = readBits(array, mapped, (long) index * bitWidth);
+            flags |= Long.compress(
+                            compareFields(lowestFields, fields, highBits)
+                                    & compareFields(fields, highestFields, highBits),
+                            highBits)
+                    << (index - start);
+        }
+        return flags;
+    }
 
-/** Sets the high bit of each unsigned field in which {@code left} is at most {@code right}. The other bits are arbitrary. */
-private static long compareFields(long left, long right, long highBits) {
- return (((right | highBits) - (left & ~highBits)) & ~(left ^ right)) | (~left & right);
-}
+    /** Sets the high bit of each unsigned field in which {@code left} is at most {@code right}. The other bits are arbitrary. */
+    private static long compareFields(long left, long right, long highBits) {
+        return (((right | highBits) - (left & ~highBits)) & ~(left ^ right)) | (~left & right);
+    }
 
-/** Like {@link #matchLongs} for the values that are 1, if all are 0 or 1. One load serves neighboring indexes. */
-long matchOnes(int[] indexes, int start, int end) {
- long flags = 0;
- for (int entry = start; entry < end; ) {
-  int wordStart = indexes[entry] & -Long.SIZE;
-  long word = getFlags(wordStart);
-  for (; entry < end && (indexes[entry] & -Long.SIZE) == wordStart; entry++) { flags |= (word >>> indexes[entry] & 1) << (entry - start); }
- }
- return flags;
-}
+    /** Like {@link #matchLongs} for the values that are 1, if all are 0 or 1. One load serves neighboring indexes. */
+    long matchOnes(int[] indexes, int start, int end) {
+        long flags = 0;
+        for (int entry = start; entry < end; ) {
+            int wordStart = indexes[entry] & -Long.SIZE;
+            long word = getFlags(wordStart);
+            for (; entry < end && (indexes[entry] & -Long.SIZE) == wordStart; entry++) {
+                flags |= (word >>> indexes[entry] & 1) << (entry - start);
+            }
+        }
+        return flags;
+    }
 
-/** See {@link StoredColumn#matchSlots}. */
-long matchLongs(int[] indexes, int start, int end, long offset, long limit) {
- byte[] heapBytes = array;
- MappedByteBuffer mappedBytes = mapped;
- long width = bitWidth;
- long fieldMask = mask;
- long base = minimum + offset;
- long flags = 0;
- for (int index = end - 1; index >= start; index--) {
-  flags = flags << 1 | Vectors.flagAtMost(base + (readBits(heapBytes, mappedBytes, indexes[index] * width) & fieldMask), limit);
- }
- return flags;
-}
+    /** See {@link StoredColumn#matchSlots}. */
+    long matchLongs(int[] indexes, int start, int end, long offset, long limit) {
+        byte[] heapBytes = array;
+        MappedByteBuffer mappedBytes = mapped;
+        long width = bitWidth;
+        long fieldMask = mask;
+        long base = minimum + offset;
+        long flags = 0;
+        for (int index = end - 1; index >= start; index--) {
+            flags = flags << 1
+                    | Vectors.flagAtMost(
+                            base + (readBits(heapBytes, mappedBytes, indexes[index] * width) & fieldMask), limit);
+        }
+        return flags;
+    }
 
-private static long readBits(byte[] heapBytes, @Nullable MappedByteBuffer mappedBytes, long bitOffset) {
- int byteOffset = HEADER_BYTES + (int) (bitOffset >>> 3);
- return (mappedBytes == null ? (long) LONGS.get(heapBytes, byteOffset) : mappedBytes.getLong(byteOffset)) >>> (bitOffset & 7);
-}
+    private static long readBits(byte[] heapBytes, @Nullable MappedByteBuffer mappedBytes, long bitOffset) {
+        int byteOffset = HEADER_BYTES + (int) (bitOffset >>> 3);
+        return (mappedBytes == null ? (long) LONGS.get(heapBytes, byteOffset) : mappedBytes.getLong(byteOffset))
+                >>> (bitOffset & 7);
+    }
 
     int getInt(int index) {
         return (int) getLong(index);

@@ -1,17 +1,17 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.data.VectorKind;
-import io.wharf.data.vector.ObjectVector;
-import io.wharf.data.vector.BytesVector;
-import org.jspecify.annotations.Nullable;
 import io.wharf.data.SqlType;
+import io.wharf.data.VectorKind;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.VectorBuilder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A bit-packed LONG or DOUBLE column, or one of {@link PackedDecimals}. */
 final class PackedNumberColumn extends PackedColumn {
@@ -25,10 +25,17 @@ final class PackedNumberColumn extends PackedColumn {
     }
 
     /** Returns null if the values do not fit in longs. */
-static @Nullable StoredColumn tryEncode(ColumnVector vector, BufferStore store) {
-LongVector slots = switch (vector) { case LongVector longs -> longs; case DoubleVector doubles -> convertToBits(doubles); case ObjectVector objects -> PackedDecimals.tryEncode(objects); case BytesVector _ -> null; };
-return slots == null ? null : new PackedNumberColumn(
-                vector, store.storeBuffers(List.of(packNullFlags(vector), PackedLongs.packVector(slots))));
+    static @Nullable StoredColumn tryEncode(ColumnVector vector, BufferStore store) {
+        LongVector slots = switch (vector) {
+            case LongVector longs -> longs;
+            case DoubleVector doubles -> convertToBits(doubles);
+            case ObjectVector objects -> PackedDecimals.tryEncode(objects);
+            case BytesVector _ -> null;
+        };
+        return slots == null
+                ? null
+                : new PackedNumberColumn(
+                        vector, store.storeBuffers(List.of(packNullFlags(vector), PackedLongs.packVector(slots))));
     }
 
     private static LongVector convertToBits(DoubleVector vector) {
@@ -44,7 +51,9 @@ return slots == null ? null : new PackedNumberColumn(
         for (int index = start; index < end; index++) {
             if (isNull(positions[index])) {
                 builder.appendNull();
-            } else if (vectorKind == VectorKind.OBJECT) { builder.appendValue(PackedDecimals.decodeSlot(values[index - start])); } else if (vectorKind == VectorKind.DOUBLE) {
+            } else if (vectorKind == VectorKind.OBJECT) {
+                builder.appendValue(PackedDecimals.decodeSlot(values[index - start]));
+            } else if (vectorKind == VectorKind.DOUBLE) {
                 builder.appendDouble(Double.longBitsToDouble(values[index - start]));
             } else {
                 builder.appendLong(values[index - start]);
@@ -53,13 +62,17 @@ return slots == null ? null : new PackedNumberColumn(
     }
 
     @Override
-long matchSlots(int[] positions, int start, int end, long offset, long limit) { return slots.matchLongs(positions, start, end, offset, limit); }
-
-@Override
-public long matchRange(int start, int end, long minimum, long maximum) { return slots.matchRange(start, end, minimum, maximum) & ~getNullFlags(start); }
-
-@Override public void gatherSlots(int[] positions, int start, int end, long[] target) {
-        slots.gatherLongs(positions, start, end, 0, target);
+    long matchSlots(int[] positions, int start, int end, long offset, long limit) {
+        return slots.matchLongs(positions, start, end, offset, limit);
     }
 
+    @Override
+    public long matchRange(int start, int end, long minimum, long maximum) {
+        return slots.matchRange(start, end, minimum, maximum) & ~getNullFlags(start);
+    }
+
+    @Override
+    public void gatherSlots(int[] positions, int start, int end, long[] target) {
+        slots.gatherLongs(positions, start, end, 0, target);
+    }
 }

@@ -3,7 +3,6 @@ package io.wharf.executor.local.column;
 import io.wharf.executor.local.vector.Buckets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,18 +38,19 @@ final class PositionBuckets {
         int start = offsets.getInt(firstId);
         int count = offsets.getInt(lastId + 1) - start;
         return count > maxCount ? null : copyPositions(start, count);
-}
+    }
 
-/** Returns the first {@code maxCount} positions in the buckets from {@code firstId} to {@code lastId}, or the last if {@code fromLast}. */
-IntArrayList copyEnd(int firstId, int lastId, int maxCount, boolean fromLast) {
- int start = offsets.getInt(firstId);
- int end = offsets.getInt(lastId + 1);
- int count = Math.min(maxCount, end - start);
- return copyPositions(fromLast ? end - count : start, count);
-}
+    /** Returns the first {@code maxCount} positions in the buckets from {@code firstId} to {@code lastId}, or the last if {@code fromLast}. */
+    IntArrayList copyEnd(int firstId, int lastId, int maxCount, boolean fromLast) {
+        int start = offsets.getInt(firstId);
+        int end = offsets.getInt(lastId + 1);
+        int count = Math.min(maxCount, end - start);
+        return copyPositions(fromLast ? end - count : start, count);
+    }
 
-private IntArrayList copyPositions(int start, int count) {
-int[] copy = new int[count]; positions.unpackInts(start, start + count, copy, 0);
+    private IntArrayList copyPositions(int start, int count) {
+        int[] copy = new int[count];
+        positions.unpackInts(start, start + count, copy, 0);
         return IntArrayList.wrap(copy);
     }
 }

@@ -61,16 +61,23 @@ public final class Positions {
         for (int index = 0; index < count; index++) {
             words[array[index] / Long.SIZE] |= 1L << array[index];
         }
-        return of(listSetBits(words, 0)); }
+        return of(listSetBits(words, 0));
+    }
 
-/** Returns {@code firstPosition} plus the index of each set bit of {@code words}. */
-public static IntArrayList listSetBits(long[] words, int firstPosition) {
-int bitCount = 0;
-for (long word : words) { bitCount += Long.bitCount(word); }
-int[] positions = new int[bitCount];
-int nextIndex = 0; for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+    /** Returns {@code firstPosition} plus the index of each set bit of {@code words}. */
+    public static IntArrayList listSetBits(long[] words, int firstPosition) {
+        int bitCount = 0;
+        for (long word : words) {
+            bitCount += Long.bitCount(word);
+        }
+        int[] positions = new int[bitCount];
+        int nextIndex = 0;
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
             for (long word = words[wordIndex]; word != 0; word &= word - 1) {
-                positions[nextIndex++] = firstPosition + wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word); } } return IntArrayList.wrap(positions);
+                positions[nextIndex++] = firstPosition + wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+            }
+        }
+        return IntArrayList.wrap(positions);
     }
 
     /**
@@ -105,7 +112,11 @@ int nextIndex = 0; for (int wordIndex = 0; wordIndex < words.length; wordIndex++
         int targetIndex = target.size();
         target.size(target.size() + size());
         int[] elements = target.elements();
-        if (packed == null) { System.arraycopy(array, start, elements, targetIndex, size()); } else { packed.unpackInts(start, end, elements, targetIndex); }
+        if (packed == null) {
+            System.arraycopy(array, start, elements, targetIndex, size());
+        } else {
+            packed.unpackInts(start, end, elements, targetIndex);
+        }
     }
 
     private int getEntry(int index) {

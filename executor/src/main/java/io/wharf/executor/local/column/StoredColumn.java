@@ -1,12 +1,10 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.executor.local.vector.ValueIds;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.Indexes;
-import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.vector.ValueIds;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -28,7 +26,7 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
     /** Copies {@code vector} into {@code store}, in the most compact form that keeps random access. */
     public static StoredColumn compressVector(ColumnVector vector, BufferStore store) {
         StoredColumn numbers = PackedNumberColumn.tryEncode(vector, store);
-return numbers != null ? numbers : PackedBytesColumn.encodeVector(vector, store);
+        return numbers != null ? numbers : PackedBytesColumn.encodeVector(vector, store);
     }
 
     public final int size() {
@@ -43,29 +41,33 @@ return numbers != null ? numbers : PackedBytesColumn.encodeVector(vector, store)
         // Shifted like this, one signed comparison tests both bounds.
         long offset = Long.MIN_VALUE - minimum;
         int matchCount = 0;
-for (int start = 0; start < count; start += Long.SIZE) {
- int end = Math.min(count, start + Long.SIZE);
- long flags = matchSlots(positions, start, end, offset, maximum + offset) & ~matchNulls(positions, start, end);
- matchCount = Positions.moveFlagged(positions, start, flags, matchCount);
-}
-return matchCount; }
+        for (int start = 0; start < count; start += Long.SIZE) {
+            int end = Math.min(count, start + Long.SIZE);
+            long flags =
+                    matchSlots(positions, start, end, offset, maximum + offset) & ~matchNulls(positions, start, end);
+            matchCount = Positions.moveFlagged(positions, start, flags, matchCount);
+        }
+        return matchCount;
+    }
 
-/**
- * Returns a flag, lowest bit first, for each of the at most 64 positions from {@code positions[start]} up to {@code positions[end]}:
- * whether its slot is at most {@code limit} after adding {@code offset}.
- */
-long matchSlots(int[] positions, int start, int end, long offset, long limit) { throw createNoSlotsError(); }
+    /**
+     * Returns a flag, lowest bit first, for each of the at most 64 positions from {@code positions[start]} up to {@code positions[end]}:
+     * whether its slot is at most {@code limit} after adding {@code offset}.
+     */
+    long matchSlots(int[] positions, int start, int end, long offset, long limit) {
+        throw createNoSlotsError();
+    }
 
-/**
- * Returns a flag, lowest bit first, for each of the at most 64 positions from {@code start}, a multiple of 64, up to {@code end}:
- * whether its LONG value is in the range. The other flags are arbitrary.
- */
-public long matchRange(int start, int end, long minimum, long maximum) { throw createNoSlotsError(); }
+    /**
+     * Returns a flag, lowest bit first, for each of the at most 64 positions from {@code start}, a multiple of 64, up to {@code end}:
+     * whether its LONG value is in the range. The other flags are arbitrary.
+     */
+    public long matchRange(int start, int end, long minimum, long maximum) {
+        throw createNoSlotsError();
+    }
 
-/** Like {@link #matchSlots} for the positions whose value is NULL. */
-public abstract long matchNulls(int[] positions, int start, int end);
-
-
+    /** Like {@link #matchSlots} for the positions whose value is NULL. */
+    public abstract long matchNulls(int[] positions, int start, int end);
 
     /** Returns the values from position {@code start} up to {@code end}. */
     final ColumnVector readRange(int start, int end) {

@@ -1,10 +1,10 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.executor.local.vector.Vectors;
-import io.wharf.executor.local.vector.ValueIds;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.vector.ValueIds;
+import io.wharf.executor.local.vector.Vectors;
 
 /** A column whose values are already in the heap. */
 final class VectorColumn extends StoredColumn {
@@ -21,11 +21,12 @@ final class VectorColumn extends StoredColumn {
     }
 
     @Override
-public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {
- return ValueIds.gatherIds(vector, positions, start, end, firstId, ids);
-}
+    public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {
+        return ValueIds.gatherIds(vector, positions, start, end, firstId, ids);
+    }
 
-@Override public boolean isNull(int position) {
+    @Override
+    public boolean isNull(int position) {
         return vector.isNull(position);
     }
 
@@ -35,37 +36,44 @@ public long gatherValueIds(int[] positions, int start, int end, long firstId, lo
     }
 
     @Override
-long matchSlots(int[] positions, int start, int end, long offset, long limit) {
- long[] values = ((LongVector) vector).getValues();
- long flags = 0;
- for (int index = end - 1; index >= start; index--) { flags = flags << 1 | Vectors.flagAtMost(values[positions[index]] + offset, limit); }
- return flags;
-}
+    long matchSlots(int[] positions, int start, int end, long offset, long limit) {
+        long[] values = ((LongVector) vector).getValues();
+        long flags = 0;
+        for (int index = end - 1; index >= start; index--) {
+            flags = flags << 1 | Vectors.flagAtMost(values[positions[index]] + offset, limit);
+        }
+        return flags;
+    }
 
-@Override
-public long matchNulls(int[] positions, int start, int end) {
- boolean[] nulls = vector.getNulls();
- long flags = 0;
- for (int index = end - 1; nulls != null && index >= start; index--) { flags = flags << 1 | (nulls[positions[index]] ? 1 : 0); }
- return flags;
-}
+    @Override
+    public long matchNulls(int[] positions, int start, int end) {
+        boolean[] nulls = vector.getNulls();
+        long flags = 0;
+        for (int index = end - 1; nulls != null && index >= start; index--) {
+            flags = flags << 1 | (nulls[positions[index]] ? 1 : 0);
+        }
+        return flags;
+    }
 
-@Override
-public long matchRange(int start, int end, long minimum, long maximum) {
- long[] values = ((LongVector) vector).getValues();
- boolean[] nulls = vector.getNulls();
- long offset = Long.MIN_VALUE - minimum;
- long limit = maximum + offset;
- long flags = 0;
- for (int position = end - 1; position >= start; position--) { flags = flags << 1 | (nulls != null && nulls[position] ? 0 : Vectors.flagAtMost(values[position] + offset, limit)); }
- return flags;
-}
+    @Override
+    public long matchRange(int start, int end, long minimum, long maximum) {
+        long[] values = ((LongVector) vector).getValues();
+        boolean[] nulls = vector.getNulls();
+        long offset = Long.MIN_VALUE - minimum;
+        long limit = maximum + offset;
+        long flags = 0;
+        for (int position = end - 1; position >= start; position--) {
+            flags = flags << 1
+                    | (nulls != null && nulls[position] ? 0 : Vectors.flagAtMost(values[position] + offset, limit));
+        }
+        return flags;
+    }
 
-@Override public void gatherSlots(int[] positions, int start, int end, long[] slots) {
+    @Override
+    public void gatherSlots(int[] positions, int start, int end, long[] slots) {
         long[] values = ((LongVector) vector).getValues();
         for (int index = start; index < end; index++) {
             slots[index] = values[positions[index]];
         }
     }
-
 }

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.operator;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Numerics;
@@ -58,7 +57,6 @@ abstract class Accumulator {
         }
     }
 
-
     /** Skips NULLs. */
     void addValues(int[] groupIds, ColumnVector values) {
         for (int index = 0; index < groupIds.length; index++) {
@@ -79,7 +77,6 @@ abstract class Accumulator {
         }
     }
 
-
     @Nullable
     Object getResult(int groupId) {
         return counts[groupId] == 0 ? null : computeResult(groupId);
@@ -88,8 +85,6 @@ abstract class Accumulator {
     abstract void resizeValues(int groupCount);
 
     abstract void addValue(int groupId, ColumnVector values, int index);
-
-    
 
     abstract Object computeResult(int groupId);
 
@@ -100,19 +95,18 @@ abstract class Accumulator {
         @Override
         void addValue(int groupId, ColumnVector values, int index) {}
 
-@Override
-void addValues(int[] groupIds, ColumnVector values) {
- boolean[] nulls = values.getNulls();
- long[] valueCounts = counts;
- if (nulls == null && valueCounts.length == 1) {
-  valueCounts[0] += groupIds.length;
-  return;
- }
- for (int index = 0; index < groupIds.length; index++) {
-  valueCounts[groupIds[index]] += nulls != null && nulls[index] ? 0 : 1;
- }
-}
-
+        @Override
+        void addValues(int[] groupIds, ColumnVector values) {
+            boolean[] nulls = values.getNulls();
+            long[] valueCounts = counts;
+            if (nulls == null && valueCounts.length == 1) {
+                valueCounts[0] += groupIds.length;
+                return;
+            }
+            for (int index = 0; index < groupIds.length; index++) {
+                valueCounts[groupIds[index]] += nulls != null && nulls[index] ? 0 : 1;
+            }
+        }
 
         @Override
         Object getResult(int groupId) {
@@ -148,22 +142,23 @@ void addValues(int[] groupIds, ColumnVector values) {
 
         @Override
         void addValue(int groupId, ColumnVector values, int index) {
-            addToSum(lowWords, groupId, ((LongVector) values).getLong(index)); }
+            addToSum(lowWords, groupId, ((LongVector) values).getLong(index));
+        }
 
-@Override
-void addValues(int[] groupIds, ColumnVector values) {
- long[] slots = ((LongVector) values).getValues();
- boolean[] nulls = values.getNulls();
- long[] sums = lowWords;
- long[] valueCounts = counts;
- for (int index = 0; index < groupIds.length; index++) {
-  addToSum(sums, groupIds[index], slots[index]);
-  valueCounts[groupIds[index]] += nulls != null && nulls[index] ? 0 : 1;
- }
-}
+        @Override
+        void addValues(int[] groupIds, ColumnVector values) {
+            long[] slots = ((LongVector) values).getValues();
+            boolean[] nulls = values.getNulls();
+            long[] sums = lowWords;
+            long[] valueCounts = counts;
+            for (int index = 0; index < groupIds.length; index++) {
+                addToSum(sums, groupIds[index], slots[index]);
+                valueCounts[groupIds[index]] += nulls != null && nulls[index] ? 0 : 1;
+            }
+        }
 
-
-        private void addToSum(long[] sums, int groupId, long value) { long previous = sums[groupId];
+        private void addToSum(long[] sums, int groupId, long value) {
+            long previous = sums[groupId];
             long sum = previous + value;
             if (((previous ^ sum) & (value ^ sum)) < 0) {
                 carries[groupId] += Long.signum(value);
@@ -207,7 +202,6 @@ void addValues(int[] groupIds, ColumnVector values) {
             addToSum(groupId, ((DoubleVector) values).getDouble(index));
         }
 
-
         /** A sum starts at its first value, which may be -0, and an average at 0. */
         private void addToSum(int groupId, double value) {
             sums[groupId] = counts[groupId] == 0 && !average ? value : sums[groupId] + value;
@@ -243,7 +237,6 @@ void addValues(int[] groupIds, ColumnVector values) {
             sums[groupId] = sums[groupId].add(value);
         }
 
-
         @Override
         Object computeResult(int groupId) {
             return average ? Numerics.divide(sums[groupId], BigDecimal.valueOf(counts[groupId])) : sums[groupId];
@@ -272,43 +265,40 @@ void addValues(int[] groupIds, ColumnVector values) {
         @Override
         void addValue(int groupId, ColumnVector values, int index) {
             if (values instanceof LongVector vector) {
- longType = vector.getType();
- offerLong(groupId, vector.getLong(index));
- return;
-}
-Object value = Objects.requireNonNull(values.getValue(index));
-// Of equal values, such as 1.0 and 1.00, PostgreSQL keeps the last.
-if (counts[groupId] == 0 || direction * Integer.signum(Values.compareValues(value, objects[groupId])) >= 0) {
- objects[groupId] = value;
-}
-}
+                longType = vector.getType();
+                offerLong(groupId, vector.getLong(index));
+                return;
+            }
+            Object value = Objects.requireNonNull(values.getValue(index));
+            // Of equal values, such as 1.0 and 1.00, PostgreSQL keeps the last.
+            if (counts[groupId] == 0
+                    || direction * Integer.signum(Values.compareValues(value, objects[groupId])) >= 0) {
+                objects[groupId] = value;
+            }
+        }
 
-@Override
-void addValues(int[] groupIds, ColumnVector values) {
- if (!(values instanceof LongVector vector)) {
-  super.addValues(groupIds, values);
-  return;
- }
- longType = vector.getType();
- long[] slots = vector.getValues();
- boolean[] nulls = vector.getNulls();
- for (int index = 0; index < groupIds.length; index++) {
-  if (nulls == null || !nulls[index]) {
-   offerLong(groupIds[index], slots[index]);
-   counts[groupIds[index]]++;
-  }
- }
-}
+        @Override
+        void addValues(int[] groupIds, ColumnVector values) {
+            if (!(values instanceof LongVector vector)) {
+                super.addValues(groupIds, values);
+                return;
+            }
+            longType = vector.getType();
+            long[] slots = vector.getValues();
+            boolean[] nulls = vector.getNulls();
+            for (int index = 0; index < groupIds.length; index++) {
+                if (nulls == null || !nulls[index]) {
+                    offerLong(groupIds[index], slots[index]);
+                    counts[groupIds[index]]++;
+                }
+            }
+        }
 
-private void offerLong(int groupId, long value) {
- if (counts[groupId] == 0 || (direction > 0 ? value > longs[groupId] : value < longs[groupId])) {
-  longs[groupId] = value;
- }
-}
-
-
-
-
+        private void offerLong(int groupId, long value) {
+            if (counts[groupId] == 0 || (direction > 0 ? value > longs[groupId] : value < longs[groupId])) {
+                longs[groupId] = value;
+            }
+        }
 
         @Override
         Object computeResult(int groupId) {

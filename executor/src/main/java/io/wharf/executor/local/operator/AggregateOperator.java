@@ -1,6 +1,5 @@
 package io.wharf.executor.local.operator;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.executor.local.runtime.Execution;
@@ -16,12 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** GROUP BY, by a pass over all input rows. */
 public final class AggregateOperator implements Operator {
     private final Plan.Aggregate plan;
     private final Operator input;
-private final @Nullable ScanBudget budget;
+    private final @Nullable ScanBudget budget;
     private final List<SqlType> keyTypes;
     private final List<Supplier<Accumulator>> factories = new ArrayList<>();
     private final Map<Integer, CollectedCall.Finisher> finishers = new HashMap<>();
@@ -30,7 +30,7 @@ private final @Nullable ScanBudget budget;
     public AggregateOperator(Plan.Aggregate plan, Operator input) {
         this.plan = plan;
         this.input = input;
-this.budget = input instanceof Pipeline pipeline ? ScanBudget.estimateCost(pipeline) : null;
+        this.budget = input instanceof Pipeline pipeline ? ScanBudget.estimateCost(pipeline) : null;
         this.keyTypes = plan.keys().stream().map(Symbol::type).toList();
         for (Plan.AggregateCall call : plan.calls()) {
             CollectedCall.Finisher finisher = Finishers.findFinisher(call.function());
@@ -68,8 +68,12 @@ this.budget = input instanceof Pipeline pipeline ? ScanBudget.estimateCost(pipel
         Aggregation total = new Aggregation(plan, keyTypes, factories, finishers);
         if (input instanceof Pipeline pipeline && budget != null) {
             BoundScan scan = pipeline.access().bindScan(execution, null);
-            
-            pipeline.access().readChunks(budget.admitZones(scan, execution), execution, chunk -> total.addRows(pipeline.applySteps(chunk, execution)));
+
+            pipeline.access()
+                    .readChunks(
+                            budget.admitZones(scan, execution),
+                            execution,
+                            chunk -> total.addRows(pipeline.applySteps(chunk, execution)));
         } else {
             total.addRows(input.execute(execution));
         }

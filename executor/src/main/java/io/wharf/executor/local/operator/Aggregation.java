@@ -1,6 +1,5 @@
 package io.wharf.executor.local.operator;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
@@ -34,8 +33,6 @@ final class Aggregation {
     /** By the index of a call that collects its values; its accumulator is unused. */
     private final Map<Integer, CollectedCall> collectedCalls = new HashMap<>(0);
 
-    
-
     Aggregation(
             Plan.Aggregate plan,
             List<SqlType> keyTypes,
@@ -56,13 +53,17 @@ final class Aggregation {
         return groups.getGroupCount();
     }
 
-    void addRows(Rows rows) { if (rows.getRowCount() == 0) { return; }
+    void addRows(Rows rows) {
+        if (rows.getRowCount() == 0) {
+            return;
+        }
         int[] groupIds = groups.addGroups(rows.encodeColumns(plan.keys()));
         reserveGroups();
-        
+
         for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
             Plan.AggregateCall call = plan.calls().get(callIndex);
-            addToCall(callIndex, call, rows, groupIds); }
+            addToCall(callIndex, call, rows, groupIds);
+        }
     }
 
     private void addToCall(int callIndex, Plan.AggregateCall call, Rows allRows, int[] allGroupIds) {
@@ -91,7 +92,10 @@ final class Aggregation {
                 ? new LongVector(SqlType.BOOLEAN, groupIds.length, null, new long[0])
                 : rows.getColumn(call.arguments().getFirst());
         if (call.distinct()) {
-            getDistinctValues(callIndex).addNewValues(groupIds, values, accumulators[callIndex]); } else { accumulators[callIndex].addValues(groupIds, values); }
+            getDistinctValues(callIndex).addNewValues(groupIds, values, accumulators[callIndex]);
+        } else {
+            accumulators[callIndex].addValues(groupIds, values);
+        }
     }
 
     private DistinctValues getDistinctValues(int callIndex) {
@@ -104,12 +108,13 @@ final class Aggregation {
     /** Returns a row for each group; without keys, always one. */
     Rows buildRows(SessionContext session) {
         return new GroupRows(Vectors.createIndexes(getGroupCount()), getGroupCount(), session);
-        
     }
 
     private void reserveGroups() {
         requireGroupLimit(groups);
-        for (Accumulator accumulator : accumulators) { accumulator.reserveGroups(getGroupCount()); }
+        for (Accumulator accumulator : accumulators) {
+            accumulator.reserveGroups(getGroupCount());
+        }
     }
 
     static void requireGroupLimit(GroupTable table) {

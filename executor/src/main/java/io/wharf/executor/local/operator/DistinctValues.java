@@ -1,13 +1,14 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.data.vector.RowBatch;
-import java.util.Arrays;
-import io.wharf.data.vector.LongVector;
-import io.wharf.executor.local.vector.Vectors;
-import java.util.List;
-import io.wharf.executor.local.vector.GroupTable;
-import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.vector.GroupTable;
+import io.wharf.executor.local.vector.Vectors;
+import java.util.Arrays;
+import java.util.List;
+
 /** The values of a DISTINCT aggregate's argument that have occurred in each group. */
 final class DistinctValues {
     private final SqlType valueType;
@@ -24,7 +25,9 @@ final class DistinctValues {
         Arrays.setAll(groups, index -> groupIds[index]);
         int knownCount = pairs.getGroupCount();
         int[] pairIds = pairs.addGroups(new RowBatch(
-                List.of(new LongVector(SqlType.BIGINT, groups.length, null, groups), Vectors.convertExactly(values, valueType)),
+                List.of(
+                        new LongVector(SqlType.BIGINT, groups.length, null, groups),
+                        Vectors.convertExactly(values, valueType)),
                 groups.length));
         Aggregation.requireGroupLimit(pairs);
         int[] newIndexes = new int[pairs.getGroupCount() - knownCount];

@@ -109,10 +109,19 @@ public final class JoinStep implements Step {
             pairCount += rightByGroup.getEnd(groupId) - rightByGroup.getStart(groupId);
         }
         execution.chargeRows(pairCount + (indexedColumns.isEmpty() ? rightRows.getRowCount() : 0));
-        int[] leftIndexes = new int[(int) pairCount]; int[] rightIndexes = new int[(int) pairCount];
-int[] offsets = rightByGroup.getOffsets();
-int[] groupedIndexes = rightByGroup.getIndexes();
-for (int leftIndex = 0, pairIndex = 0; leftIndex < leftGroups.length; leftIndex++) { for (int entry = offsets[leftGroups[leftIndex]], end = offsets[leftGroups[leftIndex] + 1]; entry < end; entry++) { leftIndexes[pairIndex] = leftIndex; rightIndexes[pairIndex++] = groupedIndexes[entry]; } } return new RowPairs(left, rightRows, IntArrayList.wrap(leftIndexes), IntArrayList.wrap(rightIndexes));
+        int[] leftIndexes = new int[(int) pairCount];
+        int[] rightIndexes = new int[(int) pairCount];
+        int[] offsets = rightByGroup.getOffsets();
+        int[] groupedIndexes = rightByGroup.getIndexes();
+        for (int leftIndex = 0, pairIndex = 0; leftIndex < leftGroups.length; leftIndex++) {
+            for (int entry = offsets[leftGroups[leftIndex]], end = offsets[leftGroups[leftIndex] + 1];
+                    entry < end;
+                    entry++) {
+                leftIndexes[pairIndex] = leftIndex;
+                rightIndexes[pairIndex++] = groupedIndexes[entry];
+            }
+        }
+        return new RowPairs(left, rightRows, IntArrayList.wrap(leftIndexes), IntArrayList.wrap(rightIndexes));
     }
 
     private Rows readRight(GroupTable keys, Execution execution) {

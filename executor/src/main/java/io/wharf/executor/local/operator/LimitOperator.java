@@ -39,9 +39,11 @@ public final class LimitOperator implements Operator {
     }
 
     private static TopRowSource createSearch(Pipeline pipeline, List<SortKey> keys) {
-        Pipeline searchable = pipeline.removeRedundantSteps(keys.stream().map(SortKey::symbol).toList());
+        Pipeline searchable =
+                pipeline.removeRedundantSteps(keys.stream().map(SortKey::symbol).toList());
         ScanBudget budget = ScanBudget.estimateCost(searchable);
-return (limit, execution) -> pipeline.applySteps(new TopRowSearch(searchable, budget, keys, limit).findRows(execution), execution);
+        return (limit, execution) ->
+                pipeline.applySteps(new TopRowSearch(searchable, budget, keys, limit).findRows(execution), execution);
     }
 
     @Override

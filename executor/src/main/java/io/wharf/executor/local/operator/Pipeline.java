@@ -1,6 +1,5 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.executor.local.scan.IndexProbe;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.Evaluator;
@@ -8,6 +7,7 @@ import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.LosslessCasts;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.scan.IndexProbe;
 import io.wharf.executor.local.scan.KeyFilter;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.scan.TableRows;
@@ -47,7 +47,10 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
             // Before the columns are loaded in vain.
             execution.requireBudget(access.getTable(execution).getRowCount());
         }
-        return readZones(access.bindScan(execution, filter == null ? null : new IndexProbe.Keys(filter)).listZones(), execution);
+        return readZones(
+                access.bindScan(execution, filter == null ? null : new IndexProbe.Keys(filter))
+                        .listZones(),
+                execution);
     }
 
     /** Returns the distinct values of {@code key} in the output, or null if the scan is not selective enough for a cheap hint. */

@@ -1,7 +1,7 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.SortKey;
@@ -49,18 +49,25 @@ public final class RowOrder implements IntComparator {
         boolean backwards = keys.getFirst().descending();
         IntHeapPriorityQueue lastOnTop = new IntHeapPriorityQueue(count, order.reversed());
         ColumnVector firstKey = rows.getColumn(keys.getFirst().symbol());
-long[] slots = firstKey instanceof LongVector longs ? longs.getValues() : null;
-// A slot with all bits flipped has the reverse order.
-long flippedBits = backwards ? -1 : 0;
-boolean[] nulls = firstKey.getNulls();
-long lastRank = Long.MAX_VALUE;
-for (int step = 0; step < rowCount; step++) { int index = backwards ? rowCount - 1 - step : step;
-if (slots != null && (slots[index] ^ flippedBits) > lastRank && (nulls == null || !nulls[index])) { continue; }
+        long[] slots = firstKey instanceof LongVector longs ? longs.getValues() : null;
+        // A slot with all bits flipped has the reverse order.
+        long flippedBits = backwards ? -1 : 0;
+        boolean[] nulls = firstKey.getNulls();
+        long lastRank = Long.MAX_VALUE;
+        for (int step = 0; step < rowCount; step++) {
+            int index = backwards ? rowCount - 1 - step : step;
+            if (slots != null && (slots[index] ^ flippedBits) > lastRank && (nulls == null || !nulls[index])) {
+                continue;
+            }
             if (lastOnTop.size() < count) {
                 lastOnTop.enqueue(index);
             } else if (order.compare(index, lastOnTop.firstInt()) < 0) {
-                lastOnTop.dequeueInt(); lastOnTop.enqueue(index); }
-if (slots != null && lastOnTop.size() == count && !firstKey.isNull(lastOnTop.firstInt())) { lastRank = slots[lastOnTop.firstInt()] ^ flippedBits; }
+                lastOnTop.dequeueInt();
+                lastOnTop.enqueue(index);
+            }
+            if (slots != null && lastOnTop.size() == count && !firstKey.isNull(lastOnTop.firstInt())) {
+                lastRank = slots[lastOnTop.firstInt()] ^ flippedBits;
+            }
         }
         int[] indexes = new int[count];
         for (int index = count - 1; index >= 0; index--) {

@@ -1,12 +1,13 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.executor.local.scan.ZoneScan;
 import io.wharf.executor.local.runtime.Execution;
-import io.wharf.sql.plan.Expressions;
 import io.wharf.executor.local.scan.BoundScan;
+import io.wharf.executor.local.scan.ZoneScan;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import io.wharf.sql.plan.Expression;
+
 /**
  * Decides before a filtered scan whether to read all of its candidates, so that it is not abandoned halfway. Such a scan
  * takes less CPU time here than on the general executor, but has only one thread.
@@ -31,19 +32,28 @@ record ScanBudget(long nanosPerRow, long chargePerRow) {
             joinCount += step instanceof Step.Filter || step instanceof Step.Project ? 0 : 1;
             for (Object part : step.getDefinition()) {
                 if (part instanceof Expression expression) {
-                    Expressions.forEachNode(expression, node -> nanos.add(Expressions.getSubquery(node) != null ? SUBQUERY_NANOS : node instanceof Expression.Call ? CALL_NANOS : 0));
+                    Expressions.forEachNode(
+                            expression,
+                            node -> nanos.add(
+                                    Expressions.getSubquery(node) != null
+                                            ? SUBQUERY_NANOS
+                                            : node instanceof Expression.Call ? CALL_NANOS : 0));
                 }
             }
         }
-        boolean isFiltered = pipeline.access().hasEqualityCondition() || pipeline.access().hasRangeCondition();
-        return new ScanBudget(SCAN_NANOS + JOIN_NANOS * joinCount + nanos.sum(), isFiltered ? 1 + JOIN_CHARGE * joinCount : 0);
+        boolean isFiltered =
+                pipeline.access().hasEqualityCondition() || pipeline.access().hasRangeCondition();
+        return new ScanBudget(
+                SCAN_NANOS + JOIN_NANOS * joinCount + nanos.sum(), isFiltered ? 1 + JOIN_CHARGE * joinCount : 0);
     }
 
     /** Returns the zones of {@code scan}, and extends the budget of {@code execution} for them. */
     List<ZoneScan> admitZones(BoundScan scan, Execution execution) {
         List<ZoneScan> zones = scan.listZones();
         long candidateCount = ZoneScan.countCandidates(zones);
-        execution.extendBudget(Math.max(scan.getGeneralCost(), candidateCount <= MAX_SCAN_NANOS / nanosPerRow ? candidateCount * chargePerRow : 0));
+        execution.extendBudget(Math.max(
+                scan.getGeneralCost(),
+                candidateCount <= MAX_SCAN_NANOS / nanosPerRow ? candidateCount * chargePerRow : 0));
         return zones;
     }
 }

@@ -1,7 +1,7 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.executor.local.runtime.DictionaryEvaluation;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.executor.local.runtime.DictionaryEvaluation;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Rows;
@@ -71,17 +71,18 @@ public sealed interface Step permits Step.Filter, Step.Project, JoinStep, Latera
                 }
 
                 @Override
-public long @Nullable [] findValueIds(Symbol symbol) {
- Expression expression = findExpression(symbol);
- if (expression == null) {
-  return rows.findValueIds(symbol);
- }
- Symbol source = DictionaryEvaluation.findSoleColumn(expression);
- long[] ids = source == null ? null : rows.findValueIds(source);
- return ids == null ? super.findValueIds(symbol) : ids;
-}
+                public long @Nullable [] findValueIds(Symbol symbol) {
+                    Expression expression = findExpression(symbol);
+                    if (expression == null) {
+                        return rows.findValueIds(symbol);
+                    }
+                    Symbol source = DictionaryEvaluation.findSoleColumn(expression);
+                    long[] ids = source == null ? null : rows.findValueIds(source);
+                    return ids == null ? super.findValueIds(symbol) : ids;
+                }
 
-@Override public Rows selectRows(int[] indexes, int count) {
+                @Override
+                public Rows selectRows(int[] indexes, int count) {
                     return transformRows(rows.selectRows(indexes, count), execution);
                 }
             };

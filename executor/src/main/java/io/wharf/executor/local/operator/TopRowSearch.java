@@ -1,18 +1,18 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.executor.local.scan.IndexProbe;
-import io.wharf.executor.local.column.ByteRange;
-import io.wharf.executor.local.scan.TableAccess;
-import io.wharf.data.vector.BytesVector;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.column.Bounds;
+import io.wharf.executor.local.column.ByteRange;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.scan.BoundScan;
+import io.wharf.executor.local.scan.IndexProbe;
+import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.scan.TableRows;
 import io.wharf.executor.local.scan.ZoneScan;
 import io.wharf.executor.local.vector.Vectors;
@@ -48,15 +48,15 @@ final class TopRowSearch {
     private static final int SAMPLE_GROWTH = 8;
 
     private final Pipeline pipeline;
-private final ScanBudget budget;
+    private final ScanBudget budget;
     private final List<SortKey> keys;
     private final int limit;
     private final @Nullable ColumnDefinition rankColumn;
-private final @Nullable ColumnDefinition bytesColumn;
+    private final @Nullable ColumnDefinition bytesColumn;
 
     TopRowSearch(Pipeline pipeline, ScanBudget budget, List<SortKey> keys, int limit) {
         this.pipeline = pipeline;
-this.budget = budget;
+        this.budget = budget;
         this.keys = keys;
         this.limit = limit;
         ColumnDefinition column = keys.isEmpty()
@@ -67,40 +67,57 @@ this.budget = budget;
                 && Vectors.haveSameLayout(
                         column.type(), keys.getFirst().symbol().type());
         this.rankColumn = hasRanks ? column : null;
-this.bytesColumn = column != null && column.type().getVectorKind() == VectorKind.BYTES ? column : null;
+        this.bytesColumn = column != null && column.type().getVectorKind() == VectorKind.BYTES ? column : null;
     }
 
     /** Returns a scan that includes the rows of the result. */
-private BoundScan bindScan(Execution execution) {
- TableAccess access = pipeline.access();
- if (bytesColumn == null) { return access.bindScan(execution, null); }
- if (access.hasEqualityCondition() || !access.bindRanges(execution).isEmpty()) {
-  BoundScan scan = access.bindScan(execution, null);
-  if (ZoneScan.countCandidates(scan.listZones()) <= MAX_SORTED_ROW_COUNT) { return scan; }
- }
- SortKey key = keys.getFirst();
- long previousCount = 0;
- for (int sampleSize = limit; sampleSize <= MAX_SORTED_ROW_COUNT; sampleSize *= SAMPLE_GROWTH) {
-  BoundScan scan = access.bindScan(execution, new IndexProbe.Range(bytesColumn, ByteRange.ALL, new IndexProbe.Range.Sample(sampleSize, key.descending())));
-  execution.extendBudget(previousCount == 0 ? scan.getGeneralCost() : 0);
-  List<ZoneScan> zones = scan.listZones();
-  if (ZoneScan.countCandidates(zones) == previousCount) { break; }
-  previousCount = ZoneScan.countCandidates(zones);
-  Result sample = addZones(createEmptyResult(), zones, execution);
-  if (sample.full()) {
-   Rows sorted = RowOrder.sortRows(pipeline.applySteps(sample.rows(), execution), keys, limit);
-   Object last = sorted.getColumn(key.symbol()).getValue(limit - 1);
-   return access.bindScan(execution, last == null ? null : new IndexProbe.Range(bytesColumn, ByteRange.createForBound(BytesVector.unboxValue(last), key.descending(), key.nullsFirst()), null));
-  }
- }
- return access.bindScan(execution, null);
-}
+    private BoundScan bindScan(Execution execution) {
+        TableAccess access = pipeline.access();
+        if (bytesColumn == null) {
+            return access.bindScan(execution, null);
+        }
+        if (access.hasEqualityCondition() || !access.bindRanges(execution).isEmpty()) {
+            BoundScan scan = access.bindScan(execution, null);
+            if (ZoneScan.countCandidates(scan.listZones()) <= MAX_SORTED_ROW_COUNT) {
+                return scan;
+            }
+        }
+        SortKey key = keys.getFirst();
+        long previousCount = 0;
+        for (int sampleSize = limit; sampleSize <= MAX_SORTED_ROW_COUNT; sampleSize *= SAMPLE_GROWTH) {
+            BoundScan scan = access.bindScan(
+                    execution,
+                    new IndexProbe.Range(
+                            bytesColumn, ByteRange.ALL, new IndexProbe.Range.Sample(sampleSize, key.descending())));
+            execution.extendBudget(previousCount == 0 ? scan.getGeneralCost() : 0);
+            List<ZoneScan> zones = scan.listZones();
+            if (ZoneScan.countCandidates(zones) == previousCount) {
+                break;
+            }
+            previousCount = ZoneScan.countCandidates(zones);
+            Result sample = addZones(createEmptyResult(), zones, execution);
+            if (sample.full()) {
+                Rows sorted = RowOrder.sortRows(pipeline.applySteps(sample.rows(), execution), keys, limit);
+                Object last = sorted.getColumn(key.symbol()).getValue(limit - 1);
+                return access.bindScan(
+                        execution,
+                        last == null
+                                ? null
+                                : new IndexProbe.Range(
+                                        bytesColumn,
+                                        ByteRange.createForBound(
+                                                BytesVector.unboxValue(last), key.descending(), key.nullsFirst()),
+                                        null));
+            }
+        }
+        return access.bindScan(execution, null);
+    }
 
+    private Result createEmptyResult() {
+        return new Result(pipeline.access().createBuilder().build(), false, Long.MAX_VALUE);
+    }
 
-
-private Result createEmptyResult() { return new Result(pipeline.access().createBuilder().build(), false, Long.MAX_VALUE); }
-
-TableRows findRows(Execution execution) { 
+    TableRows findRows(Execution execution) {
         PriorityQueue<Candidate> queue = new PriorityQueue<>(Comparator.comparingLong(Candidate::bestRank));
         budget.admitZones(bindScan(execution), execution).forEach(zone -> queue.add(createCandidate(zone)));
         Result result = createEmptyResult();

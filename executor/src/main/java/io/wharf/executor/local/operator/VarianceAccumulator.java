@@ -35,7 +35,6 @@ final class VarianceAccumulator extends Accumulator {
         }
     }
 
-
     @Override
     @Nullable
     Object getResult(int groupId) {

@@ -1,16 +1,15 @@
 package io.wharf.executor.local.runtime;
 
-import io.wharf.data.vector.ObjectVector;
-import java.math.BigDecimal;
-import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.ObjectVector;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.function.ScalarFunction;
-import java.util.function.LongBinaryOperator;
+import java.math.BigDecimal;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * else, and if a value overflows or a divisor is zero, so that the boxed form reports the error.
  */
 final class Arithmetic {
-private static final String OPERATORS = "+-*/%";
+    private static final String OPERATORS = "+-*/%";
     private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power)
             .limit(SqlType.MAX_SHORT_NUMERIC_PRECISION + 1)
             .toArray();
@@ -32,7 +31,9 @@ private static final String OPERATORS = "+-*/%";
             return null;
         }
         char operator = function.name().charAt(0);
-        if (type.kind() == TypeKind.DOUBLE && operands[0] instanceof DoubleVector left && operands[1] instanceof DoubleVector right) {
+        if (type.kind() == TypeKind.DOUBLE
+                && operands[0] instanceof DoubleVector left
+                && operands[1] instanceof DoubleVector right) {
             return operator == '%' ? null : combineDoubles(operator, left, right);
         }
         if (!hasFixedScale(type) || !isExact(operands[0].getType()) || !isExact(operands[1].getType())) {
@@ -41,14 +42,21 @@ private static final String OPERATORS = "+-*/%";
         int leftShift = getScale(type) - getScale(operands[0].getType());
         int rightShift = getScale(type) - getScale(operands[1].getType());
         boolean isSum = operator == '+' || operator == '-';
-        boolean isSupported = isSum ? leftShift >= 0 && rightShift >= 0 : operator == '*' ? leftShift + rightShift == getScale(type) : Vectors.isInteger(type);
+        boolean isSupported = isSum
+                ? leftShift >= 0 && rightShift >= 0
+                : operator == '*' ? leftShift + rightShift == getScale(type) : Vectors.isInteger(type);
         if (!isSupported) {
             return null;
         }
         boolean[] nulls = combineNulls(operands[0], operands[1]);
         long[] slots = new long[Math.max(operands[0].size(), operands[1].size())];
         try {
-            combineSlots(operator, scaleSlots(operands[0], isSum ? leftShift : 0), scaleSlots(operands[1], isSum ? rightShift : 0), nulls, slots);
+            combineSlots(
+                    operator,
+                    scaleSlots(operands[0], isSum ? leftShift : 0),
+                    scaleSlots(operands[1], isSum ? rightShift : 0),
+                    nulls,
+                    slots);
         } catch (ArithmeticException failure) {
             return null;
         }
@@ -66,7 +74,12 @@ private static final String OPERATORS = "+-*/%";
         }
         try {
             return hasFixedScale(type) && isExact(operand.getType())
-                    ? tryCreateVector(type, scaleSlots(operand, getScale(type) - getScale(operand.getType())).getValues(), operand.size(), operand.getNulls())
+                    ? tryCreateVector(
+                            type,
+                            scaleSlots(operand, getScale(type) - getScale(operand.getType()))
+                                    .getValues(),
+                            operand.size(),
+                            operand.getNulls())
                     : null;
         } catch (ArithmeticException overflow) {
             return null;
@@ -105,12 +118,15 @@ private static final String OPERATORS = "+-*/%";
         long[] slots = new long[operand.size()];
         for (int index = 0; index < slots.length; index++) {
             long value = values[index];
-            slots[index] = shift > 0 ? Math.multiplyExact(value, factor) : (value + Long.signum(value) * (factor / 2)) / factor;
+            slots[index] = shift > 0
+                    ? Math.multiplyExact(value, factor)
+                    : (value + Long.signum(value) * (factor / 2)) / factor;
         }
         return new LongVector(SqlType.BIGINT, slots.length, operand.getNulls(), slots);
     }
 
-    private static void combineSlots(char operator, LongVector left, LongVector right, boolean @Nullable [] nulls, long[] slots) {
+    private static void combineSlots(
+            char operator, LongVector left, LongVector right, boolean @Nullable [] nulls, long[] slots) {
         long[] leftSlots = left.getValues();
         long[] rightSlots = right.getValues();
         int leftMask = Evaluator.getIndexMask(left);
@@ -151,7 +167,8 @@ private static final String OPERATORS = "+-*/%";
                 case '*' -> leftValue * rightValue;
                 default -> leftValue / rightValue;
             };
-            if (!Double.isFinite(result) || (result == 0 && (operator == '*' || operator == '/') && leftValue != 0 && rightValue != 0)) {
+            if (!Double.isFinite(result)
+                    || (result == 0 && (operator == '*' || operator == '/') && leftValue != 0 && rightValue != 0)) {
                 return null;
             }
             results[index] = result;
@@ -160,7 +177,8 @@ private static final String OPERATORS = "+-*/%";
     }
 
     /** Returns null if one of the first {@code size} slots is out of the range of {@code type}. */
-    private static @Nullable ColumnVector tryCreateVector(SqlType type, long[] slots, int size, boolean @Nullable [] nulls) {
+    private static @Nullable ColumnVector tryCreateVector(
+            SqlType type, long[] slots, int size, boolean @Nullable [] nulls) {
         if (type.getVectorKind() == VectorKind.OBJECT) {
             @Nullable Object[] decimals = new Object[size];
             for (int index = 0; index < size; index++) {
@@ -178,14 +196,12 @@ private static final String OPERATORS = "+-*/%";
     }
 
     private static boolean isExact(SqlType type) {
- return hasFixedScale(type) && type.getVectorKind() == VectorKind.LONG;
-}
+        return hasFixedScale(type) && type.getVectorKind() == VectorKind.LONG;
+    }
 
-private static boolean hasFixedScale(SqlType type) {
+    private static boolean hasFixedScale(SqlType type) {
         return Vectors.isInteger(type)
-                || (type.kind() == TypeKind.NUMERIC
-                        && type.scale() >= 0
-                        && type.scale() < POWERS_OF_TEN.length);
+                || (type.kind() == TypeKind.NUMERIC && type.scale() >= 0 && type.scale() < POWERS_OF_TEN.length);
     }
 
     private static int getScale(SqlType type) {

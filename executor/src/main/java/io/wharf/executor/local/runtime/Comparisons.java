@@ -1,8 +1,8 @@
 package io.wharf.executor.local.runtime;
 
-import io.wharf.data.vector.LongVector;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.ComparisonOperator;
 
@@ -23,9 +23,9 @@ final class Comparisons {
         int acceptedSigns = getAcceptedSigns(operator);
         boolean comparesNulls = operator == ComparisonOperator.DISTINCT || operator == ComparisonOperator.NOT_DISTINCT;
         if (!comparesNulls && left instanceof LongVector leftLongs && right instanceof LongVector rightLongs) {
- return compareLongs(acceptedSigns, leftLongs, rightLongs);
-}
-Booleans result = new Booleans(size);
+            return compareLongs(acceptedSigns, leftLongs, rightLongs);
+        }
+        Booleans result = new Booleans(size);
         for (int index = 0; index < size; index++) {
             boolean leftNull = left.isNull(index & leftMask);
             boolean rightNull = right.isNull(index & rightMask);
@@ -50,7 +50,11 @@ Booleans result = new Booleans(size);
         for (int index = 0; index < flags.length; index++) {
             long leftValue = leftValues[index & leftMask];
             long rightValue = rightValues[index & rightMask];
-            flags[index] = acceptedSigns >> (1 + Vectors.flagAtMost(rightValue, leftValue) - Vectors.flagAtMost(leftValue, rightValue)) & 1;
+            flags[index] = acceptedSigns
+                            >> (1
+                                    + Vectors.flagAtMost(rightValue, leftValue)
+                                    - Vectors.flagAtMost(leftValue, rightValue))
+                    & 1;
         }
         return Arithmetic.createVector(SqlType.BOOLEAN, flags, Arithmetic.combineNulls(left, right));
     }

@@ -1,15 +1,16 @@
 package io.wharf.executor.local.runtime;
 
-import java.util.Arrays;
-import io.wharf.data.vector.VectorBuilder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.wharf.data.vector.ColumnVector;
-import java.util.ArrayList;
-import java.util.List;
-import io.wharf.data.vector.LongVector;
-import io.wharf.executor.local.vector.Vectors;
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Expression;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /** Evaluates AND, OR, CASE and COALESCE. A later operand sees only the rows that are still undecided. */
 final class Conditionals {
     private final Execution execution;
@@ -33,7 +34,8 @@ final class Conditionals {
     }
 
     /** Evaluates OR if {@code decisiveValue} is true, otherwise AND. */
-    static ColumnVector evaluateConnective(List<Expression> operands, boolean decisiveValue, Rows rows, Execution execution) {
+    static ColumnVector evaluateConnective(
+            List<Expression> operands, boolean decisiveValue, Rows rows, Execution execution) {
         Conditionals state = new Conditionals(rows, execution);
         long undecidedSlot = decisiveValue ? 0 : 1;
         boolean[] hasNullOperand = null;
@@ -44,7 +46,10 @@ final class Conditionals {
                 hasNullOperand = hasNullOperand == null ? new boolean[rows.getRowCount()] : hasNullOperand;
                 hasNullOperand[state.pendingIndexes[index]] |= nulls[index];
             }
-            state.retainPending(decisiveValue ? Booleans.findSlots(values, 0) : Booleans.findSlots(Booleans.negateVector(values), 0));
+            state.retainPending(
+                    decisiveValue
+                            ? Booleans.findSlots(values, 0)
+                            : Booleans.findSlots(Booleans.negateVector(values), 0));
         }
         long[] slots = new long[rows.getRowCount()];
         boolean[] nulls = hasNullOperand == null ? null : new boolean[slots.length];
@@ -70,7 +75,8 @@ final class Conditionals {
             if (chosen.size() == rows.getRowCount()) {
                 return state.evaluatePending(when.result());
             }
-            state.addResult(Evaluator.evaluateVector(when.result(), state.selectPending(chosen), execution), chosen.elements());
+            state.addResult(
+                    Evaluator.evaluateVector(when.result(), state.selectPending(chosen), execution), chosen.elements());
             state.retainPending(Booleans.findSlots(flags, 0));
         }
         ColumnVector values = state.evaluatePending(expression.otherwise());
@@ -112,7 +118,9 @@ final class Conditionals {
     }
 
     private Rows selectPending(IntArrayList indexes) {
-        return indexes.size() == pendingRows.getRowCount() ? pendingRows : pendingRows.selectRows(indexes.elements(), indexes.size());
+        return indexes.size() == pendingRows.getRowCount()
+                ? pendingRows
+                : pendingRows.selectRows(indexes.elements(), indexes.size());
     }
 
     private ColumnVector buildResult(SqlType type) {

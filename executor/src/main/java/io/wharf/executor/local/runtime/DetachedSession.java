@@ -1,13 +1,17 @@
 package io.wharf.executor.local.runtime;
 
 import io.wharf.data.SessionContext;
-
 import java.time.ZoneId;
 import java.util.List;
 
 /** The part of a session that the expressions of a summary or an index can read after their statement has ended. */
 public record DetachedSession(
-        ZoneId getTimeZone, long getTransactionStartMicros, long getStatementStartMicros, String getUserName, String getDatabaseName, int getProcessId)
+        ZoneId getTimeZone,
+        long getTransactionStartMicros,
+        long getStatementStartMicros,
+        String getUserName,
+        String getDatabaseName,
+        int getProcessId)
         implements SessionContext {
 
     public static DetachedSession copySession(SessionContext session) {

@@ -1,7 +1,5 @@
 package io.wharf.executor.local.runtime;
 
-import io.wharf.sql.plan.Expressions;
-import io.wharf.data.vector.LongVector;
 import io.wharf.common.WharfException;
 import io.wharf.data.Casts;
 import io.wharf.data.SqlType;
@@ -15,6 +13,7 @@ import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Cast;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -63,13 +62,17 @@ public final class Evaluator {
     /** Returns the ascending indexes of the rows for which {@code condition} is TRUE. */
     public static IntArrayList findMatches(Expression condition, Rows rows, Execution execution) {
         Membership membership = rows.getRowCount() == 0 ? null : Membership.findMembership(condition);
-ColumnVector flags = membership != null && membership.operands().size() > 1 ? membership.evaluate(rows, true, execution) : evaluateVector(condition, rows, execution);
+        ColumnVector flags = membership != null && membership.operands().size() > 1
+                ? membership.evaluate(rows, true, execution)
+                : evaluateVector(condition, rows, execution);
         return Booleans.findSlots(flags, 1);
     }
 
     public static Rows filterRows(Expression condition, Rows rows, Execution execution) {
-        if (condition.equals(Expressions.TRUE)) { return rows; }
-IntArrayList indexes = findMatches(condition, rows, execution);
+        if (condition.equals(Expressions.TRUE)) {
+            return rows;
+        }
+        IntArrayList indexes = findMatches(condition, rows, execution);
         return indexes.size() == rows.getRowCount() ? rows : rows.selectRows(indexes.elements(), indexes.size());
     }
 
@@ -84,8 +87,10 @@ IntArrayList indexes = findMatches(condition, rows, execution);
 
     /** {@code rows} is not empty. The result has one value, or one for each row. */
     static ColumnVector evaluate(Expression expression, Rows rows, Execution execution) {
-ColumnVector expanded = DictionaryEvaluation.tryEvaluate(expression, rows, execution);
-if (expanded != null) { return expanded; }
+        ColumnVector expanded = DictionaryEvaluation.tryEvaluate(expression, rows, execution);
+        if (expanded != null) {
+            return expanded;
+        }
         return switch (expression) {
             case Expression.Column column -> getColumn(column.symbol(), rows, execution);
             case Expression.Constant _, Expression.Parameter _ ->
@@ -102,8 +107,11 @@ if (expanded != null) { return expanded; }
                         : evaluateCall(call, rows, execution);
             case Expression.And and -> Conditionals.evaluateConnective(and.operands(), false, rows, execution);
             case Expression.Or or -> {
-Membership membership = Membership.findMembership(or);
-yield membership == null ? Conditionals.evaluateConnective(or.operands(), true, rows, execution) : membership.evaluate(rows, execution); }
+                Membership membership = Membership.findMembership(or);
+                yield membership == null
+                        ? Conditionals.evaluateConnective(or.operands(), true, rows, execution)
+                        : membership.evaluate(rows, execution);
+            }
             case Expression.Not not -> Booleans.negateVector(evaluate(not.operand(), rows, execution));
             case Expression.IsNull isNull -> Booleans.testNulls(evaluate(isNull.operand(), rows, execution));
             case Expression.Case caseExpression -> Conditionals.evaluateCase(caseExpression, rows, execution);
@@ -140,12 +148,14 @@ yield membership == null ? Conditionals.evaluateConnective(or.operands(), true, 
         }
     }
 
-
     private static ColumnVector evaluateCast(Cast cast, ColumnVector operand, Execution execution) {
         if (LosslessCasts.isLossless(cast)) {
             return Vectors.convertExactly(operand, cast.type());
         }
-        ColumnVector result = TimeArithmetic.isTemporal(cast.type()) ? TimeArithmetic.tryCast(operand, cast.type(), execution.getContext().session().getTimeZone()) : Arithmetic.tryCast(operand, cast.type());
+        ColumnVector result = TimeArithmetic.isTemporal(cast.type())
+                ? TimeArithmetic.tryCast(
+                        operand, cast.type(), execution.getContext().session().getTimeZone())
+                : Arithmetic.tryCast(operand, cast.type());
         return result != null
                 ? result
                 : BoxedCalls.applyFunction(
@@ -171,7 +181,10 @@ yield membership == null ? Conditionals.evaluateConnective(or.operands(), true, 
     private static ColumnVector evaluateCall(Call call, Rows rows, Execution execution) {
         ScalarFunction function = call.function();
         ColumnVector[] operands = evaluateOperands(call.arguments(), rows, execution);
-        ColumnVector result = TimeArithmetic.isTemporal(call.type()) ? TimeArithmetic.tryCall(function, operands, execution.getContext().session().getTimeZone()) : Arithmetic.tryOperator(function, operands);
+        ColumnVector result = TimeArithmetic.isTemporal(call.type())
+                ? TimeArithmetic.tryCall(
+                        function, operands, execution.getContext().session().getTimeZone())
+                : Arithmetic.tryOperator(function, operands);
         return result != null
                 ? result
                 : BoxedCalls.applyFunction(

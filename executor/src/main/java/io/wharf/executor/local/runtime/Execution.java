@@ -1,13 +1,13 @@
 package io.wharf.executor.local.runtime;
 
-import java.util.List;
-import io.wharf.data.SessionContext;
 import io.wharf.common.Cancellation;
+import io.wharf.data.SessionContext;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -52,7 +52,9 @@ public final class Execution {
     /** Returns an execution for expressions that read no table and no parameter. */
     @SuppressWarnings("NullAway") // Only a scan reads the snapshot.
     public static Execution createDetached(SessionContext session) {
-        return new Execution(new ExecutionContext(null, List.of(), _ -> List.of(), session, new Cancellation()), new IdentityHashMap<>(0));
+        return new Execution(
+                new ExecutionContext(null, List.of(), _ -> List.of(), session, new Cancellation()),
+                new IdentityHashMap<>(0));
     }
 
     public ExecutionContext getContext() {

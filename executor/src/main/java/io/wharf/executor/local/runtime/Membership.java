@@ -1,18 +1,18 @@
 package io.wharf.executor.local.runtime;
 
-import io.wharf.executor.rewrite.TupleList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.executor.local.vector.Vectors;
+import io.wharf.executor.rewrite.TupleList;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plans;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Membership(Expression source, List<Expression> operands, boolean negated) {
     /** The members that the operands' layout can hold. {@code table} is null if the set itself is NULL. */
-private record MemberSet(@Nullable GroupTable table, boolean empty, boolean hasNull) {}
+    private record MemberSet(@Nullable GroupTable table, boolean empty, boolean hasNull) {}
 
-/** Comparing a row with this many members costs as much as processing one row. */
-private static final int COMPARISONS_PER_ROW = 8;
+    /** Comparing a row with this many members costs as much as processing one row. */
+    private static final int COMPARISONS_PER_ROW = 8;
 
     /** Returns null if {@code expression} is no such test. */
     public static @Nullable Membership findMembership(Expression expression) {
@@ -37,12 +37,14 @@ private static final int COMPARISONS_PER_ROW = 8;
             case Expression.SubqueryComparison comparison ->
                 createQuantified(comparison, comparison.operands(), comparison.operator(), comparison.all());
             case Expression.Or or -> {
- TupleList list = TupleList.findTuples(or);
- yield list == null ? null : new Membership(or, list.operands(), false);
-}
-default -> null; }; }
+                TupleList list = TupleList.findTuples(or);
+                yield list == null ? null : new Membership(or, list.operands(), false);
+            }
+            default -> null;
+        };
+    }
 
-static Membership of(Expression expression) {
+    static Membership of(Expression expression) {
         return Objects.requireNonNull(findMembership(expression));
     }
 
@@ -55,7 +57,9 @@ static Membership of(Expression expression) {
 
     /** Returns whether the set refers to no column and is not volatile, as evaluation requires. */
     public boolean hasConstantSet() {
-if (source instanceof Expression.Or) { return true; }
+        if (source instanceof Expression.Or) {
+            return true;
+        }
         if (source instanceof Expression.SubqueryComparison comparison) {
             return Plans.getFreeSymbols(comparison.query()).isEmpty();
         }
@@ -73,19 +77,26 @@ if (source instanceof Expression.Or) { return true; }
         return (table == null ? new GroupTable(getOperandTypes()) : table).getKeys();
     }
 
-    ColumnVector evaluate(Rows rows, Execution execution) { return evaluate(rows, false, execution); }
+    ColumnVector evaluate(Rows rows, Execution execution) {
+        return evaluate(rows, false, execution);
+    }
 
-/** If {@code isFilter}, the result may be NULL instead of FALSE, which saves a pass over the members for a row with a NULL. */
-ColumnVector evaluate(Rows rows, boolean isFilter, Execution execution) {
+    /** If {@code isFilter}, the result may be NULL instead of FALSE, which saves a pass over the members for a row with a NULL. */
+    ColumnVector evaluate(Rows rows, boolean isFilter, Execution execution) {
         MemberSet members = getMemberSet(execution);
         RowBatch values = Evaluator.evaluateVectors(operands, rows, execution);
         boolean[] nullRows = Vectors.findNullRows(values);
-        
+
         int[] groupIds = members.table() == null ? null : members.table().findGroups(values);
         Booleans result = new Booleans(values.rowCount());
         for (int index = 0; index < values.rowCount(); index++) {
             boolean found = groupIds != null && !nullRows[index] && groupIds[index] != GroupTable.ABSENT;
-            if (!found && !members.empty() && (members.hasNull() || nullRows[index]) && (operands.size() == 1 || (isFilter && !negated) || matchesApartFromNulls(values, index, members, execution))) {
+            if (!found
+                    && !members.empty()
+                    && (members.hasNull() || nullRows[index])
+                    && (operands.size() == 1
+                            || (isFilter && !negated)
+                            || matchesApartFromNulls(values, index, members, execution))) {
                 result.setNull(index);
             } else {
                 result.setValue(index, found != negated);
@@ -103,7 +114,9 @@ ColumnVector evaluate(Rows rows, boolean isFilter, Execution execution) {
             for (int columnIndex = 0; matches && columnIndex < keys.columns().size(); columnIndex++) {
                 ColumnVector value = values.getColumn(columnIndex);
                 ColumnVector key = keys.getColumn(columnIndex);
-                matches = value.isNull(index) || key.isNull(memberIndex) || Vectors.areNotDistinct(value, index, key, memberIndex);
+                matches = value.isNull(index)
+                        || key.isNull(memberIndex)
+                        || Vectors.areNotDistinct(value, index, key, memberIndex);
             }
             if (matches) {
                 return true;
@@ -130,27 +143,35 @@ ColumnVector evaluate(Rows rows, boolean isFilter, Execution execution) {
         boolean hasNull = false;
         for (RowBatch batch : batches) {
             hasNull |= hasAny(Vectors.findNullRows(batch));
-            table.addGroups(convertMembers(batch, types)); } return new MemberSet(table, batches.stream().allMatch(batch -> batch.rowCount() == 0), hasNull); }
+            table.addGroups(convertMembers(batch, types));
+        }
+        return new MemberSet(table, batches.stream().allMatch(batch -> batch.rowCount() == 0), hasNull);
+    }
 
-/** Omits each member with a value that {@code types} cannot hold. */
-private static RowBatch convertMembers(RowBatch members, List<SqlType> types) {
- RowBatch converted = Vectors.convertExactly(members, types);
- IntArrayList indexes = new IntArrayList(members.rowCount());
- for (int index = 0; index < members.rowCount(); index++) {
-  boolean isExact = true;
-  for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
-   isExact &= converted.getColumn(columnIndex).isNull(index) == members.getColumn(columnIndex).isNull(index);
-  }
-  if (isExact) { indexes.add(index); }
- }
- return indexes.size() == members.rowCount() ? converted : converted.gather(indexes.elements(), indexes.size());
-}
+    /** Omits each member with a value that {@code types} cannot hold. */
+    private static RowBatch convertMembers(RowBatch members, List<SqlType> types) {
+        RowBatch converted = Vectors.convertExactly(members, types);
+        IntArrayList indexes = new IntArrayList(members.rowCount());
+        for (int index = 0; index < members.rowCount(); index++) {
+            boolean isExact = true;
+            for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
+                isExact &= converted.getColumn(columnIndex).isNull(index)
+                        == members.getColumn(columnIndex).isNull(index);
+            }
+            if (isExact) {
+                indexes.add(index);
+            }
+        }
+        return indexes.size() == members.rowCount() ? converted : converted.gather(indexes.elements(), indexes.size());
+    }
 
-private static RowBatch evaluateTuple(List<Expression> items, Execution execution) {
- List<ColumnVector> columns = new ArrayList<>(items.size());
- for (Expression item : items) { columns.add(Vectors.createSingleton(item.type(), Evaluator.evaluateScalar(item, execution))); }
- return new RowBatch(columns, 1);
-}
+    private static RowBatch evaluateTuple(List<Expression> items, Execution execution) {
+        List<ColumnVector> columns = new ArrayList<>(items.size());
+        for (Expression item : items) {
+            columns.add(Vectors.createSingleton(item.type(), Evaluator.evaluateScalar(item, execution)));
+        }
+        return new RowBatch(columns, 1);
+    }
 
     /** Returns null for a NULL array. */
     private @Nullable List<RowBatch> evaluateMembers(Execution execution) {
@@ -163,10 +184,14 @@ private static RowBatch evaluateTuple(List<Expression> items, Execution executio
         }
         if (source instanceof Expression.InList list) {
             return list.items().stream()
-                    .map(item -> evaluateTuple(List.of(item), execution)).toList(); }
-if (source instanceof Expression.Or or) {
- return Objects.requireNonNull(TupleList.findTuples(or)).tuples().stream().map(tuple -> evaluateTuple(tuple, execution)).toList();
-}
+                    .map(item -> evaluateTuple(List.of(item), execution))
+                    .toList();
+        }
+        if (source instanceof Expression.Or or) {
+            return Objects.requireNonNull(TupleList.findTuples(or)).tuples().stream()
+                    .map(tuple -> evaluateTuple(tuple, execution))
+                    .toList();
+        }
         Expression array = ((Expression.ArrayComparison) source).array();
         if (Evaluator.evaluateScalar(array, execution) instanceof List<?> elements) {
             return List.of(new RowBatch(

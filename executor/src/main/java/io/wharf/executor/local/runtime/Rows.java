@@ -1,24 +1,24 @@
 package io.wharf.executor.local.runtime;
 
-import java.util.Objects;
-import io.wharf.executor.local.vector.Encoding;
-import io.wharf.executor.local.vector.EncodedBatch;
-import io.wharf.executor.local.vector.ValueIds;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.vector.EncodedBatch;
+import io.wharf.executor.local.vector.Encoding;
+import io.wharf.executor.local.vector.ValueIds;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Rows whose columns are computed on first use, so that a row that is filtered out or a column that is not read costs nothing. */
 public abstract class Rows {
     /** Fewer rows do not repay their encoding. */
-static final int MIN_ENCODED_ROW_COUNT = 32;
+    static final int MIN_ENCODED_ROW_COUNT = 32;
 
-private final int rowCount;
+    private final int rowCount;
     private final Int2ObjectArrayMap<ColumnVector> columns = new Int2ObjectArrayMap<>();
 
     protected Rows(int rowCount) {
@@ -46,13 +46,14 @@ private final int rowCount;
             @Override
             protected @Nullable ColumnVector computeColumn(Symbol symbol) {
                 ColumnVector column = left.findColumn(symbol);
-                return column == null ? right.findColumn(symbol) : column; }
+                return column == null ? right.findColumn(symbol) : column;
+            }
 
-@Override
-public long @Nullable [] findValueIds(Symbol symbol) {
- long[] ids = left.findValueIds(symbol);
- return ids == null ? right.findValueIds(symbol) : ids;
-}
+            @Override
+            public long @Nullable [] findValueIds(Symbol symbol) {
+                long[] ids = left.findValueIds(symbol);
+                return ids == null ? right.findValueIds(symbol) : ids;
+            }
 
             @Override
             public Rows selectRows(int[] indexes, int count) {
@@ -104,7 +105,10 @@ public long @Nullable [] findValueIds(Symbol symbol) {
         }
         Encoding encoding = Encoding.encodeIds(ids, rowCount);
         return encoding.isCompact()
-                ? new EncodedBatch(selectRows(encoding.firstIndexes(), encoding.codeCount()).getColumns(symbols), encoding.codes())
+                ? new EncodedBatch(
+                        selectRows(encoding.firstIndexes(), encoding.codeCount())
+                                .getColumns(symbols),
+                        encoding.codes())
                 : new EncodedBatch(getColumns(symbols), null);
     }
 

@@ -1,22 +1,23 @@
 package io.wharf.executor.local.runtime;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import java.time.ZoneOffset;
-import io.wharf.data.vector.ColumnVector;
-import java.util.Map;
-import io.wharf.data.TypeKind;
-import io.wharf.data.vector.LongVector;
-import io.wharf.sql.function.ScalarFunction;
 import io.wharf.data.DateTimes;
-import java.util.Locale;
+import io.wharf.data.Interval;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.executor.local.column.Bounds;
+import io.wharf.sql.function.ScalarFunction;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
-import io.wharf.executor.local.column.Bounds;
-import io.wharf.data.SqlType;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
-import io.wharf.data.Interval;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Time buckets and casts of timestamps, without boxing. Each method returns null for anything else, and for values that are
  * remote or near a change of the UTC offset, which the boxed form handles.
@@ -29,7 +30,14 @@ public final class TimeArithmetic {
     private static final Duration TRANSITION_MARGIN = Duration.ofDays(2);
 
     private static final Map<String, Long> UNIT_MICROS = Map.of(
-            "second", DateTimes.MICROS_PER_SECOND, "minute", DateTimes.MICROS_PER_MINUTE, "hour", DateTimes.MICROS_PER_HOUR, "day", DateTimes.MICROS_PER_DAY);
+            "second",
+            DateTimes.MICROS_PER_SECOND,
+            "minute",
+            DateTimes.MICROS_PER_MINUTE,
+            "hour",
+            DateTimes.MICROS_PER_HOUR,
+            "day",
+            DateTimes.MICROS_PER_DAY);
 
     private TimeArithmetic() {}
 
@@ -42,18 +50,25 @@ public final class TimeArithmetic {
             return null;
         }
         ColumnVector timestamps = operands[1];
-        if (function.name().equals("date_trunc") && operands.length == 2 && operands[0].getValue(0) instanceof String unit) {
+        if (function.name().equals("date_trunc")
+                && operands.length == 2
+                && operands[0].getValue(0) instanceof String unit) {
             Long unitMicros = UNIT_MICROS.get(unit.toLowerCase(Locale.ROOT));
             Long offset = findCommonOffset(timestamps, isZoned(timestamps.getType()) ? timeZone : ZoneOffset.UTC);
-            return unitMicros == null || offset == null ? null : binValues(timestamps, function.resultType(), unitMicros, -offset);
+            return unitMicros == null || offset == null
+                    ? null
+                    : binValues(timestamps, function.resultType(), unitMicros, -offset);
         }
         if (function.name().equals("date_bin")
                 && operands[0].getValue(0) instanceof Interval stride
-                && stride.months() == 0 && stride.days() == 0
-                && stride.microseconds() > 0 && stride.microseconds() < MAX_MICROS
+                && stride.months() == 0
+                && stride.days() == 0
+                && stride.microseconds() > 0
+                && stride.microseconds() < MAX_MICROS
                 && operands[2].size() == 1
                 && operands[2].getValue(0) instanceof Long origin
-                && origin > -MAX_MICROS && origin < MAX_MICROS
+                && origin > -MAX_MICROS
+                && origin < MAX_MICROS
                 && findCommonOffset(timestamps, ZoneOffset.UTC) != null) {
             return binValues(timestamps, function.resultType(), stride.microseconds(), origin);
         }
@@ -61,7 +76,8 @@ public final class TimeArithmetic {
     }
 
     static @Nullable ColumnVector tryCast(ColumnVector timestamps, SqlType type, ZoneId timeZone) {
-        Long offset = findCommonOffset(timestamps, isZoned(timestamps.getType()) == isZoned(type) ? ZoneOffset.UTC : timeZone);
+        Long offset = findCommonOffset(
+                timestamps, isZoned(timestamps.getType()) == isZoned(type) ? ZoneOffset.UTC : timeZone);
         if (offset == null || type.precision() != SqlType.UNSPECIFIED) {
             return null;
         }
@@ -76,7 +92,9 @@ public final class TimeArithmetic {
         return Arithmetic.createVector(type, results, timestamps.getNulls());
     }
 
-private static boolean isZoned(SqlType type) { return type.kind() == TypeKind.TIMESTAMPTZ; }
+    private static boolean isZoned(SqlType type) {
+        return type.kind() == TypeKind.TIMESTAMPTZ;
+    }
 
     /** Consecutive values are usually in one bucket, which saves the division. */
     private static ColumnVector binValues(ColumnVector timestamps, SqlType type, long strideMicros, long origin) {
@@ -95,7 +113,8 @@ private static boolean isZoned(SqlType type) { return type.kind() == TypeKind.TI
 
     /** Returns the UTC offset, in microseconds, that holds around all values, or null unless they are several timestamps that have one. */
     private static @Nullable Long findCommonOffset(ColumnVector timestamps, ZoneId timeZone) {
-        if (timestamps.size() == 1 || (timestamps.getType().kind() != TypeKind.TIMESTAMP && !isZoned(timestamps.getType()))) {
+        if (timestamps.size() == 1
+                || (timestamps.getType().kind() != TypeKind.TIMESTAMP && !isZoned(timestamps.getType()))) {
             return null;
         }
         Bounds bounds = Bounds.computeBounds((LongVector) timestamps, 0, timestamps.size());

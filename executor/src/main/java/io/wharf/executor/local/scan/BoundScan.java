@@ -25,8 +25,10 @@ public record BoundScan(List<SegmentScan> segments, long unprunedRowCount) {
 
     /** Returns what the general executor would spend on the scan, in rows of the local executor. */
     public long getGeneralCost() {
-        return estimateGeneralCost(unprunedRowCount); }
+        return estimateGeneralCost(unprunedRowCount);
+    }
 
-static long estimateGeneralCost(long rowCount) { return rowCount / GENERAL_SCAN_SPEEDUP;
+    static long estimateGeneralCost(long rowCount) {
+        return rowCount / GENERAL_SCAN_SPEEDUP;
     }
 }

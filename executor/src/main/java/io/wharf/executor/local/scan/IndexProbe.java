@@ -1,11 +1,11 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.column.ByteRange;
-import io.wharf.executor.local.column.ColumnFunction;
-import io.wharf.data.vector.BytesVector;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.executor.local.cache.ColumnUse;
 import io.wharf.executor.local.cache.SegmentReader;
+import io.wharf.executor.local.column.ByteRange;
+import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.executor.local.column.KeySet;
 import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.runtime.Execution;
@@ -71,7 +71,10 @@ public sealed interface IndexProbe {
     }
 
     /** Searches a BYTES column. With a {@code sample}, it yields only some of the rows at one end of the range. */
-    record Range(ColumnDefinition column, ByteRange range, @Nullable Sample sample) implements IndexProbe {
+    record Range(
+            ColumnDefinition column,
+            ByteRange range,
+            @Nullable Sample sample) implements IndexProbe {
         private static final int BINARY_SEARCH_LOOKUP_COUNT = 16;
 
         /** About {@code rowCount} rows of each segment. */
@@ -89,18 +92,32 @@ public sealed interface IndexProbe {
 
         @Override
         public @Nullable Positions findCandidates(SegmentReader reader, int maxCount) {
-            return sample == null ? reader.findInRange(column, range, maxCount) : reader.sampleFirstPositions(column, range, sample.rowCount, sample.descending);
+            return sample == null
+                    ? reader.findInRange(column, range, maxCount)
+                    : reader.sampleFirstPositions(column, range, sample.rowCount, sample.descending);
         }
     }
 
     record Union(List<IndexProbe> probes) implements IndexProbe {
-/** Returns a single range for a range and the keys at its bounds, which is how a row comparison is bound. */
-static IndexProbe combineProbes(List<IndexProbe> probes) {
- if (probes.size() == 1) { return probes.getFirst(); }
- return probes.getFirst() instanceof Range first && probes.stream().skip(1).allMatch(probe -> probe instanceof Keys(KeyFilter filter, var _)
-   && filter.columns().getFirst().equals(first.column()) && filter.keys().rowCount() == 1 && first.range().includesValue((BytesVector) filter.keys().getColumn(0), 0))
-   ? first : new Union(probes);
-}
+        /** Returns a single range for a range and the keys at its bounds, which is how a row comparison is bound. */
+        static IndexProbe combineProbes(List<IndexProbe> probes) {
+            if (probes.size() == 1) {
+                return probes.getFirst();
+            }
+            return probes.getFirst() instanceof Range first
+                            && probes.stream()
+                                    .skip(1)
+                                    .allMatch(probe -> probe instanceof Keys(KeyFilter filter, var _)
+                                            && filter.columns().getFirst().equals(first.column())
+                                            && filter.keys().rowCount() == 1
+                                            && first.range()
+                                                    .includesValue(
+                                                            (BytesVector) filter.keys()
+                                                                    .getColumn(0),
+                                                            0))
+                    ? first
+                    : new Union(probes);
+        }
 
         @Override
         public void addUses(List<ColumnUse> uses) {

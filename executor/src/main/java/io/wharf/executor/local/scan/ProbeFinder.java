@@ -1,28 +1,27 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.sql.plan.Expressions;
-import io.wharf.executor.local.column.ByteRange;
-import io.wharf.data.VectorKind;
-import java.util.function.Function;
-import java.util.ArrayList;
-import io.wharf.executor.local.column.KeySet;
-import io.wharf.executor.local.runtime.Execution;
-import io.wharf.data.vector.BytesVector;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TypeKind;
+import io.wharf.data.VectorKind;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.column.ByteRange;
+import io.wharf.executor.local.column.KeySet;
 import io.wharf.executor.local.runtime.Evaluator;
+import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.executor.pruning.ColumnComparison;
 import io.wharf.executor.rewrite.LenientConditions;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds how the indexes of {@code scan}'s table can narrow a condition. The condition must still be applied. */
@@ -34,11 +33,17 @@ record ProbeFinder(Plan.TableScan scan) {
     IndexProbe.@Nullable Source findSource(Expression condition) {
         ColumnComparison comparison = ColumnComparison.findComparison(scan, condition);
         if (comparison != null) {
-            return comparison.operator() == ComparisonOperator.EQUAL ? findEqualitySource(comparison) : findRangeSource(comparison);
+            return comparison.operator() == ComparisonOperator.EQUAL
+                    ? findEqualitySource(comparison)
+                    : findRangeSource(comparison);
         }
         Membership membership = Membership.findMembership(condition);
-        IndexProbe.Source members = membership == null || membership.negated() ? null : findKeySource(membership.operands(), membership::getMembers);
-if (members != null) { return members; }
+        IndexProbe.Source members = membership == null || membership.negated()
+                ? null
+                : findKeySource(membership.operands(), membership::getMembers);
+        if (members != null) {
+            return members;
+        }
         return switch (condition) {
             case Expression.Or or -> findUnionSource(or);
             case Expression.And and ->
@@ -54,16 +59,21 @@ if (members != null) { return members; }
         };
     }
 
-
-
     /** Returns whether {@code condition} has an inequality, so that a probe for it may leave most rows. */
     static boolean hasInequality(Expression condition) {
-        return Expressions.anyMatch(condition, node -> node instanceof Expression.Comparison comparison && comparison.operator() != ComparisonOperator.EQUAL && comparison.left().type().getVectorKind() == VectorKind.BYTES);
+        return Expressions.anyMatch(
+                condition,
+                node -> node instanceof Expression.Comparison comparison
+                        && comparison.operator() != ComparisonOperator.EQUAL
+                        && comparison.left().type().getVectorKind() == VectorKind.BYTES);
     }
 
     private IndexProbe.@Nullable Source findEqualitySource(ColumnComparison comparison) {
         Expression value = comparison.value();
-        return findKeySource(List.of(comparison.operand()), execution -> new RowBatch(List.of(Vectors.createSingleton(value.type(), Evaluator.evaluateScalar(value, execution))), 1));
+        return findKeySource(
+                List.of(comparison.operand()),
+                execution -> new RowBatch(
+                        List.of(Vectors.createSingleton(value.type(), Evaluator.evaluateScalar(value, execution))), 1));
     }
 
     /** Searches for those of {@code operands} that are columns, or else for the first if it is a function of one. */
@@ -78,11 +88,17 @@ if (members != null) { return members; }
             }
         }
         if (!columns.isEmpty()) {
-            return execution -> new IndexProbe.Keys(KeyFilter.createFilter(columns, keys.apply(execution).selectColumns(operandIndexes)));
+            return execution -> new IndexProbe.Keys(
+                    KeyFilter.createFilter(columns, keys.apply(execution).selectColumns(operandIndexes)));
         }
         Expression operand = operands.getFirst();
         ColumnDefinition argument = IndexedExpression.findColumn(scan, operand);
-        return argument == null ? null : execution -> new IndexProbe.FunctionKeys(argument, IndexedExpression.bindExpression(operand, argument, execution), new KeySet(Vectors.convertExactly(keys.apply(execution).getColumn(0), operand.type())));
+        return argument == null
+                ? null
+                : execution -> new IndexProbe.FunctionKeys(
+                        argument,
+                        IndexedExpression.bindExpression(operand, argument, execution),
+                        new KeySet(Vectors.convertExactly(keys.apply(execution).getColumn(0), operand.type())));
     }
 
     private IndexProbe.@Nullable Source findRangeSource(ColumnComparison comparison) {
@@ -90,10 +106,14 @@ if (members != null) { return members; }
         if (column == null || column.type().getVectorKind() != VectorKind.BYTES || !comparison.selectsRange()) {
             return null;
         }
-        boolean isMinimum = comparison.operator() == ComparisonOperator.GREATER || comparison.operator() == ComparisonOperator.GREATER_OR_EQUAL;
+        boolean isMinimum = comparison.operator() == ComparisonOperator.GREATER
+                || comparison.operator() == ComparisonOperator.GREATER_OR_EQUAL;
         return execution -> {
             Object bound = Evaluator.evaluateScalar(comparison.value(), execution);
-            return bound == null ? null : new IndexProbe.Range(column, ByteRange.createForBound(BytesVector.unboxValue(bound), isMinimum, false), null);
+            return bound == null
+                    ? null
+                    : new IndexProbe.Range(
+                            column, ByteRange.createForBound(BytesVector.unboxValue(bound), isMinimum, false), null);
         };
     }
 

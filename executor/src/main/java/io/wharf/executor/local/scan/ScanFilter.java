@@ -1,6 +1,5 @@
 package io.wharf.executor.local.scan;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
@@ -11,6 +10,7 @@ import io.wharf.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The conditions on a table scan, sorted into those that zone maps and indexes can answer and the rest. */
 record ScanFilter(
@@ -36,8 +36,13 @@ record ScanFilter(
             }
             residualConditions.add(condition);
             IndexProbe.Source probe = new ProbeFinder(scan).findSource(condition);
-            if (probe != null) { probes.add(probe); }
-if (probe != null && !ProbeFinder.hasInequality(condition)) { hasEquality = true; } else { rangeFinder.listImpliedRanges(condition).stream()
+            if (probe != null) {
+                probes.add(probe);
+            }
+            if (probe != null && !ProbeFinder.hasInequality(condition)) {
+                hasEquality = true;
+            } else {
+                rangeFinder.listImpliedRanges(condition).stream()
                         .limit(MAX_RANGE_COUNT - ranges.size())
                         .forEach(ranges::add);
             }
@@ -73,7 +78,7 @@ if (probe != null && !ProbeFinder.hasInequality(condition)) { hasEquality = true
     }
 
     /** Includes a probe for each of {@code boundRanges} that is a single value, and at most one range for each column. */
-List<IndexProbe> bindProbes(List<ColumnRange> boundRanges, @Nullable IndexProbe extraProbe, Execution execution) {
+    List<IndexProbe> bindProbes(List<ColumnRange> boundRanges, @Nullable IndexProbe extraProbe, Execution execution) {
         List<IndexProbe> bound = new ArrayList<>(2);
         for (ColumnRange range : boundRanges) {
             if (range.isSingleValue()) {
@@ -84,17 +89,27 @@ List<IndexProbe> bindProbes(List<ColumnRange> boundRanges, @Nullable IndexProbe 
         for (IndexProbe.Source source : probes) {
             IndexProbe probe = source.bindProbe(execution);
             if (probe != null) {
-                addBoundProbe(bound, probe); } }
-if (extraProbe != null) { addBoundProbe(bound, extraProbe); }
-return bound; }
+                addBoundProbe(bound, probe);
+            }
+        }
+        if (extraProbe != null) {
+            addBoundProbe(bound, extraProbe);
+        }
+        return bound;
+    }
 
-private static void addBoundProbe(List<IndexProbe> bound, IndexProbe probe) {
- for (int index = 0; index < bound.size(); index++) {
-  if (probe instanceof IndexProbe.Range added && bound.get(index) instanceof IndexProbe.Range known && known.column().equals(added.column())) {
-   bound.set(index, new IndexProbe.Range(added.column(), added.range().intersectRange(known.range()), added.sample()));
-   return;
-  }
- }
- bound.add(probe);
-}
+    private static void addBoundProbe(List<IndexProbe> bound, IndexProbe probe) {
+        for (int index = 0; index < bound.size(); index++) {
+            if (probe instanceof IndexProbe.Range added
+                    && bound.get(index) instanceof IndexProbe.Range known
+                    && known.column().equals(added.column())) {
+                bound.set(
+                        index,
+                        new IndexProbe.Range(
+                                added.column(), added.range().intersectRange(known.range()), added.sample()));
+                return;
+            }
+        }
+        bound.add(probe);
+    }
 }

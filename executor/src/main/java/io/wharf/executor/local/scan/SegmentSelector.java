@@ -1,20 +1,20 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.column.KeySet;
-import io.wharf.data.vector.LongVector;
-import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.cache.ColumnUse;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.cache.TableCache.SegmentRows;
+import io.wharf.executor.local.column.KeySet;
 import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.column.Zone;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.executor.pruning.FilePruner;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
@@ -54,24 +54,28 @@ record SegmentSelector(
             }
         }
         RowBatch primaryKeys = combinePrimaryKeys(filters);
-        if (primaryKeys != null) { return selectByPrimaryKeys(primaryKeys); }
-List<IndexProbe> columnProbes = new ArrayList<>(probes.size());
-probes.forEach(probe -> addColumnProbes(probe, columnProbes));
-return selectByIndexes(columnProbes); }
+        if (primaryKeys != null) {
+            return selectByPrimaryKeys(primaryKeys);
+        }
+        List<IndexProbe> columnProbes = new ArrayList<>(probes.size());
+        probes.forEach(probe -> addColumnProbes(probe, columnProbes));
+        return selectByIndexes(columnProbes);
+    }
 
-/** Any column of a tuple may be the selective one. */
-private static void addColumnProbes(IndexProbe probe, List<IndexProbe> columnProbes) {
- if (!(probe instanceof IndexProbe.Keys(KeyFilter filter, var _)) || filter.columns().size() == 1) {
-  columnProbes.add(probe);
-  return;
- }
- for (int index = 0; index < filter.columns().size(); index++) {
-  ColumnDefinition column = filter.columns().get(index);
-  GroupTable keys = new GroupTable(List.of(column.type()));
-  keys.addGroups(filter.keys().selectColumns(List.of(index)));
-  columnProbes.add(new IndexProbe.Keys(new KeyFilter(List.of(column), keys.getKeys())));
- }
-}
+    /** Any column of a tuple may be the selective one. */
+    private static void addColumnProbes(IndexProbe probe, List<IndexProbe> columnProbes) {
+        if (!(probe instanceof IndexProbe.Keys(KeyFilter filter, var _))
+                || filter.columns().size() == 1) {
+            columnProbes.add(probe);
+            return;
+        }
+        for (int index = 0; index < filter.columns().size(); index++) {
+            ColumnDefinition column = filter.columns().get(index);
+            GroupTable keys = new GroupTable(List.of(column.type()));
+            keys.addGroups(filter.keys().selectColumns(List.of(index)));
+            columnProbes.add(new IndexProbe.Keys(new KeyFilter(List.of(column), keys.getKeys())));
+        }
+    }
 
     /** Returns null unless the filters cover the primary key, with at most one of them holding several keys. */
     private @Nullable RowBatch combinePrimaryKeys(List<KeyFilter> filters) {
@@ -144,40 +148,63 @@ private static void addColumnProbes(IndexProbe probe, List<IndexProbe> columnPro
         List<SegmentScan> segments = new ArrayList<>(readers.size());
         for (SegmentReader reader : readers) {
             ProbeResult probed = findCandidates(reader, probes);
-Positions candidates = probed == null ? null : probed.positions();
-if (candidates == null || candidates.size() > MAX_CANDIDATES_WITHOUT_RANGE_INDEX) { candidates = findRangeCandidates(reader, candidates); }
-if (candidates == null || candidates.size() > 0) { segments.add(new SegmentScan(reader, probed != null && probed.positions().equals(candidates) ? listUndecidedRanges(reader, probed.probe()) : ranges, candidates)); }
+            Positions candidates = probed == null ? null : probed.positions();
+            if (candidates == null || candidates.size() > MAX_CANDIDATES_WITHOUT_RANGE_INDEX) {
+                candidates = findRangeCandidates(reader, candidates);
+            }
+            if (candidates == null || candidates.size() > 0) {
+                segments.add(new SegmentScan(
+                        reader,
+                        probed != null && probed.positions().equals(candidates)
+                                ? listUndecidedRanges(reader, probed.probe())
+                                : ranges,
+                        candidates));
+            }
         }
         return new BoundScan(segments, rowCount);
     }
 
     /** Returns the fewest candidates that any probe yields, or null if none narrows the segment. The cheapest probe is first. */
-    private @Nullable ProbeResult findCandidates(SegmentReader reader, List<IndexProbe> probes) { Positions best = null;
-ProbeResult result = null;
+    private @Nullable ProbeResult findCandidates(SegmentReader reader, List<IndexProbe> probes) {
+        Positions best = null;
+        ProbeResult result = null;
         int maxCount = Math.max(MIN_CANDIDATE_LIMIT, reader.getRowCount() / MAX_CANDIDATE_FRACTION_DIVISOR);
         for (IndexProbe probe : probes) {
             if (best != null && best.size() <= probe.getLookupCount()) {
                 break;
             }
             long lookupCost = (long) PROBE_COST * probe.getLookupCount();
-execution.extendBudget(Math.min(lookupCost, BoundScan.estimateGeneralCost(reader.getRowCount())));
-execution.chargeRows(lookupCost);
+            execution.extendBudget(Math.min(lookupCost, BoundScan.estimateGeneralCost(reader.getRowCount())));
+            execution.chargeRows(lookupCost);
             Positions candidates =
                     probe.findCandidates(reader, best == null ? maxCount : Math.min(maxCount, best.size()));
             if (candidates != null && (best == null || candidates.size() < best.size())) {
                 best = candidates;
-result = new ProbeResult(probe, candidates); } } return result; }
+                result = new ProbeResult(probe, candidates);
+            }
+        }
+        return result;
+    }
 
-/** Omits the range that an exact index has answered, which saves a cache miss for each candidate. */
-private List<ColumnRange> listUndecidedRanges(SegmentReader reader, IndexProbe probe) {
- if (!(probe instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys)) || keys.size() != 1 || filter.keys().rowCount() != 1 || !reader.hasExactIndex(filter.columns().getFirst())) { return ranges; }
- long key = ((LongVector) filter.keys().getColumn(0)).getLong(0);
- List<ColumnRange> undecided = new ArrayList<>(ranges.size());
- for (ColumnRange range : ranges) {
-  if (range.column().id() != filter.columns().getFirst().id() || key < range.minimum() || key > range.maximum()) { undecided.add(range); }
- }
- return undecided;
-}
+    /** Omits the range that an exact index has answered, which saves a cache miss for each candidate. */
+    private List<ColumnRange> listUndecidedRanges(SegmentReader reader, IndexProbe probe) {
+        if (!(probe instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys))
+                || keys.size() != 1
+                || filter.keys().rowCount() != 1
+                || !reader.hasExactIndex(filter.columns().getFirst())) {
+            return ranges;
+        }
+        long key = ((LongVector) filter.keys().getColumn(0)).getLong(0);
+        List<ColumnRange> undecided = new ArrayList<>(ranges.size());
+        for (ColumnRange range : ranges) {
+            if (range.column().id() != filter.columns().getFirst().id()
+                    || key < range.minimum()
+                    || key > range.maximum()) {
+                undecided.add(range);
+            }
+        }
+        return undecided;
+    }
 
     /** Returns the matches of the first range that is narrow enough for an index and narrower than {@code known}, or else {@code known}. */
     private @Nullable Positions findRangeCandidates(SegmentReader reader, @Nullable Positions known) {

@@ -136,7 +136,8 @@ public final class TableAccess {
     }
 
     public boolean hasRangeCondition() {
-        return !filter.ranges().isEmpty() || (!filter.hasEquality() && !filter.probes().isEmpty());
+        return !filter.ranges().isEmpty()
+                || (!filter.hasEquality() && !filter.probes().isEmpty());
     }
 
     /** Returns the column of this table that {@code expression} is, apart from lossless casts, or null. */

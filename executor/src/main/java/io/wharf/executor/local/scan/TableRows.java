@@ -92,9 +92,11 @@ public final class TableRows extends Rows {
             int found = Arrays.binarySearch(runEnds, 0, readers.size(), indexes[index]);
             int run = found < 0 ? -found - 1 : found + 1;
             int start = getRunStart(run);
-int end = runEnds[run];
-int[] source = positions;
-for (; index < count && indexes[index] >= start && indexes[index] < end; index++) { selectedPositions[index] = source[indexes[index]]; }
+            int end = runEnds[run];
+            int[] source = positions;
+            for (; index < count && indexes[index] >= start && indexes[index] < end; index++) {
+                selectedPositions[index] = source[indexes[index]];
+            }
             selectedReaders.add(readers.get(run));
             selectedEnds.add(index);
         }
@@ -119,7 +121,9 @@ for (; index < count && indexes[index] >= start && indexes[index] < end; index++
         long[] ids = new long[getRowCount()];
         long nextId = 0;
         for (int run = 0; run < readers.size(); run++) {
-            nextId = readers.get(run).getValues(column).gatherValueIds(positions, getRunStart(run), runEnds[run], nextId, ids);
+            nextId = readers.get(run)
+                    .getValues(column)
+                    .gatherValueIds(positions, getRunStart(run), runEnds[run], nextId, ids);
         }
         return ids;
     }
@@ -140,8 +144,14 @@ for (; index < count && indexes[index] >= start && indexes[index] < end; index++
             int end = runEnds[run];
             StoredColumn values = readers.get(run).getValues(column);
             values.gatherSlots(positions, start, end, slots);
-            for (int index = values.hasNulls() ? start : end; index < end; index += Long.SIZE) { for (long flags = values.matchNulls(positions, index, Math.min(end, index + Long.SIZE)); flags != 0; flags &= flags - 1) { int nullIndex = index + Long.numberOfTrailingZeros(flags); nulls = nulls == null ? new boolean[slots.length] : nulls;
-                    nulls[nullIndex] = true; slots[nullIndex] = 0;
+            for (int index = values.hasNulls() ? start : end; index < end; index += Long.SIZE) {
+                for (long flags = values.matchNulls(positions, index, Math.min(end, index + Long.SIZE));
+                        flags != 0;
+                        flags &= flags - 1) {
+                    int nullIndex = index + Long.numberOfTrailingZeros(flags);
+                    nulls = nulls == null ? new boolean[slots.length] : nulls;
+                    nulls[nullIndex] = true;
+                    slots[nullIndex] = 0;
                 }
             }
         }

@@ -1,12 +1,12 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.runtime.TimeArithmetic;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.DateTimes;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.TimeArithmetic;
 import io.wharf.executor.pruning.ColumnComparison;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
@@ -115,8 +115,6 @@ final class TimeBuckets {
                 hasMinimum ? value * unitMicros - margin : Long.MIN_VALUE,
                 hasMaximum ? value * unitMicros + distance.lengthMicros() + margin : Long.MAX_VALUE);
     }
-
-    
 
     private static boolean isZoned(Expression expression) {
         return expression.type().kind() == TypeKind.TIMESTAMPTZ;

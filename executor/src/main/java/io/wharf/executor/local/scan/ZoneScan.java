@@ -1,9 +1,8 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.column.StoredColumn;
-import io.wharf.data.vector.Indexes;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Positions;
+import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.Zone;
 import io.wharf.table.DeletionMask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -29,7 +28,9 @@ public record ZoneScan(
 
     public static long countCandidates(List<ZoneScan> zones) {
         long candidateCount = 0;
-        for (ZoneScan zone : zones) { candidateCount += zone.getCandidateCount(); }
+        for (ZoneScan zone : zones) {
+            candidateCount += zone.getCandidateCount();
+        }
         return candidateCount;
     }
 
@@ -92,8 +93,12 @@ public record ZoneScan(
 
     /** Returns the live candidates from {@code start} up to {@code end}, both within the zone, that are in all ranges. */
     public IntArrayList findMatches(int start, int end) {
-        if (candidates == null) { return scanPositions(start, end); }
-Positions selected = candidates.selectRange(start, end); IntArrayList positions = new IntArrayList(selected.size()); selected.appendTo(positions);
+        if (candidates == null) {
+            return scanPositions(start, end);
+        }
+        Positions selected = candidates.selectRange(start, end);
+        IntArrayList positions = new IntArrayList(selected.size());
+        selected.appendTo(positions);
         retainInRanges(positions);
         retainLive(positions);
         return positions;
@@ -103,9 +108,13 @@ Positions selected = candidates.selectRange(start, end); IntArrayList positions 
     private IntArrayList scanPositions(int start, int end) {
         int firstPosition = start & -Long.SIZE;
         long[] words = new long[Math.ceilDiv(end - firstPosition, Long.SIZE)];
-        if (words.length == 0) { return new IntArrayList(); }
+        if (words.length == 0) {
+            return new IntArrayList();
+        }
         DeletionMask deletions = getReader().getDeletions();
-        for (int index = 0; index < words.length; index++) { words[index] = ~deletions.getWord(start / Long.SIZE + index); }
+        for (int index = 0; index < words.length; index++) {
+            words[index] = ~deletions.getWord(start / Long.SIZE + index);
+        }
         words[0] &= -1L << start;
         words[words.length - 1] &= -1L >>> -end;
         for (int remaining = openRanges; remaining != 0; remaining &= remaining - 1) {
@@ -113,7 +122,10 @@ Positions selected = candidates.selectRange(start, end); IntArrayList positions 
             StoredColumn values = getReader().getValues(range.column());
             for (int index = 0; index < words.length; index++) {
                 int wordStart = firstPosition + index * Long.SIZE;
-                words[index] &= words[index] == 0 ? 0 : values.matchRange(wordStart, Math.min(end, wordStart + Long.SIZE), range.minimum(), range.maximum());
+                words[index] &= words[index] == 0
+                        ? 0
+                        : values.matchRange(
+                                wordStart, Math.min(end, wordStart + Long.SIZE), range.minimum(), range.maximum());
             }
         }
         return Positions.listSetBits(words, firstPosition);
@@ -134,16 +146,19 @@ Positions selected = candidates.selectRange(start, end); IntArrayList positions 
         int[] array = positions.elements();
         int liveCount = 0;
         int wordIndex = -1;
-long liveBits = 0;
-for (int start = 0; start < positions.size(); start += Long.SIZE) {
-long flags = 0;
-for (int index = Math.min(positions.size(), start + Long.SIZE) - 1; index >= start; index--) { int position = array[index];
- if (position / Long.SIZE != wordIndex) {
-  wordIndex = position / Long.SIZE;
-  liveBits = ~deletions.getWord(wordIndex);
- }
- flags = flags << 1 | (liveBits >>> position & 1); }
-liveCount = Positions.moveFlagged(array, start, flags, liveCount); }
+        long liveBits = 0;
+        for (int start = 0; start < positions.size(); start += Long.SIZE) {
+            long flags = 0;
+            for (int index = Math.min(positions.size(), start + Long.SIZE) - 1; index >= start; index--) {
+                int position = array[index];
+                if (position / Long.SIZE != wordIndex) {
+                    wordIndex = position / Long.SIZE;
+                    liveBits = ~deletions.getWord(wordIndex);
+                }
+                flags = flags << 1 | (liveBits >>> position & 1);
+            }
+            liveCount = Positions.moveFlagged(array, start, flags, liveCount);
+        }
         positions.size(liveCount);
     }
 }

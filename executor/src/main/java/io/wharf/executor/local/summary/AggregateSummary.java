@@ -1,6 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
@@ -8,6 +7,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
@@ -68,7 +68,7 @@ final class AggregateSummary implements Summary {
     @Override
     public void addRows(Rows rows) {
         EncodedBatch rowKeys = rows.encodeColumns(layout.keys());
-int[] groupIds = rowKeys.expandValues(addGroups(rowKeys.entries()));
+        int[] groupIds = rowKeys.expandValues(addGroups(rowKeys.entries()));
         for (int groupId : groupIds) {
             rowCounts[groupId]++;
         }

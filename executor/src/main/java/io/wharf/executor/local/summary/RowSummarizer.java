@@ -1,9 +1,8 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.executor.local.scan.IndexProbe;
-import java.util.function.ToIntFunction;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.scan.IndexProbe;
 import io.wharf.executor.local.scan.KeyFilter;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.scan.TableRows;
@@ -81,7 +80,9 @@ final class RowSummarizer {
         Execution binding = forkExecution(execution.getContext().snapshot());
         binding.extendBudget(Integer.MAX_VALUE);
         List<ZoneScan> zones = new ArrayList<>();
-        access.bindScan(binding, keys == null ? null : new IndexProbe.Keys(keys)).listZones().forEach(zone -> splitZone(zone, zones));
+        access.bindScan(binding, keys == null ? null : new IndexProbe.Keys(keys))
+                .listZones()
+                .forEach(zone -> splitZone(zone, zones));
         long cost = 0;
         for (ZoneScan zone : zones) {
             cost += zone.estimateCost();

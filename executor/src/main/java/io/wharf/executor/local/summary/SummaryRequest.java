@@ -1,9 +1,9 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.executor.local.runtime.DetachedSession;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.local.runtime.DetachedSession;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;

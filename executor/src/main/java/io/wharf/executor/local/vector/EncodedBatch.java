@@ -1,7 +1,8 @@
 package io.wharf.executor.local.vector;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.data.vector.RowBatch;
+import org.jspecify.annotations.Nullable;
+
 /** Rows whose values are those of row {@code codes[i]} of {@code entries}, or {@code entries} itself if {@code codes} is null. */
 @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
 public record EncodedBatch(RowBatch entries, int @Nullable [] codes) {

@@ -1,6 +1,7 @@
 package io.wharf.executor.local.vector;
 
 import it.unimi.dsi.fastutil.HashCommon;
+
 /**
  * Numbers the distinct value ids of some rows from 0, in order of first appearance. See {@link ValueIds}.
  *

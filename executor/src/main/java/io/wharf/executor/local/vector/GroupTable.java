@@ -1,8 +1,8 @@
 package io.wharf.executor.local.vector;
 
-import io.wharf.data.vector.LongVector;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import java.util.Arrays;
@@ -63,11 +63,15 @@ public final class GroupTable {
             return groupIds;
         }
         ColumnVector[] columns = rows.columns().toArray(new ColumnVector[keys.length]);
-        if (keys.length == 1 && columns[0] instanceof LongVector && columns[0].getNulls() == null && keys[0] instanceof LongVector && keys[0].getNulls() == null) {
- probeLongs(columns, addMissing, groupIds);
- return groupIds;
-}
-int[] hashes = new int[groupIds.length];
+        if (keys.length == 1
+                && columns[0] instanceof LongVector
+                && columns[0].getNulls() == null
+                && keys[0] instanceof LongVector
+                && keys[0].getNulls() == null) {
+            probeLongs(columns, addMissing, groupIds);
+            return groupIds;
+        }
+        int[] hashes = new int[groupIds.length];
         for (ColumnVector column : columns) {
             Vectors.combineHashes(column, hashes);
         }

@@ -1,10 +1,11 @@
 package io.wharf.executor.local.vector;
 
-import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.BytesVector;
-import io.wharf.data.vector.LongVector;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
 import it.unimi.dsi.fastutil.HashCommon;
+
 /**
  * Computes value ids: a number for each row, such as a dictionary code. Rows with equal ids have identical values, so a
  * function or a hash lookup of the value is needed once for each id. Identical values may have different ids.

@@ -1,42 +1,67 @@
 package io.wharf.executor.local.column;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
-import java.math.BigDecimal;
 import io.wharf.data.vector.Indexes;
-import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Arrays;
-import java.util.Random;
 import io.wharf.data.vector.LongVector;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class StoredColumnTest {
     private static final int ROW_COUNT = 300;
-    private static final BufferStore DIRECT = buffers -> buffers.stream().map(buffer -> ByteBuffer.allocateDirect(buffer.capacity()).put(buffer).flip()).toList();
+    private static final BufferStore DIRECT = buffers -> buffers.stream()
+            .map(buffer ->
+                    ByteBuffer.allocateDirect(buffer.capacity()).put(buffer).flip())
+            .toList();
 
     @Test
     void filtersAndReadsValuesOfEveryBitWidth() {
         Random random = new Random(1);
         for (int round = 0; round < 10 * Long.SIZE; round++) {
             int shift = round % Long.SIZE;
-            List<@Nullable Long> values = random.longs(ROW_COUNT).<@Nullable Long>mapToObj(value -> value % 20 == 0 ? null : value >> shift).toList();
-            long[] bounds = random.longs(2).map(value -> value % 5 == 0 ? value : value >> shift).sorted().toArray();
-            int[] expected = IntStream.range(0, ROW_COUNT).filter(index -> values.get(index) instanceof Long value && value >= bounds[0] && value <= bounds[1]).toArray();
+            List<@Nullable Long> values = random.longs(ROW_COUNT)
+                    .<@Nullable Long>mapToObj(value -> value % 20 == 0 ? null : value >> shift)
+                    .toList();
+            long[] bounds = random.longs(2)
+                    .map(value -> value % 5 == 0 ? value : value >> shift)
+                    .sorted()
+                    .toArray();
+            int[] expected = IntStream.range(0, ROW_COUNT)
+                    .filter(index -> {
+                        Long value = values.get(index);
+                        return value != null && value >= bounds[0] && value <= bounds[1];
+                    })
+                    .toArray();
             ColumnVector vector = ColumnVector.of(SqlType.BIGINT, values);
-            for (StoredColumn column : List.of(StoredColumn.wrapVector(vector), StoredColumn.compressVector(vector, BufferStore.HEAP), StoredColumn.compressVector(vector, DIRECT))) {
+            for (StoredColumn column : List.of(
+                    StoredColumn.wrapVector(vector),
+                    StoredColumn.compressVector(vector, BufferStore.HEAP),
+                    StoredColumn.compressVector(vector, DIRECT))) {
                 int[] positions = Indexes.createRange(0, ROW_COUNT);
-                assertThat(Arrays.copyOf(positions, column.retainInRange(positions, ROW_COUNT, bounds[0], bounds[1]))).isEqualTo(expected);
-                long[] words = IntStream.iterate(0, start -> start < ROW_COUNT, start -> start + Long.SIZE).mapToLong(start -> column.matchRange(start, Math.min(ROW_COUNT, start + Long.SIZE), bounds[0], bounds[1])).toArray();
-                assertThat(BitSet.valueOf(words).get(0, ROW_COUNT).stream().toArray()).isEqualTo(expected);
+                assertThat(Arrays.copyOf(positions, column.retainInRange(positions, ROW_COUNT, bounds[0], bounds[1])))
+                        .isEqualTo(expected);
+                long[] words = IntStream.iterate(0, start -> start < ROW_COUNT, start -> start + Long.SIZE)
+                        .mapToLong(start ->
+                                column.matchRange(start, Math.min(ROW_COUNT, start + Long.SIZE), bounds[0], bounds[1]))
+                        .toArray();
+                assertThat(BitSet.valueOf(words).get(0, ROW_COUNT).stream().toArray())
+                        .isEqualTo(expected);
                 long[] slots = new long[expected.length];
                 column.gatherSlots(expected, 0, expected.length, slots);
-                assertThat(slots).isEqualTo(Arrays.stream(expected).mapToLong(((LongVector) vector)::getLong).toArray());
+                assertThat(slots)
+                        .isEqualTo(Arrays.stream(expected)
+                                .mapToLong(((LongVector) vector)::getLong)
+                                .toArray());
             }
         }
     }
@@ -44,9 +69,16 @@ class StoredColumnTest {
     @Test
     void keepsTheScaleOfEachNumeric() {
         for (String last : List.of("0", "123456789012345678", "1e-32")) {
-            List<BigDecimal> values = Stream.of("1.50", "-0.001", "-99999999999999999", "1e-31", last).map(text -> new BigDecimal(text)).toList();
-            ColumnVector stored = StoredColumn.compressVector(ColumnVector.of(SqlType.NUMERIC, values), BufferStore.HEAP).readRange(0, values.size());
-            assertThat(IntStream.range(0, values.size()).mapToObj(stored::getValue).toList()).isEqualTo(values);
+            List<BigDecimal> values = Stream.of("1.50", "-0.001", "-99999999999999999", "1e-31", last)
+                    .map(text -> new BigDecimal(text))
+                    .toList();
+            ColumnVector stored = StoredColumn.compressVector(
+                            ColumnVector.of(SqlType.NUMERIC, values), BufferStore.HEAP)
+                    .readRange(0, values.size());
+            assertThat(IntStream.range(0, values.size())
+                            .mapToObj(stored::getValue)
+                            .toList())
+                    .isEqualTo(values);
         }
     }
 }

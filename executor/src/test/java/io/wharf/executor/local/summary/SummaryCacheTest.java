@@ -105,8 +105,9 @@ class SummaryCacheTest {
 
     @Test
     void sharesOneSummaryAmongTheValuesOfAFilter() {
-        String template =
-                formatQuery("SELECT count(*) FROM facts WHERE attributes ->> 'dock' = 'd%d' AND {time}", 1000);
+        // No index serves an expression of two columns.
+        String template = formatQuery(
+                "SELECT count(*) FROM facts WHERE coalesce(attributes ->> 'dock', status) = 'd%d' AND {time}", 1000);
         for (int dock = 0; dock < 4; dock++) {
             fixture.repeatQuery(template.formatted(dock));
         }

@@ -54,7 +54,7 @@ class SummaryHistoryTest {
             SELECT id, amount FROM facts WHERE {time} AND flag ORDER BY id + 1 LIMIT 5 OFFSET 3
             SELECT f.id, c.name FROM facts f JOIN customers c ON c.id = customer WHERE {time} ORDER BY c.tier, weight, f.id LIMIT 20
             SELECT f.id, c.name, price * 2, now() FROM facts f LEFT JOIN customers c ON c.id = customer WHERE {time} ORDER BY price, 1 LIMIT 9
-            SELECT note FROM facts ORDER BY note LIMIT 7
+            SELECT upper(note) FROM facts ORDER BY 1 LIMIT 7
             """.lines().toList();
 
     static LongStream listSeeds() {
