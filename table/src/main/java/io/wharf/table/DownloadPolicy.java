@@ -41,7 +41,6 @@ final class DownloadPolicy {
     private final Cache<String, AtomicLong> readBytesByKey = Caffeine.newBuilder()
             .maximumSize(MAX_TRACKED_OBJECT_COUNT)
             .expireAfterWrite(USAGE_PERIOD)
-            .executor(Runnable::run)
             .build();
 
     // Guarded by this.

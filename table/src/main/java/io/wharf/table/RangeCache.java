@@ -46,7 +46,6 @@ final class RangeCache {
         entries = Caffeine.newBuilder()
                 .maximumWeight(capacityBytes)
                 .weigher((Key _, Entry entry) -> ENTRY_OVERHEAD_BYTES + entry.sizeBytes)
-                .executor(Runnable::run)
                 .build();
     }
 
