@@ -112,6 +112,13 @@ class TransactionCatchUpTest extends EngineTestBase {
                 .isEqualTo("900|50|0");
     }
 
+@ParameterizedTest
+@ValueSource(strings = {"on", "off"})
+void ignoresFailingScalarThatNoRowNeeds(String localExecutor) {
+local.execute("SET enable_local_executor = " + localExecutor);
+assertThat(local.execute("UPDATE items SET total = CASE WHEN id < 0 THEN 1 / (SELECT max(stamp) FROM items) END").tag()).isEqualTo("UPDATE 900");
+}
+
     @Test
     void reportsErrorOnNewerSnapshotAsConflictOfBlock() {
         local.execute("BEGIN; UPDATE items SET stamp = 100 / (50 - total)");

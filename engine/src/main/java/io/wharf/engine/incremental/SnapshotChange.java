@@ -1,5 +1,7 @@
 package io.wharf.engine.incremental;
 
+import io.wharf.sql.plan.ConstantRows;
+
 import com.google.common.base.Suppliers;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.admission.WriteReservation;
@@ -106,6 +108,12 @@ public final class SnapshotChange {
                 : runner.runPlan(substituted, newer.snapshot);
     }
 
+/** Returns whether {@code plan} has a scalar that aggregates a table. */
+public static boolean aggregatesTable(Plan plan) { return Plans.containsNode(plan, node -> isScalarAggregate(node) && Plans.containsNode(node, Plan.TableScan.class::isInstance)); }
+
+/** Returns {@code plan} with the values of its scalars, which the next step then need not compute again. */
+public Plan evaluateScalars(Plan plan) { return substituteScalars(plan, newer); }
+
     /** Returns the rows of {@code plan} on the newer snapshot. */
     public RowBatch computeRows(Plan plan) {
         return runner.runPlan(substituteScalars(plan, newer), newer.snapshot);
@@ -143,7 +151,7 @@ public final class SnapshotChange {
     /** Replaces the scalars in {@code plan} by their values on {@code side}. */
     Plan substituteScalars(Plan plan, Side side) {
         return isScalarAggregate(plan)
-                ? runner.addRelation(getScalarRows(plan, side), plan.outputs())
+                ? new Plan.Values(plan.outputs(), new ConstantRows(getScalarRows(plan, side)))
                 : substituteBelow(plan, side);
     }
 

@@ -1,5 +1,7 @@
 package io.wharf.engine.write;
 
+import java.util.function.Supplier;
+
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
@@ -33,7 +35,7 @@ public final class LoggedWrite implements LoggedStatement {
     private final boolean inBlock;
     private final boolean keepsRun;
     private @Nullable Run run;
-    private @Nullable SnapshotChange change;
+    
     private @Nullable KeyRecomputation recomputation;
     private @Nullable Predicate<DatabaseState> rowsAreLive;
     private int slowRerunCount;
@@ -49,7 +51,7 @@ public final class LoggedWrite implements LoggedStatement {
     /** Binds and runs the statement again, without using its last run. */
     public Workspace restartStatement(Workspace before) {
         Workspace after = statement.runStatement(before);
-        change = null;
+        
         recordRun(before, after);
         return after;
     }
@@ -86,13 +88,9 @@ public final class LoggedWrite implements LoggedStatement {
                 || run == null
                 || statement.isBatch()
                 || (statement.isSmall() && !Plans.isVolatile(write.changes()))) {
-            return rerunStatement(before, null, "uses an altered relation");
+            return rerunStatement(before, () -> null, "uses an altered relation");
         }
-        if (change == null) {
-            change = statement.createSnapshotChange(
-                    PlanInliner.inlineSubplans(write.changes()), run.before.getSnapshot());
-        }
-        SnapshotChange current = change;
+SnapshotChange current = statement.getSnapshotChange(write, run.before.getSnapshot());
         KeyRecomputation.Result result;
         try {
             current.advanceTo(before.getSnapshot());
@@ -100,13 +98,13 @@ public final class LoggedWrite implements LoggedStatement {
         } catch (RerunRequiredException e) {
             return rerunStatement(
                     before,
-                    command instanceof Command.CopyFrom ? null : PlanInliner.inlineSubplans(write.changes()),
+                    () -> command instanceof Command.CopyFrom ? null : current.computeFromScalars(PlanInliner.inlineSubplans(write.changes())),
                     Objects.requireNonNull(e.getMessage()));
         } catch (WharfException e) {
             // A lookup evaluates expressions for rows that the statement may skip, so only a complete run reports an
             // error.
             statement.getCancellation().throwIfCancelled();
-            return rerunStatement(before, null, "failed for the changed keys with \"%s\"".formatted(e.getMessage()));
+            return rerunStatement(before, () -> null, "failed for the changed keys with \"%s\"".formatted(e.getMessage()));
         }
         statement.adjustOutcome(write, result);
         return result.workspace();
@@ -132,8 +130,8 @@ public final class LoggedWrite implements LoggedStatement {
         }
     }
 
-    /** {@code query} is the write's query, if the values of its scalars are up to date. */
-    private Workspace rerunStatement(Workspace before, @Nullable Plan query, String reason) {
+    /** {@code knownChanges} supplies the rows of the write's query, or null if the query must run. */
+    private Workspace rerunStatement(Workspace before, Supplier<@Nullable RowBatch> knownChanges, String reason) {
         if (!statement.canRunAgain()) {
             throw createConflict(
                     "Concurrent commits changed keys that a COPY inserts. Copy into a staging table, and MERGE from it.");
@@ -145,11 +143,9 @@ public final class LoggedWrite implements LoggedStatement {
                             .formatted(statement.getOutcome().commandTag(), slowRerunCount + 1, reason));
         }
         long startNanos = System.nanoTime();
-        RowBatch changes = query == null || change == null ? null : change.computeFromScalars(query);
+        RowBatch changes = knownChanges.get();
         Workspace after = statement.runPlan(before, changes);
-        if (changes == null) {
-            change = null;
-        }
+        
         if (!statement.isSmall() && System.nanoTime() - startNanos > MAX_FAST_RUN_DURATION.toNanos()) {
             slowRerunCount++;
         } else {

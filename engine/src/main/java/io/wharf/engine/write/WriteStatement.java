@@ -1,5 +1,8 @@
 package io.wharf.engine.write;
 
+import io.wharf.engine.incremental.RerunRequiredException;
+import io.wharf.sql.plan.PlanInliner;
+
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -43,7 +46,7 @@ public final class WriteStatement {
     private final @Nullable CopyInput copyInput;
     private BoundPlan plan;
     private @Nullable WriteOutcome outcome;
-    private boolean reported;
+    private boolean reported; private @Nullable SnapshotChange snapshotChange;
     private @Nullable StatementBatch batch;
     private @Nullable SourceRows sourceRows;
 
@@ -179,7 +182,7 @@ public final class WriteStatement {
     }
 
     /** Like {@link #runStatement}, with the plan of the last run. {@code changes} are the rows of its query, if they are known. */
-    Workspace runPlan(Workspace workspace, @Nullable RowBatch changes) {
+    Workspace runPlan(Workspace workspace, @Nullable RowBatch changes) { if (changes == null) { snapshotChange = null; }
         reservation.resetUsage();
         Command command = plan.getCommand() instanceof Command.Explain explain ? explain.command() : plan.getCommand();
         Write write = CommandQueries.findWrite(command);
@@ -204,15 +207,14 @@ public final class WriteStatement {
             return result.workspace();
         }
         DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
-        Optional<WriteSplitter.SplitWrite> split = copyInput != null || changes != null || isSmall()
-                ? Optional.empty()
-                : splitter.splitWrite(write, scope.createContext(source, Map.of()));
+        boolean runsBulkQuery = copyInput == null && changes == null && !isSmall();
+Write evaluated = runsBulkQuery ? evaluateScalars(write, source) : null;
+Optional<WriteSplitter.SplitWrite> split = runsBulkQuery ? splitter.splitWrite(Objects.requireNonNullElse(evaluated, write), scope.createContext(source, Map.of())) : Optional.empty();
         if (split.isPresent()) {
             return runSplitWrite(command, write, split.get(), changed);
         }
         try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
-            if (changes == null) {
-                applyChanges(command, applier, source);
+            if (evaluated != null) { applier.applyChanges(executor.prepareQuery(evaluated.changes()).execute(scope.createContext(source, Map.of()))); } else if (changes == null) { applyChanges(command, applier, source);
             } else {
                 applier.applyBatch(changes);
             }
@@ -241,9 +243,19 @@ public final class WriteStatement {
         return !plan.getBoundStatement().inputRelationNames().isEmpty();
     }
 
-    SnapshotChange createSnapshotChange(Plan changes, DatabaseSnapshot snapshot) {
-        return new SnapshotChange(changes, snapshot, new PlanRunner(executor, scope::createContext), reservation);
-    }
+/** {@code snapshot} is that of the last run of {@code write}. */
+SnapshotChange getSnapshotChange(Write write, DatabaseSnapshot snapshot) {
+if (snapshotChange == null) { snapshotChange = new SnapshotChange(PlanInliner.inlineSubplans(write.changes()), snapshot, new PlanRunner(executor, scope::createContext), reservation); }
+return snapshotChange; }
+
+/** Returns {@code write} with its watermarks as constants, so that a catch-up knows their values, or null if it has none. */
+private @Nullable Write evaluateScalars(Write write, DatabaseSnapshot snapshot) {
+if (!SnapshotChange.aggregatesTable(write.changes())) { return null; }
+try { return write.withChanges(getSnapshotChange(write, snapshot).evaluateScalars(write.changes())); }
+catch (WharfException | RerunRequiredException _) {
+// A failing subquery is an error only if a row needs its value.
+scope.getCancellation().throwIfCancelled();
+return null; } }
 
     /** Applies a recomputation to the outcome of the last run. */
     void adjustOutcome(Write write, KeyRecomputation.Result result) {
