@@ -112,12 +112,15 @@ class TransactionCatchUpTest extends EngineTestBase {
                 .isEqualTo("900|50|0");
     }
 
-@ParameterizedTest
-@ValueSource(strings = {"on", "off"})
-void ignoresFailingScalarThatNoRowNeeds(String localExecutor) {
-local.execute("SET enable_local_executor = " + localExecutor);
-assertThat(local.execute("UPDATE items SET total = CASE WHEN id < 0 THEN 1 / (SELECT max(stamp) FROM items) END").tag()).isEqualTo("UPDATE 900");
-}
+    @ParameterizedTest
+    @ValueSource(strings = {"on", "off"})
+    void ignoresFailingScalarThatNoRowNeeds(String localExecutor) {
+        local.execute("SET enable_local_executor = " + localExecutor);
+        assertThat(local.execute(
+                                "UPDATE items SET total = CASE WHEN id < 0 THEN 1 / (SELECT max(stamp) FROM items) END")
+                        .tag())
+                .isEqualTo("UPDATE 900");
+    }
 
     @Test
     void reportsErrorOnNewerSnapshotAsConflictOfBlock() {

@@ -1,7 +1,5 @@
 package io.wharf.cluster.process;
 
-import org.postgresql.core.BaseConnection;
-import org.postgresql.jdbc.PreferQueryMode;
 import static io.wharf.cluster.harness.TestCluster.executeSql;
 import static io.wharf.cluster.harness.TestCluster.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +43,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** pgjdbc and pgbench against a real node. */
 class ClientProtocolTest {
@@ -74,25 +74,38 @@ class ClientProtocolTest {
         connection.close();
     }
 
-/** pgjdbc sends the string whole in simple mode, and otherwise as a pipeline with one Sync. */
-@ParameterizedTest
-@ValueSource(strings = {"simple", "extended"})
-void sendsResultsOfQueryStringAfterItsCommit(String queryMode) throws Exception {
-String table = "withheld_" + queryMode;
-connection.unwrap(BaseConnection.class).getQueryExecutor().setPreferQueryMode(PreferQueryMode.of(queryMode));
-try (Statement job = connection.createStatement(); Connection other = cluster.openConnection(NODE); Statement ingest = other.createStatement(); ExecutorService executor = Executors.newSingleThreadExecutor()) {
-job.execute("CREATE TABLE :t (id int PRIMARY KEY, n int); INSERT INTO :t VALUES (1, 0), (2, 0)".replace(":t", table));
-Future<Boolean> execution = executor.submit(() -> job.execute("BEGIN; UPDATE :t SET n = n + 1 WHERE n < 9 RETURNING n; SELECT sum(n) FROM :t; SELECT pg_sleep(2); COMMIT".replace(":t", table)));
-while (!execution.isDone() && !ingest.executeQuery("SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND ltrim(query) LIKE 'SELECT pg_sleep%'").next()) { Thread.sleep(10); }
-ingest.execute("UPDATE %s SET n = 5 * id".formatted(table));
-assertThat(execution.get()).isFalse();
-for (int expectedValue : List.of(6, 16)) {
-assertThat(job.getMoreResults()).isTrue();
-ResultSet rows = job.getResultSet();
-assertThat(rows.next()).isTrue();
-assertThat(rows.getInt(1)).isEqualTo(expectedValue);
-assertThat(rows.next()).isFalse();
-} } }
+    /** pgjdbc sends the string whole in simple mode, and otherwise as a pipeline with one Sync. */
+    @ParameterizedTest
+    @ValueSource(strings = {"simple", "extended"})
+    void sendsResultsOfQueryStringAfterItsCommit(String queryMode) throws Exception {
+        String table = "withheld_" + queryMode;
+        connection.unwrap(BaseConnection.class).getQueryExecutor().setPreferQueryMode(PreferQueryMode.of(queryMode));
+        try (Statement job = connection.createStatement();
+                Connection other = cluster.openConnection(NODE);
+                Statement ingest = other.createStatement();
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            job.execute("CREATE TABLE :t (id int PRIMARY KEY, n int); INSERT INTO :t VALUES (1, 0), (2, 0)"
+                    .replace(":t", table));
+            Future<Boolean> execution = executor.submit(() -> job.execute(
+                    "BEGIN; UPDATE :t SET n = n + 1 WHERE n < 9 RETURNING n; SELECT sum(n) FROM :t; SELECT pg_sleep(2); COMMIT"
+                            .replace(":t", table)));
+            while (!execution.isDone()
+                    && !ingest.executeQuery(
+                                    "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND ltrim(query) LIKE 'SELECT pg_sleep%'")
+                            .next()) {
+                Thread.sleep(10);
+            }
+            ingest.execute("UPDATE %s SET n = 5 * id".formatted(table));
+            assertThat(execution.get()).isFalse();
+            for (int expectedValue : List.of(6, 16)) {
+                assertThat(job.getMoreResults()).isTrue();
+                ResultSet rows = job.getResultSet();
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getInt(1)).isEqualTo(expectedValue);
+                assertThat(rows.next()).isFalse();
+            }
+        }
+    }
 
     @Test
     void driverPreparesAgainAfterAColumnIsAdded() throws SQLException {

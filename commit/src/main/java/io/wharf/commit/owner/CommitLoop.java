@@ -81,7 +81,7 @@ final class CommitLoop {
         this.stallTimeoutNanos = environment.options().getStallTimeout().toNanos();
         this.validator = new BatchValidator(environment.options().maxTailBytes(), environment.clock());
         this.queue = new RequestQueue(ticker);
-        this.reservation = new Reservation(ticker);
+        this.reservation = new Reservation(ticker, () -> getHead().state());
         this.storageFullUntilNanos = ticker.read();
     }
 

@@ -2,13 +2,21 @@ package io.wharf.commit.owner;
 
 import com.google.common.base.Ticker;
 import io.wharf.commit.proto.OwnerRequest;
-import io.wharf.table.Changes;
+import io.wharf.table.DatabaseState;
+import io.wharf.table.ReservedKeys;
+import io.wharf.table.key.KeyRange;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets one writer at a time hold back the other writers of its tables, so that its last validation cannot be overtaken.
+ * Lets one writer at a time hold back the writes to its tables, so that its last validation cannot be overtaken.
+ * Inserts outside the range of its own keys continue.
  * A reservation lasts at most 50 ms, and all of them together at most a fifth of the time. Confined to the commit loop.
  */
 final class Reservation {
@@ -16,12 +24,18 @@ final class Reservation {
     static final int COOLDOWN_FACTOR = 4;
 
     private final Ticker ticker;
+    private final Supplier<DatabaseState> headState;
+    /** The commit loop asks about each of them again every millisecond. */
+    private final Set<PendingRequest> heldRequests = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private OwnerRequest.@Nullable Reserve current;
     private boolean started;
     private long startNanos;
     private long availableAtNanos;
 
-    Reservation(Ticker ticker) {
+    /** {@code headState} supplies the newest committed state. */
+    Reservation(Ticker ticker, Supplier<DatabaseState> headState) {
+        this.headState = headState;
         this.ticker = ticker;
         this.availableAtNanos = ticker.read();
     }
@@ -46,8 +60,35 @@ final class Reservation {
             releaseReservation();
             return true;
         }
-        return !request.hasReserve()
-                && Collections.disjoint(current.getTableIdsList(), Changes.listWrittenTableIds(pending.changes()));
+        return !request.hasReserve() && !holdsRequest(current, pending);
+    }
+
+    private boolean holdsRequest(OwnerRequest.Reserve reserve, PendingRequest pending) {
+        if (!heldRequests.contains(pending)
+                && pending.changes().getWritesList().stream()
+                        .noneMatch(write -> mayInvalidate(reserve, pending.changes(), write))) {
+            return false;
+        }
+        heldRequests.add(pending);
+        return true;
+    }
+
+    private boolean mayInvalidate(OwnerRequest.Reserve reserve, TransactionChanges changes, TableWrite write) {
+        OwnerRequest.KeyBounds bounds = reserve.getKeyRangesMap().get(write.getTableId());
+        if (bounds == null) {
+            return reserve.getTableIdsList().contains(write.getTableId());
+        }
+        try {
+            return !ReservedKeys.insertsOutside(
+                    headState.get(),
+                    changes,
+                    write,
+                    new KeyRange(
+                            bounds.getLowerHigh(), bounds.getLowerLow(), bounds.getUpperHigh(), bounds.getUpperLow()));
+        } catch (RuntimeException _) {
+            // BatchValidator reports a malformed commit to its writer.
+            return true;
+        }
     }
 
     /** Starts the time of a reservation that the finished batch granted; its writer could not use it earlier. */
@@ -62,5 +103,6 @@ final class Reservation {
         long durationNanos = Math.min(ticker.read() - startNanos, MAX_DURATION.toNanos());
         availableAtNanos = startNanos + (1 + COOLDOWN_FACTOR) * durationNanos;
         current = null;
+        heldRequests.clear();
     }
 }

@@ -25,7 +25,9 @@ class SchedulingTest {
         }
     };
     private final RequestQueue queue = new RequestQueue(ticker);
-    private final Reservation reservation = new Reservation(ticker);
+    private final Reservation reservation = new Reservation(ticker, () -> {
+        throw new AssertionError("a reservation without key ranges needs no state");
+    });
 
     @Test
     void refusesOnlyTheGroupWhoseBacklogPersists() {

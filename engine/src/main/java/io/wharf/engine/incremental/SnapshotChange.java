@@ -1,10 +1,9 @@
 package io.wharf.engine.incremental;
 
-import io.wharf.sql.plan.ConstantRows;
-
 import com.google.common.base.Suppliers;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.admission.WriteReservation;
+import io.wharf.sql.plan.ConstantRows;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -108,11 +107,16 @@ public final class SnapshotChange {
                 : runner.runPlan(substituted, newer.snapshot);
     }
 
-/** Returns whether {@code plan} has a scalar that aggregates a table. */
-public static boolean aggregatesTable(Plan plan) { return Plans.containsNode(plan, node -> isScalarAggregate(node) && Plans.containsNode(node, Plan.TableScan.class::isInstance)); }
+    /** Returns whether {@code plan} has a scalar that aggregates a table. */
+    public static boolean aggregatesTable(Plan plan) {
+        return Plans.containsNode(
+                plan, node -> isScalarAggregate(node) && Plans.containsNode(node, Plan.TableScan.class::isInstance));
+    }
 
-/** Returns {@code plan} with the values of its scalars, which the next step then need not compute again. */
-public Plan evaluateScalars(Plan plan) { return substituteScalars(plan, newer); }
+    /** Returns {@code plan} with the values of its scalars, which the next step then need not compute again. */
+    public Plan evaluateScalars(Plan plan) {
+        return substituteScalars(plan, newer);
+    }
 
     /** Returns the rows of {@code plan} on the newer snapshot. */
     public RowBatch computeRows(Plan plan) {

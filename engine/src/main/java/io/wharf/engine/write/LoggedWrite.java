@@ -1,7 +1,5 @@
 package io.wharf.engine.write;
 
-import java.util.function.Supplier;
-
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
@@ -10,7 +8,6 @@ import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
-import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseState;
@@ -19,6 +16,7 @@ import io.wharf.table.Workspace;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A DML or DDL statement of an open transaction. It recomputes the affected keys if it can, and otherwise runs again. */
@@ -35,7 +33,7 @@ public final class LoggedWrite implements LoggedStatement {
     private final boolean inBlock;
     private final boolean keepsRun;
     private @Nullable Run run;
-    
+
     private @Nullable KeyRecomputation recomputation;
     private @Nullable Predicate<DatabaseState> rowsAreLive;
     private int slowRerunCount;
@@ -51,7 +49,7 @@ public final class LoggedWrite implements LoggedStatement {
     /** Binds and runs the statement again, without using its last run. */
     public Workspace restartStatement(Workspace before) {
         Workspace after = statement.runStatement(before);
-        
+
         recordRun(before, after);
         return after;
     }
@@ -90,7 +88,7 @@ public final class LoggedWrite implements LoggedStatement {
                 || (statement.isSmall() && !Plans.isVolatile(write.changes()))) {
             return rerunStatement(before, () -> null, "uses an altered relation");
         }
-SnapshotChange current = statement.getSnapshotChange(write, run.before.getSnapshot());
+        SnapshotChange current = statement.getSnapshotChange(write, run.before.getSnapshot());
         KeyRecomputation.Result result;
         try {
             current.advanceTo(before.getSnapshot());
@@ -98,13 +96,16 @@ SnapshotChange current = statement.getSnapshotChange(write, run.before.getSnapsh
         } catch (RerunRequiredException e) {
             return rerunStatement(
                     before,
-                    () -> command instanceof Command.CopyFrom ? null : current.computeFromScalars(PlanInliner.inlineSubplans(write.changes())),
+                    () -> command instanceof Command.CopyFrom
+                            ? null
+                            : current.computeFromScalars(PlanInliner.inlineSubplans(write.changes())),
                     Objects.requireNonNull(e.getMessage()));
         } catch (WharfException e) {
             // A lookup evaluates expressions for rows that the statement may skip, so only a complete run reports an
             // error.
             statement.getCancellation().throwIfCancelled();
-            return rerunStatement(before, () -> null, "failed for the changed keys with \"%s\"".formatted(e.getMessage()));
+            return rerunStatement(
+                    before, () -> null, "failed for the changed keys with \"%s\"".formatted(e.getMessage()));
         }
         statement.adjustOutcome(write, result);
         return result.workspace();
@@ -145,7 +146,7 @@ SnapshotChange current = statement.getSnapshotChange(write, run.before.getSnapsh
         long startNanos = System.nanoTime();
         RowBatch changes = knownChanges.get();
         Workspace after = statement.runPlan(before, changes);
-        
+
         if (!statement.isSmall() && System.nanoTime() - startNanos > MAX_FAST_RUN_DURATION.toNanos()) {
             slowRerunCount++;
         } else {

@@ -1,8 +1,5 @@
 package io.wharf.engine.write;
 
-import io.wharf.engine.incremental.RerunRequiredException;
-import io.wharf.sql.plan.PlanInliner;
-
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -10,6 +7,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.incremental.PlanRunner;
+import io.wharf.engine.incremental.RerunRequiredException;
 import io.wharf.engine.incremental.ResultRows;
 import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.engine.statement.BoundPlan;
@@ -23,7 +21,7 @@ import io.wharf.executor.point.SourceRows;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
-import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.PlanInliner;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
@@ -46,7 +44,8 @@ public final class WriteStatement {
     private final @Nullable CopyInput copyInput;
     private BoundPlan plan;
     private @Nullable WriteOutcome outcome;
-    private boolean reported; private @Nullable SnapshotChange snapshotChange;
+    private boolean reported;
+    private @Nullable SnapshotChange snapshotChange;
     private @Nullable StatementBatch batch;
     private @Nullable SourceRows sourceRows;
 
@@ -182,7 +181,10 @@ public final class WriteStatement {
     }
 
     /** Like {@link #runStatement}, with the plan of the last run. {@code changes} are the rows of its query, if they are known. */
-    Workspace runPlan(Workspace workspace, @Nullable RowBatch changes) { if (changes == null) { snapshotChange = null; }
+    Workspace runPlan(Workspace workspace, @Nullable RowBatch changes) {
+        if (changes == null) {
+            snapshotChange = null;
+        }
         reservation.resetUsage();
         Command command = plan.getCommand() instanceof Command.Explain explain ? explain.command() : plan.getCommand();
         Write write = CommandQueries.findWrite(command);
@@ -208,13 +210,20 @@ public final class WriteStatement {
         }
         DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
         boolean runsBulkQuery = copyInput == null && changes == null && !isSmall();
-Write evaluated = runsBulkQuery ? evaluateScalars(write, source) : null;
-Optional<WriteSplitter.SplitWrite> split = runsBulkQuery ? splitter.splitWrite(Objects.requireNonNullElse(evaluated, write), scope.createContext(source, Map.of())) : Optional.empty();
+        Write evaluated = runsBulkQuery ? evaluateScalars(write, source) : null;
+        Optional<WriteSplitter.SplitWrite> split = runsBulkQuery
+                ? splitter.splitWrite(
+                        Objects.requireNonNullElse(evaluated, write), scope.createContext(source, Map.of()))
+                : Optional.empty();
         if (split.isPresent()) {
             return runSplitWrite(command, write, split.get(), changed);
         }
         try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
-            if (evaluated != null) { applier.applyChanges(executor.prepareQuery(evaluated.changes()).execute(scope.createContext(source, Map.of()))); } else if (changes == null) { applyChanges(command, applier, source);
+            if (evaluated != null) {
+                applier.applyChanges(
+                        executor.prepareQuery(evaluated.changes()).execute(scope.createContext(source, Map.of())));
+            } else if (changes == null) {
+                applyChanges(command, applier, source);
             } else {
                 applier.applyBatch(changes);
             }
@@ -243,19 +252,31 @@ Optional<WriteSplitter.SplitWrite> split = runsBulkQuery ? splitter.splitWrite(O
         return !plan.getBoundStatement().inputRelationNames().isEmpty();
     }
 
-/** {@code snapshot} is that of the last run of {@code write}. */
-SnapshotChange getSnapshotChange(Write write, DatabaseSnapshot snapshot) {
-if (snapshotChange == null) { snapshotChange = new SnapshotChange(PlanInliner.inlineSubplans(write.changes()), snapshot, new PlanRunner(executor, scope::createContext), reservation); }
-return snapshotChange; }
+    /** {@code snapshot} is that of the last run of {@code write}. */
+    SnapshotChange getSnapshotChange(Write write, DatabaseSnapshot snapshot) {
+        if (snapshotChange == null) {
+            snapshotChange = new SnapshotChange(
+                    PlanInliner.inlineSubplans(write.changes()),
+                    snapshot,
+                    new PlanRunner(executor, scope::createContext),
+                    reservation);
+        }
+        return snapshotChange;
+    }
 
-/** Returns {@code write} with its watermarks as constants, so that a catch-up knows their values, or null if it has none. */
-private @Nullable Write evaluateScalars(Write write, DatabaseSnapshot snapshot) {
-if (!SnapshotChange.aggregatesTable(write.changes())) { return null; }
-try { return write.withChanges(getSnapshotChange(write, snapshot).evaluateScalars(write.changes())); }
-catch (WharfException | RerunRequiredException _) {
-// A failing subquery is an error only if a row needs its value.
-scope.getCancellation().throwIfCancelled();
-return null; } }
+    /** Returns {@code write} with its watermarks as constants, so that a catch-up knows their values, or null if it has none. */
+    private @Nullable Write evaluateScalars(Write write, DatabaseSnapshot snapshot) {
+        if (!SnapshotChange.aggregatesTable(write.changes())) {
+            return null;
+        }
+        try {
+            return write.withChanges(getSnapshotChange(write, snapshot).evaluateScalars(write.changes()));
+        } catch (WharfException | RerunRequiredException _) {
+            // A failing subquery is an error only if a row needs its value.
+            scope.getCancellation().throwIfCancelled();
+            return null;
+        }
+    }
 
     /** Applies a recomputation to the outcome of the last run. */
     void adjustOutcome(Write write, KeyRecomputation.Result result) {

@@ -28,7 +28,9 @@ public record Write(
     public static final int INSERTS_ROW_INDEX = 1;
     public static final int FIRST_COLUMN_INDEX = 2;
 
-public Write withChanges(Plan newChanges) { return new Write(kind, table, newChanges, repeatPolicy, returning, keys, replacesKeys); }
+    public Write withChanges(Plan newChanges) {
+        return new Write(kind, table, newChanges, repeatPolicy, returning, keys, replacesKeys);
+    }
 
     public enum Kind {
         INSERT,
