@@ -257,3 +257,17 @@ The table covers 21 reported scenarios; the rows of Neon and of GreptimeDB and D
 | Compaction finishes under constant upserts and resurrects nothing | `GarbageCollectionTest.levelsOff...`, `CommitSimulationTest` |
 | A paused owner of a dropped and recreated database commits nothing | `FencingTest.pausedOwnerOfADropped...` |
 | With one storage node dead for good, the other two restart in turn | `StorageFaultTest.restartsTwoNodesInTurnWhileThirdIsDead` |
+
+## Slow owners, and nodes without storage
+
+An owner whose link was limited to 20 Mbit/s kept its databases for 25 s: each put took under the 2 s that count as a stall. An owner that had
+lost storage made each write wait 5 s for its own storage request, even 20 s into the fault.
+
+| Option for a slow owner | Outcome |
+|---|---|
+| A lower stall timeout | Leases would rotate whenever storage itself is slow |
+| The watcher compares the owner's put times with its own probe | The log and the probe may be on different shards, and differ in size |
+| Owner and watcher time the same write of 256 KiB | Chosen. It costs nothing until two puts in a row take over 100 ms. The slow node keeps probing, which tells when it may take the leases back |
+
+For a node without storage, a deadline shared by the waiters of each refresh would miss idle databases, the access policy and counters. A circuit
+breaker around the whole store covers them all. It counts timer ticks and not elapsed time, so that a paused process does not open it on waking.

@@ -27,6 +27,9 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
     private static final int SEALING_ROW_COUNT = 60_000;
     private static final long SEALING_SIZE_BYTES = 16L << 20;
 
+    /** Leaves room for the commit that seals a chunk. */
+    private static final int FULL_CAPACITY = 65_000;
+
     private final Buffer buffer;
     private final RowIdSet rowIds;
     private final RowBatch rows;
@@ -47,7 +50,14 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
     /** Returns a chunk with a copy of {@code rows}, which is not empty and has {@code columns}. */
     static MemoryChunk createChunk(
             long firstRowId, List<ColumnDefinition> columns, List<ColumnDefinition> keyColumns, RowBatch rows) {
-        return new Buffer(firstRowId, columns, keyColumns).appendRows(rows);
+        return new Buffer(firstRowId, columns, keyColumns, 0).appendRows(rows);
+    }
+
+    /** Like {@link #createChunk}, for the chunk after this one. If this one filled up, its buffer need not grow in steps. */
+    MemoryChunk createSuccessor(
+            List<ColumnDefinition> columns, List<ColumnDefinition> keyColumns, long firstRowId, RowBatch newRows) {
+        int capacity = getRowCount() >= SEALING_ROW_COUNT ? FULL_CAPACITY : 0;
+        return new Buffer(firstRowId, columns, keyColumns, capacity).appendRows(newRows);
     }
 
     /** Returns this chunk followed by {@code newRows}. If the buffer has grown past this chunk, it is copied. */
@@ -160,14 +170,14 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
         private final AppendableKeyIndex keyIndex = new AppendableKeyIndex();
         private int rowCount;
 
-        Buffer(long firstRowId, List<ColumnDefinition> columns, List<ColumnDefinition> keyColumns) {
+        Buffer(long firstRowId, List<ColumnDefinition> columns, List<ColumnDefinition> keyColumns, int capacity) {
             this.firstRowId = firstRowId;
             this.columns = columns;
             this.keyColumns = keyColumns;
             columnIndexesById.defaultReturnValue(-1);
             for (ColumnDefinition column : columns) {
                 columnIndexesById.put(column.id(), builders.size());
-                builders.add(new VectorBuilder(column.type(), 0));
+                builders.add(new VectorBuilder(column.type(), capacity));
             }
         }
 

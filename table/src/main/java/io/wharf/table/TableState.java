@@ -221,12 +221,18 @@ final class TableState implements TableSnapshot {
             return this;
         }
         TableSegment last = findLastChunk(space);
-        TableSegment appended = last != null && last.getRows() instanceof MemoryChunk chunk && !chunk.isSealed()
-                ? last.withRows(chunk.appendRows(rows))
-                : new TableSegment(
-                        MemoryChunk.createChunk(
-                                counters.getNextId(space), getDefinition().columns(), schema.keyColumns, rows),
-                        PagedMask.EMPTY);
+        long firstRowId = counters.getNextId(space);
+        List<ColumnDefinition> columns = getDefinition().columns();
+        TableSegment appended;
+        if (last == null || !(last.getRows() instanceof MemoryChunk chunk)) {
+            appended = new TableSegment(
+                    MemoryChunk.createChunk(firstRowId, columns, schema.keyColumns, rows), PagedMask.EMPTY);
+        } else if (chunk.isSealed()) {
+            appended = new TableSegment(
+                    chunk.createSuccessor(columns, schema.keyColumns, firstRowId, rows), PagedMask.EMPTY);
+        } else {
+            appended = last.withRows(chunk.appendRows(rows));
+        }
         return new TableState(
                 schema, segments.putSegment(appended), counters.advanceCounter(space, rows.rowCount()), changeCount);
     }

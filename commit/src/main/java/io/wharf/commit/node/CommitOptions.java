@@ -32,7 +32,7 @@ public record CommitOptions(
             Duration.ofSeconds(15),
             Duration.ofSeconds(3),
             Duration.ofSeconds(30),
-            Math.clamp(Runtime.getRuntime().maxMemory() / 12, 256L << 20, 768L << 20));
+            Math.clamp(Runtime.getRuntime().maxMemory() / 12, 128L << 20, 768L << 20));
 
     /** Returns how long a manifest put may take before the owner refuses writes and stops renewing its leases. */
     public Duration getStallTimeout() {

@@ -40,13 +40,17 @@ final class CompactionPolicy {
         this.targetRowCount = targetRowCount;
     }
 
-    /** Divides the sealed ones of {@code chunks} into runs of consecutive row ids, each of which one flush can take. */
-    static List<List<Segment>> listSealedRuns(List<Segment> chunks) {
+    /** Divides the sealed ones of {@code chunks} into runs of consecutive row ids, each of which fits one file. */
+    List<List<Segment>> listSealedRuns(List<Segment> chunks) {
         List<List<Segment>> runs = new ArrayList<>();
         long endRowId = -1;
         for (Segment chunk : chunks) {
             if (chunk.data() instanceof MemoryRows rows && rows.isSealed()) {
-                if (rows.getFirstRowId() != endRowId) {
+                if (rows.getFirstRowId() != endRowId
+                        || endRowId
+                                        + rows.getRowCount()
+                                        - runs.getLast().getFirst().data().getFirstRowId()
+                                > targetRowCount) {
                     runs.add(new ArrayList<>());
                 }
                 runs.getLast().add(chunk);

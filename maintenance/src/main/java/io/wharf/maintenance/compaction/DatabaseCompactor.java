@@ -132,18 +132,15 @@ final class DatabaseCompactor {
         List<Segment> freeChunks = tail.stream()
                 .filter(chunk -> !isBlocked(createFlushKey(chunk), progress))
                 .toList();
+        long waitingBytes = state.getTailBytes() - sumSizeBytes(tail) + sumSizeBytes(freeChunks);
         workPending |= freeChunks.size() < tail.size();
-        for (List<Segment> run : CompactionPolicy.listSealedRuns(freeChunks)) {
+        for (List<Segment> run : policy.listSealedRuns(freeChunks)) {
             workPending = true;
             long sealedNanos = progress.sealedNanosByRowId.computeIfAbsent(
                     run.getFirst().data().getFirstRowId(), _ -> ticker.read());
             if (policy.isWorthFlushing(run)
                     || ticker.read() - sealedNanos > MAX_FLUSH_DELAY.toNanos()
-                    || isUnderPressure(
-                            state,
-                            run.stream()
-                                    .mapToLong(chunk -> ((MemoryRows) chunk.data()).getSizeBytes())
-                                    .sum())) {
+                    || isUnderPressure(waitingBytes, sumSizeBytes(run))) {
                 Set<Long> runIds = collectFirstRowIds(run);
                 startTask(
                         run.stream().map(DatabaseCompactor::createFlushKey).toList(),
@@ -163,14 +160,20 @@ final class DatabaseCompactor {
         return new TaskKey(TaskKind.FLUSH, chunk.data().getFirstRowId());
     }
 
+    private static long sumSizeBytes(List<Segment> chunks) {
+        return chunks.stream()
+                .mapToLong(chunk -> ((MemoryRows) chunk.data()).getSizeBytes())
+                .sum();
+    }
+
     private static Set<Long> collectFirstRowIds(List<Segment> chunks) {
         return chunks.stream().map(chunk -> chunk.data().getFirstRowId()).collect(Collectors.toSet());
     }
 
-    /** Returns whether the database's tails are large, and {@code sizeBytes} of them is at least one table's share. */
-    private boolean isUnderPressure(DatabaseState state, long sizeBytes) {
+    /** Returns whether the database's {@code tailBytes} are large, and {@code sizeBytes} of them is at least one table's share. */
+    private boolean isUnderPressure(long tailBytes, long sizeBytes) {
         long pressureBytes = (long) (maxTailBytes * TAIL_PRESSURE_FRACTION);
-        return state.getTailBytes() > pressureBytes && sizeBytes >= pressureBytes / tables.size();
+        return tailBytes > pressureBytes && sizeBytes >= pressureBytes / tables.size();
     }
 
     private void inspectOpenChunks(DatabaseState state, long tableId, TableProgress progress, List<Segment> tail) {
@@ -186,7 +189,7 @@ final class DatabaseCompactor {
         boolean large = openBytes >= MIN_SEALED_BYTES;
         boolean idle = ticker.read() - progress.tailChangeNanos > IDLE_TAIL_TIMEOUT.toNanos();
         workPending |= large;
-        if ((large && idle) || (openBytes > 0 && isUnderPressure(state, openBytes))) {
+        if ((large && idle) || (openBytes > 0 && isUnderPressure(state.getTailBytes(), openBytes))) {
             startTask(List.of(SEAL_KEY), progress, () -> {
                 commitChanges(Changes.createSealTail(tableId));
                 return false;

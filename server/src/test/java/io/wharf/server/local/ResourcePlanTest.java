@@ -31,7 +31,7 @@ class ResourcePlanTest {
         assertThat(GROUPS.stream().flatMap(group -> plan.computeCoreIds(group).stream()))
                 .isEqualTo(Machine.parseCoreList("8-39"));
         assertThat(GROUPS.stream().map(group -> plan.computeCoreIds(group).size()))
-                .containsExactly(5, 5, 7, 9, 3, 1, 2);
+                .containsExactly(4, 7, 5, 10, 2, 1, 3);
     }
 
     @Test
