@@ -22,7 +22,6 @@ class MixedBenchmarkTest {
             cluster.runWharf(
                     "bench",
                     "mixed",
-                    "--profile=baseline",
                     "--seed=1",
                     "--json=" + reportFile,
                     "--rows=100000",
