@@ -1,5 +1,6 @@
 package io.wharf.data;
 
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,22 @@ public record SqlType(
 
     public static SqlType createArray(SqlType elementType) {
         return new SqlType(TypeKind.ARRAY, UNSPECIFIED, UNSPECIFIED, elementType);
+    }
+
+    /** The generated method is slow, and a query compares types for each column of each segment. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other
+                || (other instanceof SqlType type
+                        && kind == type.kind
+                        && precision == type.precision
+                        && scale == type.scale
+                        && Objects.equals(elementType, type.elementType));
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * (31 * kind.hashCode() + precision) + scale) + Objects.hashCode(elementType);
     }
 
     public int getOid() {

@@ -47,7 +47,7 @@ final class BufferColumn implements ColumnStructures {
 
     @Override
     public ZoneMap getZoneMap(SegmentData data) {
-        if (column.type().getVectorKind() == VectorKind.LONG) {
+        if (zoneMap.getRowCount() < data.getRowCount() && column.type().getVectorKind() == VectorKind.LONG) {
             buildIfMissing(
                     () -> zoneMap.getRowCount() < data.getRowCount(),
                     () -> zoneMap = zoneMap.extendTo((LongVector) ((MemoryRows) data).getColumn(column)));
@@ -58,6 +58,9 @@ final class BufferColumn implements ColumnStructures {
     @Override
     public EqualityIndex getIndex(SegmentData data) {
         int requiredRowCount = data.getRowCount() - (((MemoryRows) data).isSealed() ? 0 : MAX_UNINDEXED_ROW_COUNT);
+        if (index.getRowCount() >= requiredRowCount) {
+            return index;
+        }
         buildIfMissing(
                 () -> index.getRowCount() < requiredRowCount,
                 () -> index = EqualityIndex.buildIndex(getValues(data), getZoneMap(data), BufferStore.HEAP));

@@ -14,11 +14,13 @@ public record Bounds(long minimum, long maximum, boolean hasNull) {
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
         boolean hasNull = false;
+        long[] values = column.getValues();
+        boolean[] nulls = column.getNulls();
         for (int position = start; position < end; position++) {
-            if (column.isNull(position)) {
+            if (nulls != null && nulls[position]) {
                 hasNull = true;
             } else {
-                long value = column.getLong(position);
+                long value = values[position];
                 minimum = Math.min(minimum, value);
                 maximum = Math.max(maximum, value);
             }

@@ -5,10 +5,14 @@ import io.wharf.data.format.BinaryFormat;
 import io.wharf.data.format.OutputBuffer;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.vector.EncodedBatch;
+import io.wharf.executor.local.vector.Encoding;
 import io.wharf.executor.local.vector.GroupTable;
+import io.wharf.executor.local.vector.ValueIds;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,9 +57,15 @@ final class PackedBytesColumn extends PackedColumn {
         int[] codes = new int[values.size()];
         for (int start = 0; start < codes.length; start += DICTIONARY_CHUNK_SIZE) {
             int count = Math.min(DICTIONARY_CHUNK_SIZE, codes.length - start);
-            VectorBuilder chunk = new VectorBuilder(values.getType(), count);
-            chunk.appendRange(values, start, count);
-            System.arraycopy(dictionary.addGroups(new RowBatch(List.of(chunk.build()), count)), 0, codes, start, count);
+            long[] ids = new long[count];
+            ValueIds.gatherIds(values, Indexes.createRange(start, start + count), 0, count, 0, ids);
+            Encoding encoding = Encoding.encodeIds(ids, count);
+            int[] positions = new int[encoding.codeCount()];
+            for (int code = 0; code < positions.length; code++) {
+                positions[code] = start + encoding.firstIndexes()[code];
+            }
+            RowBatch entries = new RowBatch(List.of(values.gather(positions, positions.length)), positions.length);
+            System.arraycopy(dictionary.addGroups(new EncodedBatch(entries, encoding.codes())), 0, codes, start, count);
             if (dictionary.getGroupCount() > Math.min(MAX_DICTIONARY_SIZE, codes.length / 2)) {
                 return new PackedBytesColumn(vector, values, null, store);
             }

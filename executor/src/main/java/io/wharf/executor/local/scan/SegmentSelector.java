@@ -147,6 +147,9 @@ record SegmentSelector(
         probes.sort(Comparator.comparingInt(IndexProbe::getLookupCount));
         List<SegmentScan> segments = new ArrayList<>(readers.size());
         for (SegmentReader reader : readers) {
+            if (isOutsideRanges(reader)) {
+                continue;
+            }
             ProbeResult probed = findCandidates(reader, probes);
             Positions candidates = probed == null ? null : probed.positions();
             if (candidates == null || candidates.size() > MAX_CANDIDATES_WITHOUT_RANGE_INDEX) {
@@ -186,6 +189,16 @@ record SegmentSelector(
         return result;
     }
 
+    private boolean isOutsideRanges(SegmentReader reader) {
+        Zone root = Zone.getRoot(reader.getRowCount());
+        for (ColumnRange range : ranges) {
+            if (range.excludesAll(reader.getZoneMap(range.column()).getBounds(root))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Omits the range that an exact index has answered, which saves a cache miss for each candidate. */
     private List<ColumnRange> listUndecidedRanges(SegmentReader reader, IndexProbe probe) {
         if (!(probe instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys))
@@ -210,9 +223,7 @@ record SegmentSelector(
     private @Nullable Positions findRangeCandidates(SegmentReader reader, @Nullable Positions known) {
         int maxCount = known == null ? Integer.MAX_VALUE : known.size() / 4;
         for (ColumnRange range : ranges) {
-            if (range.excludesAll(reader.getZoneMap(range.column()).getBounds(Zone.getRoot(reader.getRowCount())))) {
-                return Positions.EMPTY;
-            }
+
             if (known != null && !range.isSingleValue()) {
                 cache.getUsage().recordUse(new ColumnUse(range.column(), ColumnUse.Kind.RANGE));
             }

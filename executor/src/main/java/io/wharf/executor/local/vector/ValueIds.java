@@ -5,13 +5,18 @@ import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * Computes value ids: a number for each row, such as a dictionary code. Rows with equal ids have identical values, so a
  * function or a hash lookup of the value is needed once for each id. Identical values may have different ids.
  */
 public final class ValueIds {
-    private static final int MAX_CACHE_SIZE = 1024;
+    private static final int MAX_CACHE_SIZE = 256;
+    private static final int ENTRY_SIZE = 4;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private ValueIds() {}
 
@@ -36,22 +41,35 @@ public final class ValueIds {
         if (!(vector instanceof BytesVector bytes)) {
             return usePositions(positions, start, end, firstId, vector.size(), ids);
         }
-        // A two-way cache of the indexes of earlier values, plus one.
-        int[] cache = new int[Math.min(MAX_CACHE_SIZE, HashCommon.nextPowerOfTwo(end - start + 2))];
+        int[] offsets = bytes.getOffsets();
+        byte[] array = bytes.getBytes();
+        // A two-way cache of earlier values. An entry has two words of a short value or the hash of a long one, its
+        // length, and its index.
+        int cacheSize = Math.min(MAX_CACHE_SIZE, HashCommon.nextPowerOfTwo((end - start) / 2 + 2));
+        long[] cache = new long[ENTRY_SIZE * cacheSize];
         long nextId = firstId;
         for (int index = start; index < end; index++) {
             int position = positions[index];
-            int slot = Vectors.hashBytes(bytes, position) & (cache.length - 2);
-            int known = cache[slot];
-            if (known != 0 && !areIdentical(bytes, position, positions[known - 1])) {
-                known = cache[++slot];
-                known = known != 0 && areIdentical(bytes, position, positions[known - 1]) ? known : 0;
-            }
-            if (known == 0) {
-                cache[slot] = index + 1;
-                ids[index] = nextId++;
+            int offset = offsets[position];
+            int length = offsets[position + 1] - offset;
+            boolean isShort = length <= 2 * Long.BYTES && offset <= array.length - 2 * Long.BYTES;
+            long first = isShort ? readWord(array, offset, length) : Vectors.hashBytes(bytes, position);
+            long second = isShort ? readWord(array, offset + Long.BYTES, length - Long.BYTES) : 0;
+            long lengthTag = (isShort ? 1 : -1) * (bytes.isNull(position) ? 1 : length + 2L);
+            int firstSlot = ENTRY_SIZE * (Vectors.hashLong(first + 31 * second) & (cacheSize - 2));
+            int slot = cache[firstSlot + 2] == 0 || hasEntry(cache, firstSlot, first, second, lengthTag)
+                    ? firstSlot
+                    : firstSlot + ENTRY_SIZE;
+            int knownIndex = (int) cache[slot + 3];
+            if (hasEntry(cache, slot, first, second, lengthTag)
+                    && (isShort || Vectors.areEqual(bytes, position, bytes, positions[knownIndex]))) {
+                ids[index] = ids[knownIndex];
             } else {
-                ids[index] = ids[known - 1];
+                cache[slot] = first;
+                cache[slot + 1] = second;
+                cache[slot + 2] = lengthTag;
+                cache[slot + 3] = index;
+                ids[index] = nextId++;
             }
         }
         return nextId;
@@ -65,8 +83,15 @@ public final class ValueIds {
         return firstId + size;
     }
 
-    private static boolean areIdentical(BytesVector bytes, int index, int otherIndex) {
-        return Vectors.areEqual(bytes, index, bytes, otherIndex) && bytes.isNull(index) == bytes.isNull(otherIndex);
+    private static boolean hasEntry(long[] cache, int slot, long first, long second, long lengthTag) {
+        return ((cache[slot] ^ first) | (cache[slot + 1] ^ second) | (cache[slot + 2] ^ lengthTag)) == 0;
+    }
+
+    /** Returns the eight bytes from {@code offset}, with zeros for those beyond {@code length}. */
+    private static long readWord(byte[] array, int offset, int length) {
+        // A shift by 64 bits needs two steps.
+        int halfBitCount = Math.max(0, Math.min(length, Long.BYTES)) * Byte.SIZE / 2;
+        return (long) LONGS.get(array, offset) & ~(-1L << halfBitCount << halfBitCount);
     }
 
     /** Returns false if a value needs all 64 bits. */

@@ -8,6 +8,7 @@ import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -64,6 +65,23 @@ class StoredColumnTest {
                                 .toArray());
             }
         }
+    }
+
+    @Test
+    void keepsSimilarByteStringsApart() {
+        Random random = new Random(2);
+        List<byte @Nullable []> values = new ArrayList<>();
+        for (int index = 0; index < 20_000; index++) {
+            byte[] value = new byte[random.nextInt(20)];
+            if (value.length > 0) {
+                value[random.nextInt(value.length)] = (byte) -random.nextInt(2);
+            }
+            values.add(random.nextInt(20) == 0 ? null : value);
+        }
+        ColumnVector stored = StoredColumn.compressVector(ColumnVector.of(SqlType.BYTEA, values), BufferStore.HEAP)
+                .readRange(0, values.size());
+        assertThat(IntStream.range(0, values.size()).mapToObj(stored::getValue).toArray())
+                .isEqualTo(values.toArray());
     }
 
     @Test

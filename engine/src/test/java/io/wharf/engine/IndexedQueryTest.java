@@ -1,0 +1,47 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The table has more rows than the local executor reads for a query that no index serves. */
+class IndexedQueryTest extends EngineTestBase {
+    private static final int RUNS_BEFORE_LOAD = 3;
+
+    @Test
+    void answersLocallyAndAgreesWithGeneralExecutor() {
+        local.execute("""
+                CREATE TABLE users (id uuid PRIMARY KEY, email text, tenant int, number int, attributes jsonb);
+                INSERT INTO users
+                SELECT md5(n::text)::uuid, 'User' || nullif(n, 5), n % 3, nullif(n, 7), '{}' FROM generate_series(1, 250000) n""");
+        local.execute("""
+                UPDATE users SET attributes = '{"code": "a"}', email = upper(email) WHERE number < 20""");
+        String pairs = IntStream.range(0, 2000)
+                .mapToObj(index -> "(%d, %d)".formatted(index % 2, 7 * index))
+                .collect(Collectors.joining(", "));
+        for (String clauses : List.of(
+                "WHERE (tenant, number) IN (" + pairs + ") ORDER BY number",
+                "WHERE lower(email) = 'user12'",
+                "WHERE lower(email) IN ('user4711', 'absent')",
+                "WHERE attributes ->> 'code' = 'a' ORDER BY number",
+                "ORDER BY id LIMIT 30",
+                "ORDER BY email DESC LIMIT 30",
+                "WHERE id > md5('9')::uuid ORDER BY id LIMIT 30",
+                "WHERE id > 'fffc0000-0000-0000-0000-000000000000' ORDER BY id LIMIT 100",
+                "WHERE tenant = 1 AND id < md5('9')::uuid ORDER BY id DESC LIMIT 30",
+                "WHERE (email, id) > ('User2', md5('2')::uuid) ORDER BY email, id LIMIT 30",
+                "WHERE email BETWEEN 'USER1' AND 'User10001' ORDER BY number")) {
+            String sql = "SELECT id, email FROM users " + clauses;
+            local.execute("SET enable_local_executor = off");
+            List<String> expected = local.query(sql);
+            local.execute("SET enable_local_executor = on");
+            for (int run = 0; run <= RUNS_BEFORE_LOAD; run++) {
+                assertThat(local.query(sql)).as(clauses).isNotEmpty().isEqualTo(expected);
+            }
+            assertThat(local.query("EXPLAIN " + sql).getFirst()).as(clauses).isEqualTo("Local executor");
+        }
+    }
+}
