@@ -83,7 +83,10 @@ final class Committer {
                     return response.getVersion();
                 }
                 if (round == MAX_ROUND_COUNT) {
-                    throw createConflict(response);
+                    throw createConflict(response)
+                            .withHint(
+                                    "The transaction did not catch up in %d rounds. Retry it; in a bulk write, join a staging table on the primary key."
+                                            .formatted(MAX_ROUND_COUNT));
                 }
                 workspace = rebaseWorkspace(workspace, rebaser, response.getVersion());
                 if (round >= (caughtUp ? UNRESERVED_ROUND_COUNT : MAX_UNRESERVED_ROUND_COUNT)
