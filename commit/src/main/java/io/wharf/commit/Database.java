@@ -1,5 +1,7 @@
 package io.wharf.commit;
 
+import java.time.Duration;
+import io.wharf.table.DatabaseState;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.commit.log.ManifestLog;
@@ -87,6 +89,16 @@ public final class Database {
             throw ownerClient.createDropped();
         }
         return snapshot;
+    }
+
+    /**
+     * Returns this node's newest state once it is at {@code minVersion}, or after {@code timeout}. It is neither pinned nor
+     * confirmed, so only its statistics may be read.
+     */
+    public DatabaseState peekState(long minVersion, Duration timeout) {
+        Replica replica = openReplica();
+        var _ = replica.getFollower().awaitVersion(minVersion, timeout);
+        return replica.getHead().state();
     }
 
     /**
