@@ -211,6 +211,16 @@ class PointWriteTest extends EngineTestBase {
                 .isEqualTo(expected);
     }
 
+@Test
+void countsRowsOfJsonArraySource() {
+  StatementHandle upsert = (StatementHandle) local.prepare("INSERT INTO accounts SELECT (e->>'id')::bigint, 7 FROM jsonb_array_elements($1) e"
+     + " ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 7");
+  String json = "[{\"a\": \"\\\",]\", \"id\": 1}, {\"a\": [1, 2], \"id\": 3}]";
+  assertThat(upsert.getLastPlan().getQueries().findPointWrite().orElseThrow().findMaxRowCount(List.of(json))).hasValue(2);
+  local.execute(upsert, json);
+  assertThat(readAccounts()).containsExactly("1|107", "2|200", "3|7");
+}
+
     @Test
     void isolatesUnexpectedExceptionWithinCombinedCommit() throws Exception {
         runConcurrently(8, threadIndex -> {

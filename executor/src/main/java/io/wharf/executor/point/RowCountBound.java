@@ -1,5 +1,6 @@
 package io.wharf.executor.point;
 
+import java.util.Set;
 import com.google.common.base.CharMatcher;
 import com.google.common.math.LongMath;
 import io.wharf.sql.plan.Expression;
@@ -11,11 +12,13 @@ import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The most rows of a plan whose rows the statement lists, in its text or in array parameters. */
+/** The most rows of a plan whose rows the statement lists, in its text or in array or JSON parameters. */
 @FunctionalInterface
 interface RowCountBound {
     /** A longer list is the source of a bulk write. */
     int MAX_ROW_COUNT = 10_000;
+
+Set<String> JSON_ARRAY_FUNCTIONS = Set.of("json_array_elements", "json_array_elements_text", "jsonb_array_elements", "jsonb_array_elements_text");
 
     long computeBound(List<@Nullable Object> parameters);
 
@@ -31,7 +34,8 @@ interface RowCountBound {
             case Plan.TableFunction function
             when function.name().equals("unnest") ->
                 combineBounds(function.arguments(), RowCountBound::findLengthBound, Math::max);
-            case Plan.TableScan _, Plan.InputRelation _, Plan.TableFunction _, Plan.With _, Plan.CommonTableScan _ ->
+            case Plan.TableFunction function when JSON_ARRAY_FUNCTIONS.contains(function.name()) -> findLengthBound(function.arguments().getFirst());
+case Plan.TableScan _, Plan.InputRelation _, Plan.TableFunction _, Plan.With _, Plan.CommonTableScan _ ->
                 null;
             case Plan.Aggregate aggregate when aggregate.groupingSets().size() > 1 -> null;
             case Plan.Join join ->
@@ -58,10 +62,29 @@ interface RowCountBound {
     private static long countElements(@Nullable Object array) {
         return switch (array) {
             case List<?> elements -> Math.max(1, elements.size());
-            case String text -> CharMatcher.is(',').countIn(text) + 1;
+            case String text -> countSeparators(text) + 1;
             case null, default -> 1;
         };
     }
+
+/** Returns the number of commas between the outermost elements of the text of an array or of JSON. */
+private static int countSeparators(String text) {
+  boolean isJson = text.stripLeading().startsWith("[");
+  boolean quoted = false;
+  int depth = 0;
+  int count = 0;
+  for (int index = 0; index < text.length(); index++) {
+    switch (text.charAt(index)) {
+      case '\\' -> index++;
+      case '"' -> quoted = !quoted;
+      case '[', '{' -> depth += quoted ? 0 : 1;
+      case ']', '}' -> depth -= quoted ? 0 : 1;
+      case ',' -> count += quoted || (isJson && depth > 1) ? 0 : 1;
+      default -> {}
+    }
+  }
+  return count;
+}
 
     private static <T> @Nullable RowCountBound combineBounds(
             List<T> operands, Function<T, @Nullable RowCountBound> finder, LongBinaryOperator operator) {
