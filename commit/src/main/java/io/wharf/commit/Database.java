@@ -1,7 +1,5 @@
 package io.wharf.commit;
 
-import java.time.Duration;
-import io.wharf.table.DatabaseState;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.commit.log.ManifestLog;
@@ -13,8 +11,10 @@ import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.commit.replica.Replica;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import io.wharf.table.proto.TransactionChanges;
+import java.time.Duration;
 
 /** One database as a compute node uses it. Thread-safe. Errors are {@link WharfException}s; after DROP, 57P04. */
 public final class Database {

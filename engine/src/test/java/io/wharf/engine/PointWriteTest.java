@@ -211,15 +211,33 @@ class PointWriteTest extends EngineTestBase {
                 .isEqualTo(expected);
     }
 
-@Test
-void countsRowsOfJsonArraySource() {
-  StatementHandle upsert = (StatementHandle) local.prepare("INSERT INTO accounts SELECT (e->>'id')::bigint, 7 FROM jsonb_array_elements($1) e"
-     + " ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 7");
-  String json = "[{\"a\": \"\\\",]\", \"id\": 1}, {\"a\": [1, 2], \"id\": 3}]";
-  assertThat(upsert.getLastPlan().getQueries().findPointWrite().orElseThrow().findMaxRowCount(List.of(json))).hasValue(2);
-  local.execute(upsert, json);
-  assertThat(readAccounts()).containsExactly("1|107", "2|200", "3|7");
-}
+    @Test
+    void countsRowsOfJsonArraySource() {
+        StatementHandle upsert = (StatementHandle)
+                local.prepare("INSERT INTO accounts SELECT (e->>'id')::bigint, 7 FROM jsonb_array_elements($1) e"
+                        + " ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 7");
+        String json = "[{\"a\": \"\\\",]\", \"id\": 1}, {\"a\": [1, 2], \"id\": 3}]";
+        assertThat(upsert.getLastPlan()
+                        .getQueries()
+                        .findPointWrite()
+                        .orElseThrow()
+                        .findMaxRowCount(List.of(json)))
+                .hasValue(2);
+        local.execute(upsert, json);
+        assertThat(readAccounts()).containsExactly("1|107", "2|200", "3|7");
+    }
+
+    @Test
+    void updatesOnlyRowsWhoseJsonbDiffers() {
+        local.execute("CREATE TABLE documents (id int PRIMARY KEY, body jsonb)");
+        local.execute(
+                "INSERT INTO documents VALUES (1, '[1.50, 2.0]'), (2, '[\"\\\"1.0\"]'), (3, '10'), (4, NULL), (5, NULL), (6, '1.05')");
+        assertThat(
+                        local.query(
+                                "INSERT INTO documents AS d VALUES (1, '[1.5, 2]'), (2, '[\"\\\"1\"]'), (3, '1'), (4, NULL), (5, 'null'), (6, '1.5')"
+                                        + " ON CONFLICT (id) DO UPDATE SET body = excluded.body WHERE d.body IS DISTINCT FROM excluded.body RETURNING id"))
+                .containsExactly("2", "3", "5", "6");
+    }
 
     @Test
     void isolatesUnexpectedExceptionWithinCombinedCommit() throws Exception {

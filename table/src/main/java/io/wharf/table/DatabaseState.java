@@ -227,11 +227,11 @@ public final class DatabaseState implements DatabaseSnapshot {
         };
     }
 
-/** Returns how many row versions inline updates have ever added to one table, or 0 if there is no such table. */
-public long getUpdatedRowCount(long tableId) {
- TableState table = tables.get(tableId);
- return table == null ? 0 : table.getCounters().getNextId(RowIdSpace.UPDATED) - RowIdSpace.UPDATED.firstId;
-}
+    /** Returns how many row versions inline updates have ever added to one table, or 0 if there is no such table. */
+    public long getUpdatedRowCount(long tableId) {
+        TableState table = tables.get(tableId);
+        return table == null ? 0 : table.getCounters().getNextId(RowIdSpace.UPDATED) - RowIdSpace.UPDATED.firstId;
+    }
 
     /** Returns the heap size of the unflushed rows of one table, or 0 if there is no such table. */
     public long getTailBytes(long tableId) {

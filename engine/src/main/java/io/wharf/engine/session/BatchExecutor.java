@@ -49,7 +49,8 @@ record BatchExecutor(SessionState session) {
             session.transactions.getTransaction().stageStatement(statement, false);
         } catch (WharfException e) {
             // statement_timeout applies to each execution, whereas a cancel request ends them all.
-            if (!statement.hasThrown(e) || (e.getSqlState() == SqlState.QUERY_CANCELED && !session.activeStatement.hasTimedOut())) {
+            if (!statement.hasThrown(e)
+                    || (e.getSqlState() == SqlState.QUERY_CANCELED && !session.activeStatement.hasTimedOut())) {
                 throw e;
             }
             return List.of();

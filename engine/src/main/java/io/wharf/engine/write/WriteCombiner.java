@@ -62,14 +62,14 @@ final class WriteCombiner {
 
     private final Database database;
     private final long tableId;
-private final ConflictBackoff backoff;
+    private final ConflictBackoff backoff;
     private final ReentrantLock lock = new ReentrantLock();
     private final ArrayDeque<Request> queue = new ArrayDeque<>();
     private int freeLeaderCount;
 
     WriteCombiner(Database database, long tableId, int maxCommitsInFlight) {
         this.tableId = tableId;
-this.backoff = new ConflictBackoff(database, tableId);
+        this.backoff = new ConflictBackoff(database, tableId);
         this.database = database;
         this.freeLeaderCount = maxCommitsInFlight;
     }
@@ -143,11 +143,11 @@ this.backoff = new ConflictBackoff(database, tableId);
         Signal signal = new LeaderFailed();
         try {
             backoff.awaitStart();
-long version = commitBatch(batch);
-signal = new Finished(version);
-backoff.recordCommit(version);
-} catch (RuntimeException e) {
-signal = signal instanceof Finished ? signal : new Failed(e);
+            long version = commitBatch(batch);
+            signal = new Finished(version);
+            backoff.recordCommit(version);
+        } catch (RuntimeException e) {
+            signal = signal instanceof Finished ? signal : new Failed(e);
         } finally {
             passLeadership();
             for (Request request : batch) {
@@ -184,7 +184,10 @@ signal = signal instanceof Finished ? signal : new Failed(e);
         try (PinnedSnapshot pin = database.acquireSnapshot(batch.getFirst().minVersion, false)) {
             Workspace workspace = stageBatch(batch, batch.getFirst().changes, pin.getState());
             return workspace.hasChanges()
-                    ? database.commitTransaction(workspace, (staged, newer) -> { backoff.recordConflict(); return stageBatch(batch, staged, newer); })
+                    ? database.commitTransaction(workspace, (staged, newer) -> {
+                        backoff.recordConflict();
+                        return stageBatch(batch, staged, newer);
+                    })
                     : pin.getState().getVersion();
         }
     }

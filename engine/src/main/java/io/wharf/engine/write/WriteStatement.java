@@ -46,7 +46,7 @@ public final class WriteStatement {
     private @Nullable WriteOutcome outcome;
     private boolean reported;
     private @Nullable SnapshotChange snapshotChange;
-private @Nullable WharfException lastError;
+    private @Nullable WharfException lastError;
     private @Nullable StatementBatch batch;
     private @Nullable SourceRows sourceRows;
 
@@ -177,14 +177,19 @@ private @Nullable WharfException lastError;
     /** Runs the statement on the snapshot of {@code workspace}, and returns the workspace with its changes. */
     public Workspace runStatement(Workspace workspace) {
         try {
-scope.getCancellation().throwIfCancelled();
-        plan = scope.bindPlan(workspace.getSnapshot().getCatalog());
-        return runPlan(workspace, null);
-} catch (WharfException e) { lastError = e; throw e; }
-}
+            scope.getCancellation().throwIfCancelled();
+            plan = scope.bindPlan(workspace.getSnapshot().getCatalog());
+            return runPlan(workspace, null);
+        } catch (WharfException e) {
+            lastError = e;
+            throw e;
+        }
+    }
 
-/** Returns whether {@code error} came from {@link #runStatement}, and so left the transaction as it was. */
-public boolean hasThrown(WharfException error) { return error.equals(lastError); }
+    /** Returns whether {@code error} came from {@link #runStatement}, and so left the transaction as it was. */
+    public boolean hasThrown(WharfException error) {
+        return error.equals(lastError);
+    }
 
     /** Like {@link #runStatement}, with the plan of the last run. {@code changes} are the rows of its query, if they are known. */
     Workspace runPlan(Workspace workspace, @Nullable RowBatch changes) {

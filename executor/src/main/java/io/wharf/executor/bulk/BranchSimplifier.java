@@ -1,5 +1,7 @@
 package io.wharf.executor.bulk;
 
+import io.wharf.data.SqlType;
+import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -32,6 +34,10 @@ final class BranchSimplifier {
             // An operand after the first may raise an error on purpose, as the test of a CHECK constraint does.
             case Expression.Or or when or.operands().getFirst().equals(Expressions.TRUE) -> Expressions.TRUE;
             case Expression.Case choice -> simplifyCase(choice);
+            // The local executor does not compare jsonb, and DuckDB would cost milliseconds for each batch.
+            case Expression.Comparison(var operator, var left, var right)
+            when left.type().equals(SqlType.JSONB) ->
+                new Expression.Comparison(operator, createEqualityKey(left), createEqualityKey(right));
             default -> node;
         };
     }
@@ -49,6 +55,11 @@ final class BranchSimplifier {
             }
         }
         return whens.isEmpty() ? otherwise : new Expression.Case(choice.type(), whens, otherwise);
+    }
+
+    private static Expression createEqualityKey(Expression json) {
+        return new Expression.Call(
+                FunctionCatalog.resolveScalar("wharf_jsonb_equality_key", List.of(SqlType.JSONB)), List.of(json));
     }
 
     private static Expression createBoolean(boolean value) {

@@ -1,13 +1,12 @@
 package io.wharf.executor.point;
 
-import java.util.Set;
-import com.google.common.base.CharMatcher;
 import com.google.common.math.LongMath;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,8 @@ interface RowCountBound {
     /** A longer list is the source of a bulk write. */
     int MAX_ROW_COUNT = 10_000;
 
-Set<String> JSON_ARRAY_FUNCTIONS = Set.of("json_array_elements", "json_array_elements_text", "jsonb_array_elements", "jsonb_array_elements_text");
+    Set<String> JSON_ARRAY_FUNCTIONS = Set.of(
+            "json_array_elements", "json_array_elements_text", "jsonb_array_elements", "jsonb_array_elements_text");
 
     long computeBound(List<@Nullable Object> parameters);
 
@@ -34,8 +34,10 @@ Set<String> JSON_ARRAY_FUNCTIONS = Set.of("json_array_elements", "json_array_ele
             case Plan.TableFunction function
             when function.name().equals("unnest") ->
                 combineBounds(function.arguments(), RowCountBound::findLengthBound, Math::max);
-            case Plan.TableFunction function when JSON_ARRAY_FUNCTIONS.contains(function.name()) -> findLengthBound(function.arguments().getFirst());
-case Plan.TableScan _, Plan.InputRelation _, Plan.TableFunction _, Plan.With _, Plan.CommonTableScan _ ->
+            case Plan.TableFunction function
+            when JSON_ARRAY_FUNCTIONS.contains(function.name()) ->
+                findLengthBound(function.arguments().getFirst());
+            case Plan.TableScan _, Plan.InputRelation _, Plan.TableFunction _, Plan.With _, Plan.CommonTableScan _ ->
                 null;
             case Plan.Aggregate aggregate when aggregate.groupingSets().size() > 1 -> null;
             case Plan.Join join ->
@@ -67,24 +69,24 @@ case Plan.TableScan _, Plan.InputRelation _, Plan.TableFunction _, Plan.With _, 
         };
     }
 
-/** Returns the number of commas between the outermost elements of the text of an array or of JSON. */
-private static int countSeparators(String text) {
-  boolean isJson = text.stripLeading().startsWith("[");
-  boolean quoted = false;
-  int depth = 0;
-  int count = 0;
-  for (int index = 0; index < text.length(); index++) {
-    switch (text.charAt(index)) {
-      case '\\' -> index++;
-      case '"' -> quoted = !quoted;
-      case '[', '{' -> depth += quoted ? 0 : 1;
-      case ']', '}' -> depth -= quoted ? 0 : 1;
-      case ',' -> count += quoted || (isJson && depth > 1) ? 0 : 1;
-      default -> {}
+    /** Returns the number of commas between the outermost elements of the text of an array or of JSON. */
+    private static int countSeparators(String text) {
+        boolean isJson = text.stripLeading().startsWith("[");
+        boolean quoted = false;
+        int depth = 0;
+        int count = 0;
+        for (int index = 0; index < text.length(); index++) {
+            switch (text.charAt(index)) {
+                case '\\' -> index++;
+                case '"' -> quoted = !quoted;
+                case '[', '{' -> depth += quoted ? 0 : 1;
+                case ']', '}' -> depth -= quoted ? 0 : 1;
+                case ',' -> count += quoted || (isJson && depth > 1) ? 0 : 1;
+                default -> {}
+            }
+        }
+        return count;
     }
-  }
-  return count;
-}
 
     private static <T> @Nullable RowCountBound combineBounds(
             List<T> operands, Function<T, @Nullable RowCountBound> finder, LongBinaryOperator operator) {

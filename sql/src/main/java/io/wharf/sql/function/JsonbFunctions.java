@@ -38,6 +38,8 @@ final class JsonbFunctions {
         registry.define("array_subscript(jsonb, T) -> jsonb for T in text, int4")
                 .withJava(call -> JsonValues.findPath(
                         call.getText(0), List.of(call.getValue(1).toString())));
+        registry.define("wharf_jsonb_equality_key(jsonb) -> text")
+                .withJava(call -> stripTrailingZeros(call.getText(0)));
         registry.define("jsonb_pretty(jsonb) -> text").withJava(call -> indentJson(call.getText(0), "\n"));
         defineEdit(
                 registry,
@@ -62,6 +64,30 @@ final class JsonbFunctions {
                         parseArgument(call, 2),
                         call.size() < 4 || call.getBoolean(3)));
         defineEdit(registry, "jsonb_strip_nulls(jsonb) -> jsonb", (root, _) -> removeNullMembers(root));
+    }
+
+    /** Returns the normal form {@code json} without the zeros that end its numbers' fractions, so that equal values have equal text. */
+    private static String stripTrailingZeros(String json) {
+        StringBuilder output = new StringBuilder();
+        boolean quoted = false;
+        int copiedEnd = 0;
+        for (int index = 0; index < json.length(); index++) {
+            char character = json.charAt(index);
+            quoted ^= character == '"';
+            if (character == '\\') {
+                index++;
+            } else if (character == '.' && !quoted) {
+                int significantEnd = index;
+                while (index + 1 < json.length() && Character.isDigit(json.charAt(index + 1))) {
+                    significantEnd = json.charAt(++index) == '0' ? significantEnd : index + 1;
+                }
+                output.append(json, copiedEnd, significantEnd);
+                copiedEnd = index + 1;
+            }
+        }
+        return copiedEnd == 0
+                ? json
+                : output.append(json, copiedEnd, json.length()).toString();
     }
 
     private static void defineEdit(Registry registry, String signature, BiConsumer<JsonNode, Arguments> edit) {
