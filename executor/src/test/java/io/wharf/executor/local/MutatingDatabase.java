@@ -123,6 +123,10 @@ public final class MutatingDatabase implements AutoCloseable {
                 .toChanges());
     }
 
+    public void updateFacts(long startId, long endId) {
+        commitChanges(writeRows(FACTS, LongStream.range(startId, endId).toArray(), true).toChanges());
+    }
+
     /** Deletes a customer and, if {@code inserts}, inserts one with the same id. */
     public void changeCustomer(long id, boolean inserts) {
         commitChanges(writeRows(CUSTOMERS, new long[] {id}, inserts).toChanges());

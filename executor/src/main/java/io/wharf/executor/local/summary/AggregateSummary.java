@@ -1,5 +1,8 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.executor.local.operator.Step;
+import io.wharf.executor.rewrite.Fallibility;
+import java.util.stream.Stream;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
@@ -26,8 +29,31 @@ final class AggregateSummary implements Summary {
 
     /** {@code factories} has an entry for each of {@code calls}. More than {@code maxGroupCount} groups are a cost limit. */
     record Layout(
-            List<Symbol> keys, List<Plan.AggregateCall> calls, List<Supplier<Measure>> factories, int maxGroupCount) {
-        boolean hasExtremum() {
+            List<Symbol> keys, List<Plan.AggregateCall> calls, List<Supplier<Measure>> factories, int maxGroupCount) implements SummaryLayout {
+        @Override
+        public Object getDefinition() {
+            return List.of(keys, calls);
+        }
+
+        @Override
+        public List<Symbol> listInputs() {
+            return Stream.concat(keys.stream(), listCallInputs().stream()).toList();
+        }
+
+        List<Symbol> listCallInputs() {
+            return calls.stream().flatMap(call -> Stream.concat(call.arguments().stream(), Stream.ofNullable(call.filter()))).toList();
+        }
+
+        /** A FILTER may guard an argument that fails for other rows. */
+        @Override
+        public boolean canEvaluateInputs(List<Step> steps) {
+            return calls.stream().allMatch(call -> call.filter() == null || call.arguments().isEmpty())
+                    || steps.stream().noneMatch(step -> step instanceof Step.Project project
+                            && project.assignments().stream().map(Plan.Assignment::expression).anyMatch(Fallibility::canFail));
+        }
+
+        @Override
+        public boolean canBeInexact() {
             return factories.stream().anyMatch(factory -> factory.get() instanceof ExtremumMeasure);
         }
     }

@@ -30,6 +30,10 @@ record Bucket(Summary summary, long rowCount, long minimum, long maximum) {
         return new Bucket(changed, newRowCount, newMinimum, newMaximum);
     }
 
+    Bucket subtractBucket(Bucket part) {
+        return part.rowCount == 0 ? this : applyChanges(List.of(), List.of(part));
+    }
+
     Bucket withBounds(long newMinimum, long newMaximum) {
         return new Bucket(summary, rowCount, newMinimum, newMaximum);
     }

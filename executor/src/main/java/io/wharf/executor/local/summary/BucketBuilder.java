@@ -1,9 +1,15 @@
 package io.wharf.executor.local.summary;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.vector.Buckets;
 import io.wharf.sql.plan.Symbol;
+import java.util.LongSummaryStatistics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -11,21 +17,64 @@ import org.jspecify.annotations.Nullable;
 
 /** Partitions rows by their value of the window column, and summarizes each partition. One thread uses it. */
 final class BucketBuilder {
+    /**
+     * @param starts the first value of each partition. Without a window column, there is one partition
+     * @param edges the ranges whose rows are also retained
+     */
+    record Targets(LongList starts, List<ValueRange> edges) {}
+
     private final Supplier<Summary> factory;
     private final @Nullable Symbol windowSymbol;
+    private final List<Symbol> edgeSymbols;
     private final long[] starts;
+    private final List<ValueRange> edges;
     private final @Nullable Bucket[] buckets;
+    private final Map<ValueRange, List<EdgeRows.Batch>> batchesByEdge = new HashMap<>();
     private long sizeBytes;
+    private long edgeBytes;
 
-    /** Partition {@code i} has the values from {@code starts[i]}. Without {@code windowSymbol}, there is one partition. */
-    BucketBuilder(Supplier<Summary> factory, @Nullable Symbol windowSymbol, long[] starts) {
-        this.factory = factory;
-        this.windowSymbol = windowSymbol;
-        this.starts = starts;
+    BucketBuilder(SummaryRequest request, Targets targets) {
+        WindowColumn window = request.shape().window();
+        this.factory = request.factory();
+        this.windowSymbol = window == null ? null : window.symbol();
+        this.edgeSymbols = request.shape().edgeSymbols();
+        this.starts = targets.starts().toLongArray();
+        this.edges = targets.edges();
         this.buckets = new Bucket[starts.length];
     }
 
     void addRows(Rows rows) {
+        for (ValueRange edge : edges) {
+            if (rows.getRowCount() > 0 && hasAllEdgeRows()) {
+                retainRows(edge, rows);
+            }
+        }
+        if (starts.length > 0) {
+            partitionRows(rows);
+        }
+    }
+
+    private void retainRows(ValueRange edge, Rows rows) {
+        LongVector values = (LongVector) rows.getColumn(edgeSymbols.getFirst());
+        IntArrayList indexes = edge.findIndexes(values);
+        if (!indexes.isEmpty()) {
+            LongSummaryStatistics bounds = indexes.intStream().mapToLong(values::getLong).summaryStatistics();
+            EdgeRows.Batch batch = new EdgeRows.Batch(rows.selectRows(indexes.elements(), indexes.size()).getColumns(edgeSymbols), bounds.getMin(), bounds.getMax());
+            batchesByEdge.computeIfAbsent(edge, _ -> new ArrayList<>()).add(batch);
+            edgeBytes += batch.getSizeBytes();
+        }
+    }
+
+    /** Returns false if the rows of the edges were too large to retain. */
+    boolean hasAllEdgeRows() {
+        return edgeBytes <= EdgeRows.MAX_SIZE_BYTES;
+    }
+
+    List<EdgeRows.Batch> getEdgeRows(ValueRange edge) {
+        return batchesByEdge.getOrDefault(edge, List.of());
+    }
+
+    private void partitionRows(Rows rows) {
         int rowCount = rows.getRowCount();
         if (rowCount == 0) {
             return;
@@ -54,7 +103,7 @@ final class BucketBuilder {
             int[] indexes = Arrays.copyOfRange(
                     partitions.getIndexes(), partitions.getStart(partition), partitions.getEnd(partition));
             if (indexes.length > 0) {
-                addRows(rows.selectRows(indexes, indexes.length));
+                partitionRows(rows.selectRows(indexes, indexes.length));
             }
         }
     }
@@ -73,6 +122,8 @@ final class BucketBuilder {
 
     /** Adds the rows of {@code other}, which has the same partitions. No row may be added afterwards. */
     void addBuilder(BucketBuilder other) {
+        edgeBytes += other.edgeBytes;
+        other.batchesByEdge.forEach((edge, batches) -> batchesByEdge.computeIfAbsent(edge, _ -> new ArrayList<>()).addAll(batches));
         for (int partition = 0; partition < buckets.length; partition++) {
             Bucket added = other.buckets[partition];
             if (added != null) {

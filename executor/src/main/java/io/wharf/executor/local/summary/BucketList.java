@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -46,30 +47,32 @@ final class BucketList {
     }
 
     private final List<Range> ranges;
+    private final EdgeCache edges;
 
     BucketList() {
-        this(List.of(new Range(Long.MIN_VALUE, 0, false, null)));
+        this(List.of(new Range(Long.MIN_VALUE, 0, false, null)), new EdgeCache());
     }
 
-    private BucketList(List<Range> ranges) {
+    private BucketList(List<Range> ranges, EdgeCache edges) {
         this.ranges = new ArrayList<>(ranges);
+        this.edges = edges;
     }
 
     BucketList createCopy() {
-        return new BucketList(ranges);
+        return new BucketList(ranges, edges.createCopy());
     }
 
     boolean hasSameRanges(BucketList other) {
         return ranges.equals(other.ranges);
     }
 
-    long[] getStarts() {
-        long[] starts = new long[ranges.size()];
-        Arrays.setAll(starts, index -> ranges.get(index).start());
-        return starts;
+    BucketBuilder.Targets getTargets() {
+        LongList starts = new LongArrayList(ranges.size());
+        ranges.forEach(range -> starts.add(range.start()));
+        return new BucketBuilder.Targets(starts, edges.listRanges());
     }
 
-    /** Returns the smallest range that holds all buckets, or null if there is none. */
+    /** Returns the smallest range that holds all buckets and edges, or null if there is none. */
     @Nullable
     ValueRange findCoveredRange() {
         ValueRange covered = null;
@@ -78,11 +81,11 @@ final class BucketList {
                 covered = new ValueRange(covered == null ? ranges.get(index).start() : covered.start(), getEnd(index));
             }
         }
-        return covered;
+        return covered == null ? null : edges.extendRange(covered);
     }
 
     long getSizeBytes() {
-        long sizeBytes = 0;
+        long sizeBytes = edges.getSizeBytes();
         for (Range range : ranges) {
             sizeBytes += BYTES_PER_RANGE
                     + (range.bucket() == null ? 0 : range.bucket().summary().getSizeBytes());
@@ -90,8 +93,9 @@ final class BucketList {
         return sizeBytes;
     }
 
-    /** The arguments were partitioned by {@link #getStarts}. */
+    /** The arguments were partitioned by {@link #getTargets}. */
     void applyChanges(List<BucketBuilder> added, List<BucketBuilder> removed) {
+        edges.applyChanges(added, removed);
         for (int index = 0; index < ranges.size(); index++) {
             Bucket bucket = ranges.get(index).bucket();
             if (bucket != null) {
@@ -182,18 +186,24 @@ final class BucketList {
             lower = rows.createEmptyBucket();
             upper = whole;
         } else if ((double) value - whole.minimum() < (double) whole.maximum() - value) {
-            lower = rows.summarizeRange(new ValueRange(whole.minimum(), value));
-            upper = subtractBucket(whole, lower).withBounds(value, whole.maximum());
+            lower = edges.summarizeRange(new ValueRange(whole.minimum(), value), getMaxLookahead(), rows);
+            upper = whole.subtractBucket(lower).withBounds(value, whole.maximum());
         } else {
-            upper = rows.summarizeRange(new ValueRange(value, getEnd(index)));
-            lower = subtractBucket(whole, upper).withBounds(whole.minimum(), value - 1);
+            upper = edges.summarizeRange(new ValueRange(value, getEnd(index)), getMaxLookahead(), rows);
+            lower = whole.subtractBucket(upper).withBounds(whole.minimum(), value - 1);
         }
         setBucket(index, lower);
         ranges.add(index + 1, new Range(value, clockSeconds, false, upper));
     }
 
-    private static Bucket subtractBucket(Bucket whole, Bucket part) {
-        return part.rowCount() == 0 ? whole : whole.applyChanges(List.of(), List.of(part));
+    private double getMaxLookahead() {
+        double valueCount = 0;
+        for (Range range : ranges) {
+            if (range.bucket() != null && range.getRowCount() > 0) {
+                valueCount += (double) range.bucket().maximum() - range.bucket().minimum();
+            }
+        }
+        return valueCount / FAN_OUT;
     }
 
     /** Returns the bucket at {@code index}, after computing it if it is missing or not exact. That can add ranges after it. */
@@ -212,7 +222,11 @@ final class BucketList {
                 starts.add(previous.minimum() + part * step);
             }
         }
-        BucketBuilder parts = rows.summarizeRanges(range, starts.toLongArray());
+        if (starts.size() == 1) {
+            setBucket(index, edges.summarizeRange(range, getMaxLookahead(), rows));
+            return getBucket(index);
+        }
+        BucketBuilder parts = rows.summarizeRanges(range, starts);
         setBucket(index, parts.getBucket(0));
         for (int part = 1; part < starts.size(); part++) {
             ranges.add(index + part, new Range(starts.getLong(part), clockSeconds, true, parts.getBucket(part)));

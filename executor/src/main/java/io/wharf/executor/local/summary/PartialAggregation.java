@@ -45,10 +45,7 @@ record PartialAggregation(
             }
         }
         pipeline.steps().forEach(splitter::addStep);
-        boolean hasLocalCalls = layout.calls().stream()
-                .allMatch(call -> Stream.concat(call.arguments().stream(), Stream.ofNullable(call.filter()))
-                        .allMatch(splitter.localSymbols::contains));
-        if (splitter.deferredSteps.isEmpty() || !hasLocalCalls) {
+        if (splitter.deferredSteps.isEmpty() || !splitter.localSymbols.containsAll(layout.listCallInputs())) {
             return null;
         }
 
@@ -61,16 +58,9 @@ record PartialAggregation(
         }
         Pipeline retained =
                 new Pipeline(pipeline.access().withoutHints().withConditions(conditions), splitter.retainedSteps);
-        SummaryShape shape =
-                SummaryShape.findShape(retained, List.of(keys, layout.calls()), layout.hasExtremum(), planner);
-        int maxGroupCount = splitter.defersEquality ? MAX_FILTERED_GROUP_COUNT : MAX_JOINED_GROUP_COUNT;
-        return shape == null
-                ? null
-                : new PartialAggregation(
-                        shape,
-                        new AggregateSummary.Layout(keys, layout.calls(), layout.factories(), maxGroupCount),
-                        splitter.deferredSteps,
-                        splitter.defersEquality);
+        AggregateSummary.Layout partialLayout = new AggregateSummary.Layout(keys, layout.calls(), layout.factories(), splitter.defersEquality ? MAX_FILTERED_GROUP_COUNT : MAX_JOINED_GROUP_COUNT);
+        SummaryShape shape = SummaryShape.findShape(retained, partialLayout, planner);
+        return shape == null ? null : new PartialAggregation(shape, partialLayout, splitter.deferredSteps, splitter.defersEquality);
     }
 
     /** Records a large scan for a summary of the whole pipeline. */

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.scan.IndexProbe;
@@ -23,6 +24,8 @@ final class RowSummarizer {
     /** The cost, in rows, of the work that a thread takes at a time. */
     static final int TASK_COST = 16_384;
 
+    private static final int MAX_EDGE_COST = 4 * TASK_COST;
+
     /** A zone with more candidates is divided among tasks. */
     private static final int MAX_ZONE_CANDIDATE_COUNT = 65_536;
 
@@ -37,6 +40,7 @@ final class RowSummarizer {
     private final SummaryRequest request;
     private final Execution execution;
     private final LongConsumer scanAdmission;
+    private final AtomicLong readRowCount = new AtomicLong();
 
     /** {@code scanAdmission} gets the cost of each scan before it starts, and may throw. */
     RowSummarizer(SummaryRequest request, LongConsumer scanAdmission) {
@@ -53,17 +57,27 @@ final class RowSummarizer {
         return rowCount;
     }
 
+    SummaryRequest getRequest() {
+        return request;
+    }
+
+    /** Returns the number of table rows that have entered the steps. */
+    long getReadRowCount() {
+        return readRowCount.get();
+    }
+
     Bucket createEmptyBucket() {
         return Bucket.createEmpty(request.factory().get());
     }
 
     Bucket summarizeRange(ValueRange range) {
-        return summarizeRanges(range, new long[] {range.start()}).getBucket(0);
+        return summarizeRanges(range, LongList.of(range.start())).getBucket(0);
     }
 
     /** Summarizes the rows in {@code range}, partitioned at {@code starts}. */
-    BucketBuilder summarizeRanges(ValueRange range, long[] starts) {
-        return summarizeScan(restrictAccess(range), null, starts, List.of(request.getSnapshot()))
+    BucketBuilder summarizeRanges(ValueRange range, LongList starts) {
+ BucketBuilder.Targets targets = new BucketBuilder.Targets(starts, List.of());
+        return summarizeScan(restrictAccess(range), null, targets, List.of(request.getSnapshot()))
                 .getFirst();
     }
 
@@ -76,29 +90,45 @@ final class RowSummarizer {
 
     /** Scans the request's snapshot, and joins the same rows with the dimensions of each of {@code joinedSnapshots}. */
     List<BucketBuilder> summarizeScan(
-            TableAccess access, @Nullable KeyFilter keys, long[] starts, List<DatabaseSnapshot> joinedSnapshots) {
-        Execution binding = forkExecution(execution.getContext().snapshot());
+            TableAccess access, @Nullable KeyFilter keys, BucketBuilder.Targets targets, List<DatabaseSnapshot> joinedSnapshots) {
+        List<ZoneScan> zones = listZones(access, keys);
+        scanAdmission.accept(estimateCost(zones));
+        List<Task> tasks = createTasks(access, partitionByCost(zones, ZoneScan::estimateCost));
+        return joinedSnapshots.stream().map(snapshot -> runTasks(tasks, targets, snapshot)).toList();
+    }
+
+    /** Returns the rows in {@code range}, or null if they are too many. */
+    @Nullable EdgeRows tryLoadEdge(ValueRange range) {
+        TableAccess access = restrictAccess(range);
+        List<ZoneScan> zones = listZones(access, null);
+        if (estimateCost(zones) > MAX_EDGE_COST) {
+            return null;
+        }
+        BucketBuilder rows = runTasks(createTasks(access, List.of(zones)), new BucketBuilder.Targets(LongList.of(), List.of(range)), request.getSnapshot());
+        return rows.hasAllEdgeRows() ? new EdgeRows(range).applyChanges(rows.getEdgeRows(range), List.of()) : null;
+    }
+
+    private List<ZoneScan> listZones(TableAccess access, @Nullable KeyFilter keys) {
+        Execution binding = forkExecution(request.getSnapshot());
         binding.extendBudget(Integer.MAX_VALUE);
         List<ZoneScan> zones = new ArrayList<>();
-        access.bindScan(binding, keys == null ? null : new IndexProbe.Keys(keys))
-                .listZones()
-                .forEach(zone -> splitZone(zone, zones));
-        long cost = 0;
-        for (ZoneScan zone : zones) {
-            cost += zone.estimateCost();
-        }
-        scanAdmission.accept(cost);
+        access.bindScan(binding, keys == null ? null : new IndexProbe.Keys(keys)).listZones().forEach(zone -> splitZone(zone, zones));
+        return zones;
+    }
 
+    private static long estimateCost(List<ZoneScan> zones) {
+        return zones.stream().mapToLong(ZoneScan::estimateCost).sum();
+    }
+
+    private static List<Task> createTasks(TableAccess access, List<List<ZoneScan>> batches) {
         List<Task> tasks = new ArrayList<>();
-        for (List<ZoneScan> batch : partitionByCost(zones, ZoneScan::estimateCost)) {
+        for (List<ZoneScan> batch : batches) {
             tasks.add((worker, consumer) -> {
                 batch.forEach(zone -> worker.extendBudget(zone.getCandidateCount()));
                 access.readChunks(batch, worker, consumer);
             });
         }
-        return joinedSnapshots.stream()
-                .map(snapshot -> runTasks(tasks, starts, snapshot))
-                .toList();
+        return tasks;
     }
 
     private static void splitZone(ZoneScan zone, List<ZoneScan> output) {
@@ -113,7 +143,7 @@ final class RowSummarizer {
     BucketBuilder summarizePositions(
             TableAccess access,
             List<TableDifference.SegmentPositions> segments,
-            long[] starts,
+            BucketBuilder.Targets targets,
             DatabaseSnapshot joinedSnapshot) {
         List<TableCache.SegmentRows> slices = new ArrayList<>();
         for (TableCache.SegmentRows rows : access.admitPositions(segments, execution)) {
@@ -135,7 +165,7 @@ final class RowSummarizer {
                 partitionByCost(slices, slice -> slice.positions().size())) {
             tasks.add((worker, consumer) -> access.readPositions(batch, worker, consumer));
         }
-        return runTasks(tasks, starts, joinedSnapshot);
+        return runTasks(tasks, targets, joinedSnapshot);
     }
 
     private static <T> List<List<T>> partitionByCost(List<T> items, ToIntFunction<T> getCost) {
@@ -152,15 +182,14 @@ final class RowSummarizer {
         return batches;
     }
 
-    private BucketBuilder runTasks(List<Task> tasks, long[] starts, DatabaseSnapshot joinedSnapshot) {
+    private BucketBuilder runTasks(List<Task> tasks, BucketBuilder.Targets targets, DatabaseSnapshot joinedSnapshot) {
         AtomicLong totalBytes = new AtomicLong();
         List<BucketBuilder> builders = request.cache().getWorkers().consumeTasks(tasks, queue -> {
-            WindowColumn window = request.shape().window();
-            BucketBuilder builder =
-                    new BucketBuilder(request.factory(), window == null ? null : window.symbol(), starts);
+            BucketBuilder builder = new BucketBuilder(request, targets);
             Execution worker = forkExecution(joinedSnapshot);
             for (Task task = queue.poll(); task != null; task = queue.poll()) {
                 task.readRows(worker, chunk -> {
+readRowCount.addAndGet(chunk.getRowCount());
                     request.cache().recordRows(chunk.getRowCount());
                     worker.extendBudget((long) BUDGET_PER_ROW * chunk.getRowCount());
                     long previousBytes = builder.getSizeBytes();

@@ -58,7 +58,7 @@ record SummarizedTopRows(
                 .toList();
         TopRowsSummary.Layout layout = new TopRowsSummary.Layout(
                 keys, symbols, symbols.stream().map(Symbol::type).toList());
-        SummaryShape shape = SummaryShape.findShape(new Pipeline(pipeline.access(), retained), layout, true, planner);
+        SummaryShape shape = SummaryShape.findShape(new Pipeline(pipeline.access(), retained), layout, planner);
         return shape == null ? search : new SummarizedTopRows(planner.cache(), shape, layout, deferred, search);
     }
 

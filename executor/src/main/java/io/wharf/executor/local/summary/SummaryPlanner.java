@@ -34,7 +34,7 @@ public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol
         AggregateSummary.Layout layout =
                 new AggregateSummary.Layout(plan.keys(), plan.calls(), factories, SummarizedAggregate.MAX_GROUP_COUNT);
         SummaryShape shape =
-                SummaryShape.findShape(pipeline, List.of(plan.keys(), plan.calls()), layout.hasExtremum(), this);
+                SummaryShape.findShape(pipeline, layout, this);
         return shape == null
                 ? scan
                 : new SummarizedAggregate(

@@ -35,13 +35,14 @@ import org.jspecify.annotations.Nullable;
  * @param token shared by the statements that have the same structure
  * @param pipeline yields the summarized rows, and lacks the conditions of {@code window}
  * @param boundValues the parts of the pipeline that are the same for all rows but not for all executions, such as parameters and {@code current_date}
+ * @param edgeSymbols the columns of {@link EdgeRows}, or none if the shape cannot have those
  */
 record SummaryShape(
         Token token,
         Pipeline pipeline,
         @Nullable WindowColumn window,
         List<Expression> boundValues,
-        List<Dimension> dimensions) {
+        List<Dimension> dimensions, List<Symbol> edgeSymbols) {
 
     /** Identifies a shape. */
     static final class Token {
@@ -51,15 +52,12 @@ record SummaryShape(
 
     /**
      * Returns null if the summary also depends on a setting, a row address, an input relation or chance.
-     *
-     * @param summaryDefinition determines what is computed from the pipeline's rows
-     * @param canBeInexact whether a subtraction can force a recomputation, which buckets then limit
      */
     static @Nullable SummaryShape findShape(
-            Pipeline pipeline, Object summaryDefinition, boolean canBeInexact, SummaryPlanner planner) {
+            Pipeline pipeline, SummaryLayout layout, SummaryPlanner planner) {
         TableAccess access = pipeline.access();
         WindowColumn window = WindowColumn.findColumn(access);
-        if (window == null && canBeInexact) {
+        if (window == null && layout.canBeInexact()) {
             window = WindowColumn.findUnboundedColumn(access, planner.liveSymbols());
         }
         List<Expression> conditions = new ArrayList<>(access.getConditions());
@@ -87,13 +85,13 @@ record SummaryShape(
                                 access.getScan(),
                                 Optional.ofNullable(window).map(WindowColumn::symbol),
                                 parts,
-                                summaryDefinition)),
+                                layout.getDefinition())),
                 new Pipeline(access, steps),
                 window,
                 List.copyOf(analysis.boundValues),
                 analysis.scans.stream()
                         .map(scan -> Dimension.createDimension(scan, pipeline, planner))
-                        .toList());
+                        .toList(), window == null || !layout.canEvaluateInputs(steps) ? List.of() : Stream.concat(Stream.of(window.symbol()), layout.listInputs().stream()).distinct().toList());
     }
 
     /** The result of a lenient condition depends on the batch, so a row could be added and never subtracted. */

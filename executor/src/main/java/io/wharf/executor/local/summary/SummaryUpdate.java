@@ -200,20 +200,20 @@ final class SummaryUpdate implements AutoCloseable {
             return;
         }
         TableAccess access = rows.restrictAccess(covered);
-        long[] starts = buckets.getStarts();
+        BucketBuilder.Targets targets = buckets.getTargets();
         TableDifference difference = TableDifference.findDifference(sourceTable, targetTable);
         DatabaseSnapshot joined = snapshot;
         for (long tableId : changedKeysByTable.keySet()) {
             joined = TableSubsets.replaceTable(joined, source.getTable(tableId));
         }
         List<BucketBuilder> added =
-                new ArrayList<>(List.of(rows.summarizePositions(access, difference.added(), starts, joined)));
+                new ArrayList<>(List.of(rows.summarizePositions(access, difference.added(), targets, joined)));
         List<BucketBuilder> removed =
-                new ArrayList<>(List.of(rows.summarizePositions(access, difference.removed(), starts, joined)));
+                new ArrayList<>(List.of(rows.summarizePositions(access, difference.removed(), targets, joined)));
         for (Map.Entry<Long, KeyFilter> change : changedKeysByTable.entrySet()) {
             DatabaseSnapshot changed = TableSubsets.replaceTable(joined, snapshot.getTable(change.getKey()));
             List<BucketBuilder> results =
-                    rows.summarizeScan(access.withoutHints(), change.getValue(), starts, List.of(joined, changed));
+                    rows.summarizeScan(access.withoutHints(), change.getValue(), targets, List.of(joined, changed));
             removed.add(results.getFirst());
             added.add(results.getLast());
             joined = changed;

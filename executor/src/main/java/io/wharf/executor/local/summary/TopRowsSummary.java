@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.executor.local.operator.Step;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -24,7 +25,27 @@ final class TopRowsSummary implements Summary {
     private static final int MIN_SPARE_ROW_COUNT = 64;
 
     /** {@code symbols} are the stored columns, and begin with those of {@code keys}. */
-    record Layout(List<SortKey> keys, List<Symbol> symbols, List<SqlType> types) {}
+    record Layout(List<SortKey> keys, List<Symbol> symbols, List<SqlType> types) implements SummaryLayout {
+        @Override
+        public Object getDefinition() {
+            return this;
+        }
+
+        @Override
+        public List<Symbol> listInputs() {
+            return symbols;
+        }
+
+        @Override
+        public boolean canEvaluateInputs(List<Step> steps) {
+            return true;
+        }
+
+        @Override
+        public boolean canBeInexact() {
+            return true;
+        }
+    }
 
     private final Layout layout;
     private final int limit;

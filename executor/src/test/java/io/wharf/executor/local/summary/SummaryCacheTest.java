@@ -52,7 +52,10 @@ class SummaryCacheTest {
                 .isEqualTo(1);
         assertThat(fixture.checkQuery(formatQuery(TOTALS, 1100), database.createUncommittedSnapshot()))
                 .isBetween(500L, 600L);
-        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1110))).isBetween(1L, 30L);
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1110))).as("a small step reads ahead").isBetween(500L, 1000L);
+
+        database.deleteFacts(1200, 1250);
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1300))).isEqualTo(50);
     }
 
     @Test
@@ -63,7 +66,7 @@ class SummaryCacheTest {
 
         database.insertFacts(2000);
         fixture.sweepSummaries();
-        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1020))).isBetween(1L, 30L);
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1020))).isBetween(1L, 150L);
     }
 
     @Test

@@ -87,7 +87,7 @@ class SummaryHistoryTest {
                     default -> database.getSnapshot();
                 };
 
-                slidingStart += random.nextInt(300);
+                slidingStart += random.nextInt(-40, 200);
                 long start = random.nextInt(5) == 0 ? random.nextLong(database.getNextId()) : slidingStart;
                 long end = switch (random.nextInt(6)) {
                     case 0 -> start + random.nextLong(database.getNextId());
@@ -109,6 +109,35 @@ class SummaryHistoryTest {
                     .filteredOn(template -> !summarizedTemplates.contains(template))
                     .as("queries that no summary answered")
                     .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void agreesWhileRowsChangeAroundSlowlyMovingBounds(long seed, @TempDir Path directory) {
+        Random random = new Random(seed);
+        List<String> templates = random.ints(0, TEMPLATES.size()).mapToObj(TEMPLATES::get).filter(template -> template.contains("{time}")).distinct().limit(6).toList();
+        try (SummaryFixture fixture = new SummaryFixture(directory, seed)) {
+            MutatingDatabase database = fixture.getDatabase();
+            long start = 1000;
+            long end = 45_000;
+            for (int round = 0; round < 2 * ROUND_COUNT; round++) {
+                DatabaseSnapshot previous = database.getSnapshot();
+                long firstId = (random.nextBoolean() ? start : end) + random.nextInt(-200, 400);
+                switch (random.nextInt(10)) {
+                    case 0 -> database.flushTail();
+                    case 1 -> database.changeCustomer(random.nextInt(3), true);
+                    case 2, 3 -> database.deleteFacts(firstId, firstId + random.nextInt(1, 150));
+                    default -> database.updateFacts(firstId, firstId + random.nextInt(1, 300));
+                }
+                start += random.nextInt(-20, random.nextInt(8) == 0 ? 300 : 40);
+                end += random.nextInt(-20, 60);
+                DatabaseSnapshot snapshot = random.nextInt(5) == 0 ? previous : database.getSnapshot();
+                for (String template : templates) {
+                    fixture.checkQuery(SummaryFixture.formatQuery(template, start, end).replace("{key}", "0"), snapshot);
+                }
+            }
+            assertThat(fixture.getStatistics().answerCount()).isGreaterThan((long) templates.size() * ROUND_COUNT);
         }
     }
 }
