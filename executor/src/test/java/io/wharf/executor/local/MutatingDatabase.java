@@ -124,7 +124,8 @@ public final class MutatingDatabase implements AutoCloseable {
     }
 
     public void updateFacts(long startId, long endId) {
-        commitChanges(writeRows(FACTS, LongStream.range(startId, endId).toArray(), true).toChanges());
+        commitChanges(writeRows(FACTS, LongStream.range(startId, endId).toArray(), true)
+                .toChanges());
     }
 
     /** Deletes a customer and, if {@code inserts}, inserts one with the same id. */

@@ -1,17 +1,16 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.executor.local.operator.Step;
-import io.wharf.executor.rewrite.Fallibility;
-import java.util.stream.Stream;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.executor.local.vector.Vectors;
+import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The groups and measures of a GROUP BY. */
@@ -29,7 +29,8 @@ final class AggregateSummary implements Summary {
 
     /** {@code factories} has an entry for each of {@code calls}. More than {@code maxGroupCount} groups are a cost limit. */
     record Layout(
-            List<Symbol> keys, List<Plan.AggregateCall> calls, List<Supplier<Measure>> factories, int maxGroupCount) implements SummaryLayout {
+            List<Symbol> keys, List<Plan.AggregateCall> calls, List<Supplier<Measure>> factories, int maxGroupCount)
+            implements SummaryLayout {
         @Override
         public Object getDefinition() {
             return List.of(keys, calls);
@@ -41,15 +42,22 @@ final class AggregateSummary implements Summary {
         }
 
         List<Symbol> listCallInputs() {
-            return calls.stream().flatMap(call -> Stream.concat(call.arguments().stream(), Stream.ofNullable(call.filter()))).toList();
+            return calls.stream()
+                    .flatMap(call -> Stream.concat(call.arguments().stream(), Stream.ofNullable(call.filter())))
+                    .toList();
         }
 
         /** A FILTER may guard an argument that fails for other rows. */
         @Override
         public boolean canEvaluateInputs(List<Step> steps) {
-            return calls.stream().allMatch(call -> call.filter() == null || call.arguments().isEmpty())
-                    || steps.stream().noneMatch(step -> step instanceof Step.Project project
-                            && project.assignments().stream().map(Plan.Assignment::expression).anyMatch(Fallibility::canFail));
+            return calls.stream()
+                            .allMatch(call ->
+                                    call.filter() == null || call.arguments().isEmpty())
+                    || steps.stream()
+                            .noneMatch(step -> step instanceof Step.Project project
+                                    && project.assignments().stream()
+                                            .map(Plan.Assignment::expression)
+                                            .anyMatch(Fallibility::canFail));
         }
 
         @Override

@@ -1,17 +1,17 @@
 package io.wharf.executor.local.summary;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.vector.Buckets;
 import io.wharf.sql.plan.Symbol;
-import java.util.LongSummaryStatistics;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +58,12 @@ final class BucketBuilder {
         LongVector values = (LongVector) rows.getColumn(edgeSymbols.getFirst());
         IntArrayList indexes = edge.findIndexes(values);
         if (!indexes.isEmpty()) {
-            LongSummaryStatistics bounds = indexes.intStream().mapToLong(values::getLong).summaryStatistics();
-            EdgeRows.Batch batch = new EdgeRows.Batch(rows.selectRows(indexes.elements(), indexes.size()).getColumns(edgeSymbols), bounds.getMin(), bounds.getMax());
+            LongSummaryStatistics bounds =
+                    indexes.intStream().mapToLong(values::getLong).summaryStatistics();
+            EdgeRows.Batch batch = new EdgeRows.Batch(
+                    rows.selectRows(indexes.elements(), indexes.size()).getColumns(edgeSymbols),
+                    bounds.getMin(),
+                    bounds.getMax());
             batchesByEdge.computeIfAbsent(edge, _ -> new ArrayList<>()).add(batch);
             edgeBytes += batch.getSizeBytes();
         }
@@ -123,7 +127,8 @@ final class BucketBuilder {
     /** Adds the rows of {@code other}, which has the same partitions. No row may be added afterwards. */
     void addBuilder(BucketBuilder other) {
         edgeBytes += other.edgeBytes;
-        other.batchesByEdge.forEach((edge, batches) -> batchesByEdge.computeIfAbsent(edge, _ -> new ArrayList<>()).addAll(batches));
+        other.batchesByEdge.forEach((edge, batches) ->
+                batchesByEdge.computeIfAbsent(edge, _ -> new ArrayList<>()).addAll(batches));
         for (int partition = 0; partition < buckets.length; partition++) {
             Bucket added = other.buckets[partition];
             if (added != null) {

@@ -1,10 +1,9 @@
 package io.wharf.executor.local.summary;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -79,19 +79,26 @@ final class EdgeCache {
             }
         }
         long length = (long) Math.min(lookahead, maxLookahead);
-        boolean readsAhead = !rows.getRequest().shape().edgeSymbols().isEmpty() && length > MIN_STEP_COUNT * range.getLength();
+        boolean readsAhead =
+                !rows.getRequest().shape().edgeSymbols().isEmpty() && length > MIN_STEP_COUNT * range.getLength();
         long previousRowCount = rows.getReadRowCount();
         EdgeRows edge = readsAhead
-                ? rows.tryLoadEdge(new ValueRange(LongMath.saturatedSubtract(range.start(), length / LOOKBEHIND_DIVISOR), LongMath.saturatedAdd(range.end(), length)))
+                ? rows.tryLoadEdge(new ValueRange(
+                        LongMath.saturatedSubtract(range.start(), length / LOOKBEHIND_DIVISOR),
+                        LongMath.saturatedAdd(range.end(), length)))
                 : null;
         if (edge == null) {
             Bucket bucket = rows.summarizeRange(range);
             boolean isBounded = range.start() != Long.MIN_VALUE && range.end() != Long.MAX_VALUE;
-            adjustLookahead(isBounded ? range.getLength() : 0, rows.getReadRowCount() - previousRowCount, readsAhead ? EdgeRows.MAX_SIZE_BYTES : 0);
+            adjustLookahead(
+                    isBounded ? range.getLength() : 0,
+                    rows.getReadRowCount() - previousRowCount,
+                    readsAhead ? EdgeRows.MAX_SIZE_BYTES : 0);
             return bucket;
         }
         adjustLookahead(edge.range().getLength(), rows.getReadRowCount() - previousRowCount, edge.sizeBytes());
-        edges.removeIf(other -> other.range().overlapsValues(edge.range().start(), edge.range().end()));
+        edges.removeIf(other ->
+                other.range().overlapsValues(edge.range().start(), edge.range().end()));
         if (edges.size() == MAX_EDGE_COUNT) {
             edges.removeFirst();
         }
@@ -100,6 +107,7 @@ final class EdgeCache {
     }
 
     private void adjustLookahead(double length, long rowCount, long sizeBytes) {
-        lookahead = length * Math.min(MAX_GROWTH_FACTOR, Math.min(TARGET_ROW_COUNT / rowCount, TARGET_SIZE_BYTES / sizeBytes));
+        lookahead = length
+                * Math.min(MAX_GROWTH_FACTOR, Math.min(TARGET_ROW_COUNT / rowCount, TARGET_SIZE_BYTES / sizeBytes));
     }
 }

@@ -37,7 +37,10 @@ record EdgeRows(ValueRange range, List<Batch> added, List<Batch> removed, long s
                 range,
                 Stream.concat(added.stream(), newAdded.stream()).toList(),
                 Stream.concat(removed.stream(), newRemoved.stream()).toList(),
-                sizeBytes + Stream.concat(newAdded.stream(), newRemoved.stream()).mapToLong(Batch::getSizeBytes).sum());
+                sizeBytes
+                        + Stream.concat(newAdded.stream(), newRemoved.stream())
+                                .mapToLong(Batch::getSizeBytes)
+                                .sum());
     }
 
     /** {@code part} is within {@code range}. */
@@ -47,11 +50,14 @@ record EdgeRows(ValueRange range, List<Batch> added, List<Batch> removed, long s
     }
 
     private static Bucket summarizeBatches(List<Batch> batches, ValueRange part, SummaryRequest request) {
-        BucketBuilder builder = new BucketBuilder(request, new BucketBuilder.Targets(LongList.of(part.start()), List.of()));
+        BucketBuilder builder =
+                new BucketBuilder(request, new BucketBuilder.Targets(LongList.of(part.start()), List.of()));
         for (Batch batch : batches) {
             if (part.overlapsValues(batch.minimum(), batch.maximum())) {
-                IntArrayList indexes = part.findIndexes((LongVector) batch.rows().getColumn(0));
-                builder.addRows(Rows.of(request.shape().edgeSymbols(), batch.rows()).selectRows(indexes.elements(), indexes.size()));
+                IntArrayList indexes =
+                        part.findIndexes((LongVector) batch.rows().getColumn(0));
+                builder.addRows(Rows.of(request.shape().edgeSymbols(), batch.rows())
+                        .selectRows(indexes.elements(), indexes.size()));
             }
         }
         return builder.getBucket(0);

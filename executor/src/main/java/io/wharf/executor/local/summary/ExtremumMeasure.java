@@ -119,6 +119,9 @@ final class ExtremumMeasure extends Measure {
     }
 
     private Candidates combineCandidates(Candidates own, Candidates other, int sign) {
+        if (hidesCandidates(own, other)) {
+            return own;
+        }
         Object bound = chooseTighterBound(own.bound(), other.bound());
         List<Candidate> left = own.values();
         List<Candidate> right = other.values();
@@ -151,6 +154,13 @@ final class ExtremumMeasure extends Measure {
             }
         }
         return new Candidates(merged, bound, sizeBytes);
+    }
+
+    /** Returns whether all values of {@code other} are beyond the bound of {@code own}. */
+    private boolean hidesCandidates(Candidates own, Candidates other) {
+        return own.bound() != null
+                && !other.values().isEmpty()
+                && compareValues(other.values().getFirst().value(), own.bound()) > 0;
     }
 
     private @Nullable Object chooseTighterBound(@Nullable Object first, @Nullable Object second) {

@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,9 +57,19 @@ record PartialAggregation(
         }
         Pipeline retained =
                 new Pipeline(pipeline.access().withoutHints().withConditions(conditions), splitter.retainedSteps);
-        AggregateSummary.Layout partialLayout = new AggregateSummary.Layout(keys, layout.calls(), layout.factories(), splitter.defersEquality ? MAX_FILTERED_GROUP_COUNT : MAX_JOINED_GROUP_COUNT);
+        AggregateSummary.Layout partialLayout = new AggregateSummary.Layout(
+                keys,
+                layout.calls(),
+                layout.factories(),
+                splitter.defersEquality ? MAX_FILTERED_GROUP_COUNT : MAX_JOINED_GROUP_COUNT);
         SummaryShape shape = SummaryShape.findShape(retained, partialLayout, planner);
-        return shape == null ? null : new PartialAggregation(shape, partialLayout, splitter.deferredSteps, splitter.defersEquality);
+        return shape == null
+                ? null
+                : new PartialAggregation(shape, partialLayout, splitter.deferredSteps, splitter.defersEquality);
+    }
+
+    boolean isEnabled() {
+        return shape.token().avoidableScanCount.get() >= MIN_AVOIDABLE_SCAN_COUNT;
     }
 
     /** Records a large scan for a summary of the whole pipeline. */
@@ -72,17 +81,15 @@ record PartialAggregation(
         }
     }
 
-    /** Returns the aggregation with {@code totalLayout} of the whole pipeline, or null if this summary is not in use. */
+    /** Returns the aggregation with {@code totalLayout} of the whole pipeline, or null if this summary has failed. */
     @Nullable
     AggregateSummary findTotal(SummaryCache cache, AggregateSummary.Layout totalLayout, Execution execution) {
-        SummaryRequest request = shape.token().avoidableScanCount.get() < MIN_AVOIDABLE_SCAN_COUNT
-                ? null
-                : SummaryRequest.bindRequest(
-                        cache, shape, () -> new AggregateSummary(layout), layout.maxGroupCount(), execution, _ -> {});
+        SummaryRequest request = SummaryRequest.bindRequest(
+                cache, shape, () -> new AggregateSummary(layout), layout.maxGroupCount(), execution, _ -> {});
         if (request == null) {
             return null;
         }
-        request.recordDirectScan(SummaryEntry.UNLIMITED_COST);
+        cache.getEntry(request.key()).recordDemand(SummaryEntry.UNLIMITED_COST);
         if (!(request.findSummary() instanceof AggregateSummary summary)) {
             return null;
         }

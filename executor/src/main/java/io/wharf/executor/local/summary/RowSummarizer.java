@@ -1,6 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.scan.IndexProbe;
@@ -11,6 +10,7 @@ import io.wharf.executor.local.scan.ZoneScan;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableDifference;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -76,7 +76,7 @@ final class RowSummarizer {
 
     /** Summarizes the rows in {@code range}, partitioned at {@code starts}. */
     BucketBuilder summarizeRanges(ValueRange range, LongList starts) {
- BucketBuilder.Targets targets = new BucketBuilder.Targets(starts, List.of());
+        BucketBuilder.Targets targets = new BucketBuilder.Targets(starts, List.of());
         return summarizeScan(restrictAccess(range), null, targets, List.of(request.getSnapshot()))
                 .getFirst();
     }
@@ -90,21 +90,30 @@ final class RowSummarizer {
 
     /** Scans the request's snapshot, and joins the same rows with the dimensions of each of {@code joinedSnapshots}. */
     List<BucketBuilder> summarizeScan(
-            TableAccess access, @Nullable KeyFilter keys, BucketBuilder.Targets targets, List<DatabaseSnapshot> joinedSnapshots) {
+            TableAccess access,
+            @Nullable KeyFilter keys,
+            BucketBuilder.Targets targets,
+            List<DatabaseSnapshot> joinedSnapshots) {
         List<ZoneScan> zones = listZones(access, keys);
         scanAdmission.accept(estimateCost(zones));
         List<Task> tasks = createTasks(access, partitionByCost(zones, ZoneScan::estimateCost));
-        return joinedSnapshots.stream().map(snapshot -> runTasks(tasks, targets, snapshot)).toList();
+        return joinedSnapshots.stream()
+                .map(snapshot -> runTasks(tasks, targets, snapshot))
+                .toList();
     }
 
     /** Returns the rows in {@code range}, or null if they are too many. */
-    @Nullable EdgeRows tryLoadEdge(ValueRange range) {
+    @Nullable
+    EdgeRows tryLoadEdge(ValueRange range) {
         TableAccess access = restrictAccess(range);
         List<ZoneScan> zones = listZones(access, null);
         if (estimateCost(zones) > MAX_EDGE_COST) {
             return null;
         }
-        BucketBuilder rows = runTasks(createTasks(access, List.of(zones)), new BucketBuilder.Targets(LongList.of(), List.of(range)), request.getSnapshot());
+        BucketBuilder rows = runTasks(
+                createTasks(access, List.of(zones)),
+                new BucketBuilder.Targets(LongList.of(), List.of(range)),
+                request.getSnapshot());
         return rows.hasAllEdgeRows() ? new EdgeRows(range).applyChanges(rows.getEdgeRows(range), List.of()) : null;
     }
 
@@ -189,7 +198,7 @@ final class RowSummarizer {
             Execution worker = forkExecution(joinedSnapshot);
             for (Task task = queue.poll(); task != null; task = queue.poll()) {
                 task.readRows(worker, chunk -> {
-readRowCount.addAndGet(chunk.getRowCount());
+                    readRowCount.addAndGet(chunk.getRowCount());
                     request.cache().recordRows(chunk.getRowCount());
                     worker.extendBudget((long) BUDGET_PER_ROW * chunk.getRowCount());
                     long previousBytes = builder.getSizeBytes();

@@ -16,23 +16,45 @@ record SummarizedAggregate(
     /** Beyond this, the general executor's parallel aggregation is the better choice. */
     static final int MAX_GROUP_COUNT = 250_000;
 
+    /** Abandons an update of the pipeline's own summary in favor of the partial aggregation. */
+    private static final class RestartException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        RestartException() {
+            super(null, null, false, false);
+        }
+    }
+
     @Override
     public Rows execute(Execution execution) {
-        AggregateSummary total = partial == null ? null : partial.findTotal(cache, layout, execution);
+        boolean triesPartial = partial != null && partial.isEnabled();
+        AggregateSummary total = (partial != null && triesPartial) ? partial.findTotal(cache, layout, execution) : null;
         if (total != null) {
             return total.buildResult();
         }
         SummaryRequest request = SummaryRequest.bindRequest(
-                cache, shape, () -> new AggregateSummary(layout), MAX_GROUP_COUNT, execution, cause -> {
-                    if (partial != null) {
-                        partial.recordLargeScan(cause);
-                    }
-                });
-        if (request == null) {
-            return scan.execute(execution);
+                cache,
+                shape,
+                () -> new AggregateSummary(layout),
+                MAX_GROUP_COUNT,
+                execution,
+                cause -> recordLargeScan(cause, triesPartial));
+        try {
+            return request == null
+                    ? scan.execute(execution)
+                    : request.answerQuery(
+                            summary -> ((AggregateSummary) summary).buildResult(), () -> scan.execute(execution));
+        } catch (RestartException e) {
+            return execute(execution);
         }
-        return request.findSummary() instanceof AggregateSummary summary
-                ? summary.buildResult()
-                : request.runScan(() -> scan.execute(execution));
+    }
+
+    private void recordLargeScan(SummaryRequest.ScanCause cause, boolean hasTriedPartial) {
+        if (partial != null) {
+            partial.recordLargeScan(cause);
+            if (cause == SummaryRequest.ScanCause.DIMENSION_CHANGE && !hasTriedPartial) {
+                throw new RestartException();
+            }
+        }
     }
 }

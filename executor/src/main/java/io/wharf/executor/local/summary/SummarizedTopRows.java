@@ -88,9 +88,11 @@ record SummarizedTopRows(
         if (request == null) {
             return search.findRows(limit, execution);
         }
-        if (!(request.findSummary() instanceof TopRowsSummary summary)) {
-            return request.runScan(() -> search.findRows(limit, execution));
-        }
+        return request.answerQuery(
+                summary -> readSummary((TopRowsSummary) summary, execution), () -> search.findRows(limit, execution));
+    }
+
+    private Rows readSummary(TopRowsSummary summary, Execution execution) {
         Rows rows = summary.buildResult();
         for (Step step : deferredSteps) {
             rows = step.transformRows(rows, execution);

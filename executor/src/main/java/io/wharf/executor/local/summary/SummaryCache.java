@@ -103,6 +103,7 @@ public final class SummaryCache implements AutoCloseable {
                     if (!entry.admitSweep(update.estimateDifferenceCost()) || !update.prepareVersion(true)) {
                         changeVersions(request, entry, SummaryVersions::removeAll);
                     }
+                    entry.recordSweep(update.getScanCost());
                 });
             }
             changeVersions(request, entry, versions -> versions.removeOlder(minNanos));

@@ -98,6 +98,13 @@ final class SummaryEntry {
         remainingScanCount.decrementAndGet();
     }
 
+    /** Like {@link #recordDirectScan} for a query that another summary has shown to recur. */
+    void recordDemand(long cost) {
+        directCost.accumulateAndGet(cost, Math::max);
+        addCredit(cost);
+        remainingScanCount.addAndGet(-INITIAL_REQUIRED_SCAN_COUNT);
+    }
+
     void recordAnswer() {
         addCredit(directCost.get());
     }
@@ -129,6 +136,11 @@ final class SummaryEntry {
         idleCost = usedSinceSweep ? cost : idleCost + cost;
         usedSinceSweep = false;
         return idleCost <= 2 * Math.min(directCost.get(), buildCost.get());
+    }
+
+    /** Records the scans of a sweep, whose cost {@link #admitSweep} did not know. */
+    synchronized void recordSweep(long scanCost) {
+        idleCost += scanCost;
     }
 
     /** Applies {@code change}, and returns whether {@link #getWeightBytes} has changed. */

@@ -33,8 +33,7 @@ public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol
         }
         AggregateSummary.Layout layout =
                 new AggregateSummary.Layout(plan.keys(), plan.calls(), factories, SummarizedAggregate.MAX_GROUP_COUNT);
-        SummaryShape shape =
-                SummaryShape.findShape(pipeline, layout, this);
+        SummaryShape shape = SummaryShape.findShape(pipeline, layout, this);
         return shape == null
                 ? scan
                 : new SummarizedAggregate(

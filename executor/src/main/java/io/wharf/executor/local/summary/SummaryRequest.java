@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,9 +38,10 @@ record SummaryRequest(
 
     /** Why a summary needed a large scan. */
     enum ScanCause {
+        /** Reported after the scan. */
         FIRST_BUILD,
-        DIMENSION_CHANGE,
-        OTHER
+        /** Reported before the scan, which the listener can prevent by an exception. */
+        DIMENSION_CHANGE
     }
 
     /** Returns null if the window is empty or a bound value fails. {@code factoryKey} is what {@code factory} depends on besides the shape. */
@@ -84,7 +86,7 @@ record SummaryRequest(
         }
         Object clusterKey = List.of(key, entry.clusters.assignCluster(window));
         SummaryEntry clusterEntry = cache.getEntry(clusterKey);
-        clusterEntry.recordDirectScan(entry.getDirectCost());
+        clusterEntry.recordDemand(entry.getDirectCost());
         return new SummaryRequest(cache, shape, factory, clusterKey, window, execution, largeScanListener)
                 .awaitSummary(clusterEntry);
     }
@@ -133,20 +135,29 @@ record SummaryRequest(
         }
     }
 
-    /** Runs {@code scan}, which answers the query without a summary, and records its cost. */
-    Rows runScan(Supplier<Rows> scan) {
+    /** Returns the result that {@code reader} derives from the summary, or else that of {@code scan}, whose cost it records. */
+    Rows answerQuery(Function<Summary, Rows> reader, Supplier<Rows> scan) {
+        Summary summary = findSummary();
+        if (summary != null) {
+            return reader.apply(summary);
+        }
         long previousRowCount = execution.getChargedRowCount();
         try {
             Rows rows = scan.get();
             recordDirectScan(execution.getChargedRowCount() - previousRowCount);
             return rows;
         } catch (FallbackException e) {
-            recordDirectScan(e.isCostLimit() ? SummaryEntry.UNLIMITED_COST : 0);
-            throw e;
+            recordDirectScan(e.isCostLimit() ? SummaryEntry.UNLIMITED_COST : MIN_DIRECT_COST);
+            // Otherwise all the queries that start together would go to the general executor.
+            summary = e.isCostLimit() ? findSummary() : null;
+            if (summary == null) {
+                throw e;
+            }
+            return reader.apply(summary);
         }
     }
 
-    void recordDirectScan(long cost) {
+    private void recordDirectScan(long cost) {
         if (cost >= MIN_DIRECT_COST) {
             cache.getEntry(key).recordDirectScan(cost);
         }

@@ -42,7 +42,8 @@ record SummaryShape(
         Pipeline pipeline,
         @Nullable WindowColumn window,
         List<Expression> boundValues,
-        List<Dimension> dimensions, List<Symbol> edgeSymbols) {
+        List<Dimension> dimensions,
+        List<Symbol> edgeSymbols) {
 
     /** Identifies a shape. */
     static final class Token {
@@ -53,8 +54,7 @@ record SummaryShape(
     /**
      * Returns null if the summary also depends on a setting, a row address, an input relation or chance.
      */
-    static @Nullable SummaryShape findShape(
-            Pipeline pipeline, SummaryLayout layout, SummaryPlanner planner) {
+    static @Nullable SummaryShape findShape(Pipeline pipeline, SummaryLayout layout, SummaryPlanner planner) {
         TableAccess access = pipeline.access();
         WindowColumn window = WindowColumn.findColumn(access);
         if (window == null && layout.canBeInexact()) {
@@ -91,7 +91,12 @@ record SummaryShape(
                 List.copyOf(analysis.boundValues),
                 analysis.scans.stream()
                         .map(scan -> Dimension.createDimension(scan, pipeline, planner))
-                        .toList(), window == null || !layout.canEvaluateInputs(steps) ? List.of() : Stream.concat(Stream.of(window.symbol()), layout.listInputs().stream()).distinct().toList());
+                        .toList(),
+                window == null || !layout.canEvaluateInputs(steps)
+                        ? List.of()
+                        : Stream.concat(Stream.of(window.symbol()), layout.listInputs().stream())
+                                .distinct()
+                                .toList());
     }
 
     /** The result of a lenient condition depends on the batch, so a row could be added and never subtracted. */

@@ -7,6 +7,7 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableDifference;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableSubsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,12 @@ final class SummaryUpdate implements AutoCloseable {
 
     /** Adding a bucket with more groups or distinct values takes about as long as the rest of a query. */
     private static final int MAX_ADDED_ENTRY_COUNT = 2048;
+
+    /** A change of a dimension is large if it affects more than one in this many rows. */
+    private static final int DIMENSION_COST_DIVISOR = 100;
+
+    /** An unchanged version is published again at this age, so that it does not expire. */
+    private static final long RENEWAL_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** A changed row that a range condition rejects costs this many times less than one that is summarized. */
     private static final int RANGE_TEST_DISCOUNT = 8;
@@ -69,30 +76,40 @@ final class SummaryUpdate implements AutoCloseable {
     private boolean holdsDifferenceLock;
     private boolean holdsScanLock;
     private long scanCost;
-    private SummaryRequest.ScanCause scanCause;
+    private boolean scansForDimension;
 
     /** {@code waitCount} is how often the query has already waited for a lock. */
     SummaryUpdate(SummaryRequest request, SummaryEntry entry, int waitCount) {
+        this(request, entry, waitCount, entry.getVersions());
+    }
+
+    private SummaryUpdate(SummaryRequest request, SummaryEntry entry, int waitCount, SummaryVersions versions) {
         this.request = request;
         this.entry = entry;
         this.waitCount = waitCount;
         this.snapshot = request.getSnapshot();
-        this.versions = entry.getVersions();
+        this.versions = versions;
         this.closest = versions.findClosest(snapshot, request.shape().getTableId());
-        this.scanCause = closest == null ? SummaryRequest.ScanCause.FIRST_BUILD : SummaryRequest.ScanCause.OTHER;
         this.rows = new RowSummarizer(request, this::admitScan);
     }
 
     /** Returns whether later queries are likely to have snapshots near this one. */
     boolean isCurrent() {
-        return !TableDifference.hasUncommittedRows(
-                        snapshot.getTable(request.shape().getTableId()))
-                && !(isDistant() && versions.startsAfter(snapshot));
+        return !hasUncommittedRows() && !(isDistant() && versions.startsAfter(snapshot));
+    }
+
+    private boolean hasUncommittedRows() {
+        return TableDifference.hasUncommittedRows(
+                snapshot.getTable(request.shape().getTableId()));
     }
 
     /** Returns whether the closest version differs by many rows. */
-    boolean isDistant() {
+    private boolean isDistant() {
         return closest != null && closest.rowCount() > SummaryVersions.MAX_NEAR_ROW_COUNT;
+    }
+
+    long getScanCost() {
+        return scanCost;
     }
 
     long estimateDifferenceCost() {
@@ -168,16 +185,16 @@ final class SummaryUpdate implements AutoCloseable {
         if (covered == null) {
             return buckets;
         }
-        if (estimateDifferenceCost() > MAX_UNSHARED_DIFFERENCE_COST && waitCount < (isDistant() ? MAX_WAIT_COUNT : 1)) {
-            acquireLock(entry.differenceLock);
-            holdsDifferenceLock = true;
+        if (estimateDifferenceCost() > MAX_UNSHARED_DIFFERENCE_COST) {
+            acquireDifferenceLock();
         }
 
         Map<Long, KeyFilter> changedKeysByTable = new LinkedHashMap<>();
         for (Dimension dimension : request.shape().dimensions()) {
             Dimension.AffectedRows affected = dimension.findAffectedRows(source, request.execution());
             if (!(affected instanceof Dimension.AffectedRows.None)) {
-                scanCause = SummaryRequest.ScanCause.DIMENSION_CHANGE;
+                acquireDifferenceLock();
+                scansForDimension = true;
                 // The rows that two scans of one table affect could overlap.
                 if (!(affected instanceof Dimension.AffectedRows.Keys(KeyFilter keys))
                         || changedKeysByTable.put(
@@ -188,6 +205,7 @@ final class SummaryUpdate implements AutoCloseable {
             }
         }
         applyDifferences(buckets, covered, source, changedKeysByTable);
+        scansForDimension = false;
         return buckets;
     }
 
@@ -222,6 +240,10 @@ final class SummaryUpdate implements AutoCloseable {
     }
 
     private void admitScan(long cost) {
+        if (scansForDimension
+                && cost > Math.max(MAX_UNSHARED_SCAN_COST, entry.getBuildCost() / DIMENSION_COST_DIVISOR)) {
+            request.largeScanListener().accept(SummaryRequest.ScanCause.DIMENSION_CHANGE);
+        }
         scanCost += cost;
         if (scanCost > MAX_UNSHARED_SCAN_COST) {
             if (!holdsScanLock) {
@@ -242,7 +264,8 @@ final class SummaryUpdate implements AutoCloseable {
     private void publishVersion(BucketList buckets, boolean current) {
         if (closest != null
                 && closest.version().snapshot().equals(snapshot)
-                && closest.version().buckets().hasSameRanges(buckets)) {
+                && closest.version().buckets().hasSameRanges(buckets)
+                && System.nanoTime() - closest.version().creationNanos() < RENEWAL_NANOS) {
             return;
         }
         if (!current && !holdsScanLock && !isDistant()) {
@@ -250,17 +273,45 @@ final class SummaryUpdate implements AutoCloseable {
         }
         SummaryVersions.Version version = new SummaryVersions.Version(snapshot, buckets);
         request.cache().checkSize(version.sizeBytes(), version.sizeBytes());
-        request.cache().changeVersions(request, entry, latest -> {
-            if (!current) {
-                return latest.addDistant(version);
+        // A query that has waited for a long scan has an old snapshot, but the same needs as the newest ones.
+        if (holdsScanLock && (current || (waitCount > 0 && !hasUncommittedRows()))) {
+            List<SummaryVersions.Version> generation = catchUpVersion(version);
+            request.cache().changeVersions(request, entry, latest -> latest.startGeneration(generation));
+            if (closest == null) {
+                request.largeScanListener().accept(SummaryRequest.ScanCause.FIRST_BUILD);
             }
-            if (holdsScanLock) {
-                return latest.startGeneration(version);
-            }
-            return latest.generation() == versions.generation() ? latest.addRecent(version) : latest;
-        });
-        if (holdsScanLock) {
-            request.largeScanListener().accept(scanCause);
+        } else if (current) {
+            request.cache()
+                    .changeVersions(
+                            request,
+                            entry,
+                            latest ->
+                                    latest.generation() == versions.generation() ? latest.addRecent(version) : latest);
+        } else {
+            request.cache().changeVersions(request, entry, latest -> latest.addDistant(version));
+        }
+    }
+
+    /** Returns {@code version} and, if other queries have published newer ones meanwhile, its successor for the newest snapshot. */
+    private List<SummaryVersions.Version> catchUpVersion(SummaryVersions.Version version) {
+        List<SummaryVersions.Version> recent = entry.getVersions().recent();
+        DatabaseSnapshot newest = recent.isEmpty() ? snapshot : recent.getLast().snapshot();
+        if (newest.getVersion() <= snapshot.getVersion()) {
+            return List.of(version);
+        }
+        try (SummaryUpdate update = new SummaryUpdate(
+                request.withSnapshot(newest), entry, MAX_WAIT_COUNT, SummaryVersions.EMPTY.addRecent(version))) {
+            BucketList buckets = update.advanceBuckets();
+            return buckets == null ? List.of(version) : List.of(version, new SummaryVersions.Version(newest, buckets));
+        } catch (LockedException ownScanLock) {
+            return List.of(version);
+        }
+    }
+
+    private void acquireDifferenceLock() {
+        if (!holdsDifferenceLock && waitCount < (isDistant() ? MAX_WAIT_COUNT : 1)) {
+            acquireLock(entry.differenceLock);
+            holdsDifferenceLock = true;
         }
     }
 

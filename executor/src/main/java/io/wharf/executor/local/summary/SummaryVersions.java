@@ -23,6 +23,7 @@ record SummaryVersions(List<Version> recent, List<Version> distant, int generati
     /** Limits the recent versions beyond the newest two. */
     private static final long MAX_RECENT_BYTES = 4 << 20;
 
+    private static final long MAX_AGE_NANOS = Duration.ofSeconds(30).toNanos();
     private static final long DISTANT_EXPIRY_NANOS = Duration.ofSeconds(10).toNanos();
 
     record Version(DatabaseSnapshot snapshot, BucketList buckets, long sizeBytes, long creationNanos) {
@@ -88,9 +89,9 @@ record SummaryVersions(List<Version> recent, List<Version> distant, int generati
         return new SummaryVersions(recent, selectLast(versions, MAX_DISTANT_COUNT), generation);
     }
 
-    /** Replaces the recent versions, which lack the buckets that a large scan has computed for {@code version}. */
-    SummaryVersions startGeneration(Version version) {
-        return new SummaryVersions(List.of(version), distant, generation + 1);
+    /** Replaces the recent versions, which lack the buckets that a large scan has computed for {@code versions}. */
+    SummaryVersions startGeneration(List<Version> versions) {
+        return new SummaryVersions(versions, distant, generation + 1);
     }
 
     SummaryVersions removeAll() {
@@ -99,6 +100,10 @@ record SummaryVersions(List<Version> recent, List<Version> distant, int generati
 
     /** Removes the expired distant versions, and the recent ones but the newest that were created before {@code minNanos}. */
     SummaryVersions removeOlder(long minNanos) {
+        // The snapshot of a version that sweeps cannot advance is not pinned, and its files may soon be deleted.
+        if (!recent.isEmpty() && minNanos - recent.getLast().creationNanos() > MAX_AGE_NANOS) {
+            return removeAll();
+        }
         int index = 0;
         while (index < recent.size() - 1 && recent.get(index).creationNanos() - minNanos < 0) {
             index++;

@@ -1,10 +1,10 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.executor.local.operator.Step;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.operator.RowOrder;
+import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.SortKey;

@@ -52,7 +52,9 @@ class SummaryCacheTest {
                 .isEqualTo(1);
         assertThat(fixture.checkQuery(formatQuery(TOTALS, 1100), database.createUncommittedSnapshot()))
                 .isBetween(500L, 600L);
-        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1110))).as("a small step reads ahead").isBetween(500L, 1000L);
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1110)))
+                .as("a small step reads ahead")
+                .isBetween(500L, 1000L);
 
         database.deleteFacts(1200, 1250);
         assertThat(fixture.checkQuery(formatQuery(TOTALS, 1300))).isEqualTo(50);

@@ -116,7 +116,12 @@ class SummaryHistoryTest {
     @MethodSource("listSeeds")
     void agreesWhileRowsChangeAroundSlowlyMovingBounds(long seed, @TempDir Path directory) {
         Random random = new Random(seed);
-        List<String> templates = random.ints(0, TEMPLATES.size()).mapToObj(TEMPLATES::get).filter(template -> template.contains("{time}")).distinct().limit(6).toList();
+        List<String> templates = random.ints(0, TEMPLATES.size())
+                .mapToObj(TEMPLATES::get)
+                .filter(template -> template.contains("{time}"))
+                .distinct()
+                .limit(6)
+                .toList();
         try (SummaryFixture fixture = new SummaryFixture(directory, seed)) {
             MutatingDatabase database = fixture.getDatabase();
             long start = 1000;
@@ -134,7 +139,8 @@ class SummaryHistoryTest {
                 end += random.nextInt(-20, 60);
                 DatabaseSnapshot snapshot = random.nextInt(5) == 0 ? previous : database.getSnapshot();
                 for (String template : templates) {
-                    fixture.checkQuery(SummaryFixture.formatQuery(template, start, end).replace("{key}", "0"), snapshot);
+                    fixture.checkQuery(
+                            SummaryFixture.formatQuery(template, start, end).replace("{key}", "0"), snapshot);
                 }
             }
             assertThat(fixture.getStatistics().answerCount()).isGreaterThan((long) templates.size() * ROUND_COUNT);
