@@ -1,6 +1,8 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.data.SqlType;
 import io.wharf.data.Values;
+import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -30,18 +32,22 @@ final class ExtremumMeasure extends Measure {
     }
 
     private final int direction;
+    /** The candidates of a LONG type are slot values. */
+    private final SqlType type;
+
     private Candidates[] groups = new Candidates[0];
     private long candidateBytes;
     private boolean exact = true;
 
     /** {@code direction} is 1 for the maximum and -1 for the minimum. */
-    ExtremumMeasure(int direction) {
+    ExtremumMeasure(int direction, SqlType type) {
+        this.type = type;
         this.direction = direction;
     }
 
     @Override
     ExtremumMeasure createEmpty() {
-        return new ExtremumMeasure(direction);
+        return new ExtremumMeasure(direction, type);
     }
 
     @Override
@@ -63,7 +69,11 @@ final class ExtremumMeasure extends Measure {
             List<Candidate> added = additions.computeIfAbsent(groupIds[index], _ -> new ArrayList<>());
             if (added.size() <= MAX_CANDIDATE_COUNT
                     || !isBeyondBound(values, index, added.getLast().value())) {
-                insertValue(added, Objects.requireNonNull(values.getValue(index)));
+                insertValue(
+                        added,
+                        values instanceof LongVector longs
+                                ? (Object) longs.getLong(index)
+                                : Objects.requireNonNull(values.getValue(index)));
             }
         }
         // A list that has dropped a value is longer than MAX_CANDIDATE_COUNT, so the merge gives it a bound.
@@ -95,6 +105,9 @@ final class ExtremumMeasure extends Measure {
 
     /** The more extreme value is less. Equal values that print differently, such as 1.0 and 1.00, are separate candidates. */
     private int compareValues(Object left, Object right) {
+        if (left instanceof Long leftSlot && right instanceof Long rightSlot) {
+            return direction > 0 ? rightSlot.compareTo(leftSlot) : leftSlot.compareTo(rightSlot);
+        }
         int order = direction > 0 ? Values.compareValues(right, left) : Values.compareValues(left, right);
         return order != 0 || Objects.deepEquals(left, right)
                 ? order
@@ -188,7 +201,11 @@ final class ExtremumMeasure extends Measure {
     @Override
     @Nullable
     Object getResult(int groupId) {
-        return counts[groupId] == 0 ? null : groups[groupId].values().getFirst().value();
+        if (counts[groupId] == 0) {
+            return null;
+        }
+        Object value = groups[groupId].values().getFirst().value();
+        return type.getVectorKind() == VectorKind.LONG ? LongVector.boxValue(type, (Long) value) : value;
     }
 
     @Override

@@ -25,8 +25,8 @@ abstract class Measure {
         boolean isFloat = resultType.kind() == TypeKind.DOUBLE && argumentType.getVectorKind() == VectorKind.DOUBLE;
         Supplier<Measure> factory = switch (name) {
             case "count" -> Count::new;
-            case "min", "bool_and", "every" -> () -> new ExtremumMeasure(-1);
-            case "max", "bool_or" -> () -> new ExtremumMeasure(1);
+            case "min", "bool_and", "every" -> () -> new ExtremumMeasure(-1, argumentType);
+            case "max", "bool_or" -> () -> new ExtremumMeasure(1, argumentType);
             case "sum", "avg" -> {
                 if (Vectors.isInteger(argumentType) || argumentType.kind() == TypeKind.NUMERIC) {
                     yield argumentType.getVectorKind() == VectorKind.LONG

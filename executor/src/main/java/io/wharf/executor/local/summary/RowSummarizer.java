@@ -121,7 +121,9 @@ final class RowSummarizer {
         Execution binding = forkExecution(request.getSnapshot());
         binding.extendBudget(Integer.MAX_VALUE);
         List<ZoneScan> zones = new ArrayList<>();
-        access.bindScan(binding, keys == null ? null : new IndexProbe.Keys(keys)).listZones().forEach(zone -> splitZone(zone, zones));
+        access.bindScan(binding, keys == null ? null : new IndexProbe.Keys(keys))
+                .listZones()
+                .forEach(zone -> splitZone(zone, zones));
         return zones;
     }
 

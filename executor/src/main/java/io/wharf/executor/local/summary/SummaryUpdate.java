@@ -27,13 +27,14 @@ final class SummaryUpdate implements AutoCloseable {
     /** How often a query waits for the difference from a distant version. */
     private static final int MAX_WAIT_COUNT = 4;
 
-    private static final int MAX_UNSHARED_SCAN_COST = 2 * RowSummarizer.TASK_COST;
+    private static final int MIN_LARGE_SCAN_COST = 2 * RowSummarizer.TASK_COST;
+    private static final int MAX_UNSHARED_SCAN_COST = 500_000;
 
     /** Adding a bucket with more groups or distinct values takes about as long as the rest of a query. */
     private static final int MAX_ADDED_ENTRY_COUNT = 2048;
 
-    /** A change of a dimension is large if it affects more than one in this many rows. */
-    private static final int DIMENSION_COST_DIVISOR = 100;
+    /** A scan of a smaller part of the rows is not large. Windows with random bounds need such scans for every query. */
+    private static final int LARGE_SCAN_DIVISOR = 100;
 
     /** An unchanged version is published again at this age, so that it does not expire. */
     private static final long RENEWAL_NANOS = Duration.ofSeconds(5).toNanos();
@@ -239,13 +240,17 @@ final class SummaryUpdate implements AutoCloseable {
         buckets.applyChanges(added, removed);
     }
 
+    private boolean isLargeScan(long cost) {
+        return cost
+                > Math.clamp(entry.getBuildCost() / LARGE_SCAN_DIVISOR, MIN_LARGE_SCAN_COST, MAX_UNSHARED_SCAN_COST);
+    }
+
     private void admitScan(long cost) {
-        if (scansForDimension
-                && cost > Math.max(MAX_UNSHARED_SCAN_COST, entry.getBuildCost() / DIMENSION_COST_DIVISOR)) {
+        if (scansForDimension && isLargeScan(cost)) {
             request.largeScanListener().accept(SummaryRequest.ScanCause.DIMENSION_CHANGE);
         }
         scanCost += cost;
-        if (scanCost > MAX_UNSHARED_SCAN_COST) {
+        if (isLargeScan(scanCost)) {
             if (!holdsScanLock) {
                 acquireLock(entry.scanLock);
                 holdsScanLock = true;

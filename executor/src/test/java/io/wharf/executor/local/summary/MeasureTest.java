@@ -74,7 +74,7 @@ class MeasureTest {
                         List.of(new BigDecimal("0.125"))))
                 .isEqualTo(new BigDecimal("3.5"));
         assertThat(computeResult(
-                        new ExtremumMeasure(1),
+                        new ExtremumMeasure(1, SqlType.NUMERIC),
                         SqlType.NUMERIC,
                         List.of(new BigDecimal("1.0")),
                         List.of(new BigDecimal("1.00"), BigDecimal.ONE)))
