@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes chosen rows of the data pages that {@link ChunkEncoder} writes. One thread uses it. */
 final class PageDecoder {
     private long[] decodedValues = new long[ParquetWriter.PAGE_ROW_COUNT];
+private int[] offsets = {};
 
     /**
      * Returns the values at the first {@code count} of {@code rowIndexes}, which ascend and may repeat.
@@ -79,12 +80,13 @@ final class PageDecoder {
     }
 
     private ColumnVector decodeStrings(ByteReader page, SqlType type, int[] indexes, int count) {
-        int[] offsets = new int[DeltaEncoding.decodeValues(page, decodedValues) + 1];
+        int valueCount = DeltaEncoding.decodeValues(page, decodedValues);
+if (offsets.length <= valueCount) { offsets = new int[valueCount + 1]; }
         ByteBuffer input = page.getBuffer();
         offsets[0] = input.arrayOffset() + input.position();
-        for (int index = 1; index < offsets.length; index++) {
+        for (int index = 1; index <= valueCount; index++) {
             offsets[index] = offsets[index - 1] + (int) decodedValues[index - 1];
         }
-        return new BytesVector(type, offsets.length - 1, null, offsets, input.array()).gather(indexes, count);
+        return new BytesVector(type, valueCount, null, offsets, input.array()).gather(indexes, count);
     }
 }

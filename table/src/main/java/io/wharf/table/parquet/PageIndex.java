@@ -71,9 +71,9 @@ public final class PageIndex {
         int findPageEnd(int page, int[] positions, int start) {
             int endRow = page + 1 < firstRows.length ? firstRows[page + 1] : Integer.MAX_VALUE;
             int end = start;
-            while (end < positions.length && positions[end] < endRow) {
-                end++;
-            }
+            for (int limit = positions.length; end < limit; ) {
+int middle = (end + limit) >>> 1;
+if (positions[middle] < endRow) { end = middle + 1; } else { limit = middle; } }
             return end;
         }
 

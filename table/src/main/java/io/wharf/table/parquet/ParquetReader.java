@@ -65,11 +65,7 @@ public final class ParquetReader implements AutoCloseable {
         List<RowBatch> parts = new ArrayList<>();
         for (int start = 0; start < positions.length; ) {
             int pageNumber = leaf.findPage(positions[start]);
-            int firstRow = leaf.getFirstRow(pageNumber);
-            int[] rowIndexes = new int[leaf.findPageEnd(pageNumber, positions, start) - start];
-            for (int index = 0; index < rowIndexes.length; index++) {
-                rowIndexes[index] = positions[start + index] - firstRow;
-            }
+            int[] rowIndexes = subtractFirstRow(positions, start, leaf.findPageEnd(pageNumber, positions, start), leaf.getFirstRow(pageNumber));
             PageIndex.Chunk chunk = leaf.getChunk(pageNumber);
             ColumnVector dictionary =
                     loadDictionary(leafIndex, chunk, Objects.requireNonNullElse(type.elementType(), type));
@@ -89,7 +85,13 @@ public final class ParquetReader implements AutoCloseable {
         return RowBatch.concatenate(List.of(type), parts).getColumn(0);
     }
 
-    private @Nullable ColumnVector loadDictionary(int leafIndex, PageIndex.Chunk chunk, SqlType type) {
+    /** Inside {@link #readLeaf}, this loop would run unoptimized until that large method is compiled. */
+private static int[] subtractFirstRow(int[] positions, int start, int end, int firstRow) {
+int[] rowIndexes = new int[end - start];
+for (int index = 0; index < rowIndexes.length; index++) { rowIndexes[index] = positions[start + index] - firstRow; }
+return rowIndexes; }
+
+private @Nullable ColumnVector loadDictionary(int leafIndex, PageIndex.Chunk chunk, SqlType type) {
         ByteRange range = chunk.dictionary();
         if (range == null) {
             return null;
