@@ -148,7 +148,9 @@ public final class VectorBuilder {
         boolean mayHaveNulls = signBits < 0 || source.getNulls() != null;
         if (!mayHaveNulls && source instanceof LongVector vector) {
             copySelectedLongs(vector.getValues(), indexes, start, end);
-        } else if (source instanceof LongVector vector) { copyNullableLongs(vector.getValues(), vector.getNulls(), indexes, start, end); } else if (!mayHaveNulls && source instanceof BytesVector vector) {
+        } else if (source instanceof LongVector vector) {
+            copyNullableLongs(vector.getValues(), vector.getNulls(), indexes, start, end);
+        } else if (!mayHaveNulls && source instanceof BytesVector vector) {
             copySelectedBytes(vector, indexes, start, end);
         } else {
             for (int entry = start; entry < end; entry++) {
@@ -180,15 +182,22 @@ public final class VectorBuilder {
     }
 
     private void copyNullableLongs(long[] source, boolean @Nullable [] sourceNulls, int[] indexes, int start, int end) {
-int shift = size - start;
-for (int entry = start; entry < end; entry++) {
-int index = indexes[entry];
-if (index >= 0 && (sourceNulls == null || !sourceNulls[index])) { longs[shift + entry] = source[index]; } else {
-if (nulls == null) { nulls = new boolean[capacity]; }
-nulls[shift + entry] = true; } }
-size += end - start; }
+        int shift = size - start;
+        for (int entry = start; entry < end; entry++) {
+            int index = indexes[entry];
+            if (index >= 0 && (sourceNulls == null || !sourceNulls[index])) {
+                longs[shift + entry] = source[index];
+            } else {
+                if (nulls == null) {
+                    nulls = new boolean[capacity];
+                }
+                nulls[shift + entry] = true;
+            }
+        }
+        size += end - start;
+    }
 
-private void copySelectedBytes(BytesVector source, int[] indexes, int start, int end) {
+    private void copySelectedBytes(BytesVector source, int[] indexes, int start, int end) {
         int[] sourceOffsets = source.getOffsets();
         long byteCount = 0;
         for (int entry = start; entry < end; entry++) {

@@ -20,7 +20,7 @@ public final class DuplicateKeySearch {
     /** A slice with this many times the partition's unchecked keys is probed instead of scanned. */
     private static final int PROBE_RATIO = 32;
 
-private static final int SCAN_BLOCK_SIZE = 2048;
+    private static final int SCAN_BLOCK_SIZE = 2048;
 
     private static final long FILTER_MULTIPLIER = 0xD6E8FEB86659FD93L;
 
@@ -154,33 +154,40 @@ private static final int SCAN_BLOCK_SIZE = 2048;
         }
 
         boolean scanSlice(Source source, int startEntry, int endEntry) {
-long[] blockCodes = new long[Math.clamp((long) endEntry - startEntry, 0, SCAN_BLOCK_SIZE)];
-int[] candidates = new int[blockCodes.length];
-for (int blockStart = startEntry; blockStart < endEntry; blockStart += SCAN_BLOCK_SIZE) {
-int entryCount = Math.min(SCAN_BLOCK_SIZE, endEntry - blockStart);
-source.index.copyCodes(blockStart, entryCount, blockCodes);
-int candidateCount = selectCandidates(blockCodes, entryCount, candidates);
-for (int index = 0; index < candidateCount; index++) {
-if (!visitEntry(source, blockStart + candidates[index], blockCodes[candidates[index]])) { return false; }
-} }
-return true; }
+            long[] blockCodes = new long[Math.clamp((long) endEntry - startEntry, 0, SCAN_BLOCK_SIZE)];
+            int[] candidates = new int[blockCodes.length];
+            for (int blockStart = startEntry; blockStart < endEntry; blockStart += SCAN_BLOCK_SIZE) {
+                int entryCount = Math.min(SCAN_BLOCK_SIZE, endEntry - blockStart);
+                source.index.copyCodes(blockStart, entryCount, blockCodes);
+                int candidateCount = selectCandidates(blockCodes, entryCount, candidates);
+                for (int index = 0; index < candidateCount; index++) {
+                    if (!visitEntry(source, blockStart + candidates[index], blockCodes[candidates[index]])) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        }
 
-/** A short loop without calls is optimized within milliseconds of its first use. See journal/physical-planner.md. */
-private int selectCandidates(long[] blockCodes, int entryCount, int[] candidates) {
-int bitMask = filter.length * Long.SIZE - 1;
-int candidateCount = 0;
-for (int index = 0; index < entryCount; index++) {
-int bit = (int) ((blockCodes[index] * FILTER_MULTIPLIER) >>> Integer.SIZE) & bitMask;
-candidates[candidateCount] = index;
-candidateCount += (int) (filter[bit >>> 6] >>> bit) & 1;
-}
-return candidateCount; }
+        /** A short loop without calls is optimized within milliseconds of its first use. See journal/physical-planner.md. */
+        private int selectCandidates(long[] blockCodes, int entryCount, int[] candidates) {
+            int bitMask = filter.length * Long.SIZE - 1;
+            int candidateCount = 0;
+            for (int index = 0; index < entryCount; index++) {
+                int bit = (int) ((blockCodes[index] * FILTER_MULTIPLIER) >>> Integer.SIZE) & bitMask;
+                candidates[candidateCount] = index;
+                candidateCount += (int) (filter[bit >>> 6] >>> bit) & 1;
+            }
+            return candidateCount;
+        }
 
-private boolean visitEntry(Source source, int entry, long code) {
-int position = source.index.getPosition(entry);
-int row = slots[findSlot(code, source, position)] - 1;
-return row < 0 || source.isDeleted.test(position) || visitor.visitDuplicate(getAddress(row), source.firstAddress + position, false);
-}
+        private boolean visitEntry(Source source, int entry, long code) {
+            int position = source.index.getPosition(entry);
+            int row = slots[findSlot(code, source, position)] - 1;
+            return row < 0
+                    || source.isDeleted.test(position)
+                    || visitor.visitDuplicate(getAddress(row), source.firstAddress + position, false);
+        }
 
         /** Ascending probes of narrow codes stay in adjacent cache lines, whereas each test of the filter is a cache miss. */
         boolean probeSource(Source source) {

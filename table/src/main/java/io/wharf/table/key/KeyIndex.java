@@ -116,20 +116,25 @@ public final class KeyIndex {
     }
 
     void copyCodes(int startEntry, int count, long[] codes) {
-int width = layout.narrowCodes() ? Integer.BYTES : Long.BYTES;
-ByteBuffer storedCodes = buffer.slice(codesOffset + startEntry * width, count * width).order(ByteOrder.LITTLE_ENDIAN);
-if (layout.narrowCodes()) {
-int[] distances = new int[count];
-storedCodes.asIntBuffer().get(distances);
-widenCodes(distances, layout.minimumCode(), codes);
-} else { storedCodes.asLongBuffer().get(codes, 0, count); }
-}
+        int width = layout.narrowCodes() ? Integer.BYTES : Long.BYTES;
+        ByteBuffer storedCodes =
+                buffer.slice(codesOffset + startEntry * width, count * width).order(ByteOrder.LITTLE_ENDIAN);
+        if (layout.narrowCodes()) {
+            int[] distances = new int[count];
+            storedCodes.asIntBuffer().get(distances);
+            widenCodes(distances, layout.minimumCode(), codes);
+        } else {
+            storedCodes.asLongBuffer().get(codes, 0, count);
+        }
+    }
 
-private static void widenCodes(int[] distances, long minimumCode, long[] codes) {
-for (int index = 0; index < distances.length; index++) { codes[index] = minimumCode + (distances[index] & 0xFFFF_FFFFL); }
-}
+    private static void widenCodes(int[] distances, long minimumCode, long[] codes) {
+        for (int index = 0; index < distances.length; index++) {
+            codes[index] = minimumCode + (distances[index] & 0xFFFF_FFFFL);
+        }
+    }
 
-int getPosition(int entry) {
+    int getPosition(int entry) {
         int position = layout.hasPositions() ? buffer.getInt(positionsOffset + entry * Integer.BYTES) : entry;
         return filePositions == null ? position : filePositions[position];
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes chosen rows of the data pages that {@link ChunkEncoder} writes. One thread uses it. */
 final class PageDecoder {
     private long[] decodedValues = new long[ParquetWriter.PAGE_ROW_COUNT];
-private int[] offsets = {};
+    private int[] offsets = {};
 
     /**
      * Returns the values at the first {@code count} of {@code rowIndexes}, which ascend and may repeat.
@@ -81,7 +81,9 @@ private int[] offsets = {};
 
     private ColumnVector decodeStrings(ByteReader page, SqlType type, int[] indexes, int count) {
         int valueCount = DeltaEncoding.decodeValues(page, decodedValues);
-if (offsets.length <= valueCount) { offsets = new int[valueCount + 1]; }
+        if (offsets.length <= valueCount) {
+            offsets = new int[valueCount + 1];
+        }
         ByteBuffer input = page.getBuffer();
         offsets[0] = input.arrayOffset() + input.position();
         for (int index = 1; index <= valueCount; index++) {

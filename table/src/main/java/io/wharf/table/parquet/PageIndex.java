@@ -72,8 +72,13 @@ public final class PageIndex {
             int endRow = page + 1 < firstRows.length ? firstRows[page + 1] : Integer.MAX_VALUE;
             int end = start;
             for (int limit = positions.length; end < limit; ) {
-int middle = (end + limit) >>> 1;
-if (positions[middle] < endRow) { end = middle + 1; } else { limit = middle; } }
+                int middle = (end + limit) >>> 1;
+                if (positions[middle] < endRow) {
+                    end = middle + 1;
+                } else {
+                    limit = middle;
+                }
+            }
             return end;
         }
 

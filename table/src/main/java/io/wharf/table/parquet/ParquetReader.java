@@ -65,7 +65,8 @@ public final class ParquetReader implements AutoCloseable {
         List<RowBatch> parts = new ArrayList<>();
         for (int start = 0; start < positions.length; ) {
             int pageNumber = leaf.findPage(positions[start]);
-            int[] rowIndexes = subtractFirstRow(positions, start, leaf.findPageEnd(pageNumber, positions, start), leaf.getFirstRow(pageNumber));
+            int[] rowIndexes = subtractFirstRow(
+                    positions, start, leaf.findPageEnd(pageNumber, positions, start), leaf.getFirstRow(pageNumber));
             PageIndex.Chunk chunk = leaf.getChunk(pageNumber);
             ColumnVector dictionary =
                     loadDictionary(leafIndex, chunk, Objects.requireNonNullElse(type.elementType(), type));
@@ -86,12 +87,15 @@ public final class ParquetReader implements AutoCloseable {
     }
 
     /** Inside {@link #readLeaf}, this loop would run unoptimized until that large method is compiled. */
-private static int[] subtractFirstRow(int[] positions, int start, int end, int firstRow) {
-int[] rowIndexes = new int[end - start];
-for (int index = 0; index < rowIndexes.length; index++) { rowIndexes[index] = positions[start + index] - firstRow; }
-return rowIndexes; }
+    private static int[] subtractFirstRow(int[] positions, int start, int end, int firstRow) {
+        int[] rowIndexes = new int[end - start];
+        for (int index = 0; index < rowIndexes.length; index++) {
+            rowIndexes[index] = positions[start + index] - firstRow;
+        }
+        return rowIndexes;
+    }
 
-private @Nullable ColumnVector loadDictionary(int leafIndex, PageIndex.Chunk chunk, SqlType type) {
+    private @Nullable ColumnVector loadDictionary(int leafIndex, PageIndex.Chunk chunk, SqlType type) {
         ByteRange range = chunk.dictionary();
         if (range == null) {
             return null;
