@@ -27,7 +27,7 @@ product, so their figures are the experiments'.
   point. It counts rows against a budget of 200,000, about 5 ms, plus an eighth of what DuckDB would have to scan. Index
   candidates are counted before they are read, so a hopeless query gives up at once.
 - **Columns are lazy.** Rows are positions until a column is read, so a top-N reads its other columns for N rows only.
-- **Summaries follow the mask.** A zone's summary stores the deletion mask that it reflects. Masks are paged and share unchanged
+- **Summaries follow the mask** (since [replaced](window-summaries.md)). A zone's summary stores the deletion mask that it reflects. Masks are paged and share unchanged
   pages, so the difference between two is cheap, in either direction. That serves old snapshots and uncommitted deletes with
   the same code. Counts and exact sums subtract. A minimum, maximum or top-N subtracts unless the deleted row is the extremum,
   and a floating-point sum never does; then the zone is rebuilt from its 32 cached children.
