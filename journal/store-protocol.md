@@ -119,6 +119,8 @@ Found by the simulation: one of the first 240 seeds took over 5 s to serve. A cl
 
 The planted bugs "no attestation" and "no exclusion record" were first found by 1 and 3 of 1,000 seeds. The clients' keys advanced with time, so after an outage nobody read the lost ones. With keys that advance with completed operations, and more outages that move from node to node, 6 and 1 of 300 seeds found them.
 
+200,000 new seeds (165 million operations, 938,000 old or empty disks, 293,000 progress checks) found no loss and one deadlock. A node had paired with an old disk, and the returning third node knew of a purge that proved it. The third waited for it to catch up, and it waited for the third's rejoin. A replica that has paired but not yet synchronised now rejoins as soon as both peers answer.
+
 ### Cost
 
 `StoreBenchmark` with `-Dwharf.benchmark.witnesses` 0 and 1 in turn, on an 8-core virtual machine with one disk for all processes. Each cell has the three runs, in ms. The machine was about half as fast after the first pair.
@@ -131,6 +133,8 @@ The planted bugs "no attestation" and "no exclusion record" were first found by 
 | 32 KiB beside uploads | 3.9, 12.1, 7.3 | 6.3, 10.5, 10.8 | 361, 353, 185 | 182, 173, 168 |
 | 32 KiB, a node killed | 1.9, 5.1, 3.2 | 3.1, 7.5, 6.0 | 7, 14, 14 | 11, 23, 20 |
 | 32 KiB, its catch-up | 2.0, 3.8, 4.0 | 2.0, 3.9, 3.5 | 11, 14, 18 | 12, 18, 18 |
+
+Under `bench mixed` at 50,000 rows/s with the client on the same machine, and a storage node killed and restarted, the p50 of ingest was 12.2 and 6.9 ms without the change, and 8.8 and 8.2 ms with it. The p99 ranged from 31 to 436 ms, and reached 400 ms in both builds before any fault, so it decides nothing.
 
 A default local cluster on that machine, with one client that inserts rows, three times each. The time until the next commit runs from SIGCONT, or from the return of the last `cluster start-node`.
 
