@@ -1,6 +1,5 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 public interface ColumnFunction {
     /** A segment indexes at most this many functions of a column, and is scanned for further ones. */
     int MAX_INDEXES_PER_COLUMN = 16;
-
-    SqlType getResultType();
 
     /** Returns the result for each of {@code values}, or null if the function fails for one of them. */
     @Nullable

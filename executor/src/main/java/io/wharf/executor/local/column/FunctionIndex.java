@@ -1,9 +1,13 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,13 +43,13 @@ public final class FunctionIndex {
 
     /** Returns the index of {@code column}, of which this index covers a proper prefix. */
     public FunctionIndex extendTo(StoredColumn column, ColumnFunction function, BufferStore store) {
-        VectorBuilder results = new VectorBuilder(function.getResultType(), column.size() - rowCount);
+        VectorBuilder results = new VectorBuilder(SqlType.BIGINT, column.size() - rowCount);
         IntArrayList failedChunks = new IntArrayList();
         for (int start = rowCount; start < column.size(); start += CHUNK_ROW_COUNT) {
             int end = Math.min(column.size(), start + CHUNK_ROW_COUNT);
             ColumnVector chunk = function.tryApply(column.readRange(start, end));
             if (chunk != null) {
-                results.appendRange(chunk, 0, chunk.size());
+                results.appendRange(hashValues(chunk), 0, chunk.size());
                 continue;
             }
             failedChunks.add(start);
@@ -60,13 +64,21 @@ public final class FunctionIndex {
         return new FunctionIndex(Stream.concat(parts.stream(), Stream.of(part)).toList(), column.size());
     }
 
+    /** Only hashes are indexed, so that a build needs no memory for long results. */
+    private static ColumnVector hashValues(ColumnVector values) {
+        long[] hashes = new long[values.size()];
+        Arrays.setAll(hashes, index -> Vectors.hashValue(values, index));
+        return new LongVector(SqlType.BIGINT, hashes.length, values.getNulls(), hashes);
+    }
+
     /** Returns a superset of the first {@code segmentRowCount} positions whose result is one of {@code keys}, or null if the index lists over {@code maxCount}. */
     public @Nullable Positions findPositions(KeySet keys, int segmentRowCount, int maxCount) {
+        KeySet hashes = new KeySet(hashValues(keys.getValues()));
         IntArrayList positions = new IntArrayList();
         for (Part part : parts) {
             int firstIndex = positions.size();
             for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
-                Positions bucket = part.index.findPositions(keys, keyIndex);
+                Positions bucket = part.index.findPositions(hashes, keyIndex);
                 if (positions.size() + bucket.size() > maxCount) {
                     return null;
                 }

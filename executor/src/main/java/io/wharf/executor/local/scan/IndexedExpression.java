@@ -3,7 +3,6 @@ package io.wharf.executor.local.scan;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SessionContext;
-import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -61,11 +60,6 @@ record IndexedExpression(Symbol argument, Expression body) implements ColumnFunc
                 new Expression.Constant(node.type(), Evaluator.evaluateScalar(node, execution));
             default -> node;
         }));
-    }
-
-    @Override
-    public SqlType getResultType() {
-        return body.type();
     }
 
     @Override

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the segments and candidate positions of one scan: by primary key if the filters give one, else by statistics and indexes. */
@@ -145,6 +146,7 @@ record SegmentSelector(
         }
         cache.admitScan(table, readers, listUses(probes), execution.getContext().cancellation());
         probes.sort(Comparator.comparingInt(IndexProbe::getLookupCount));
+        extendBudgetForLookups(probes, readers.size(), rowCount);
         List<SegmentScan> segments = new ArrayList<>(readers.size());
         for (SegmentReader reader : readers) {
             if (isOutsideRanges(reader)) {
@@ -176,9 +178,7 @@ record SegmentSelector(
             if (best != null && best.size() <= probe.getLookupCount()) {
                 break;
             }
-            long lookupCost = (long) PROBE_COST * probe.getLookupCount();
-            execution.extendBudget(Math.min(lookupCost, BoundScan.estimateGeneralCost(reader.getRowCount())));
-            execution.chargeRows(lookupCost);
+            execution.chargeRows((long) PROBE_COST * probe.getLookupCount());
             Positions candidates =
                     probe.findCandidates(reader, best == null ? maxCount : Math.min(maxCount, best.size()));
             if (candidates != null && (best == null || candidates.size() < best.size())) {
@@ -187,6 +187,23 @@ record SegmentSelector(
             }
         }
         return result;
+    }
+
+    /** A long list of keys may cost as much as a scan on the general executor. A scan that a join repeats gets that only once. */
+    private void extendBudgetForLookups(List<IndexProbe> probes, int segmentCount, long rowCount) {
+        long lookupCount = 0;
+        for (IndexProbe probe : probes) {
+            lookupCount += probe.getLookupCount();
+        }
+        if (lookupCount > 1) {
+            long extension = Math.min(PROBE_COST * lookupCount * segmentCount, BoundScan.estimateGeneralCost(rowCount));
+            if (!execution
+                    .getRoot()
+                    .memoize(pruner, AtomicBoolean.class, AtomicBoolean::new)
+                    .getAndSet(true)) {
+                execution.extendBudget(extension);
+            }
+        }
     }
 
     private boolean isOutsideRanges(SegmentReader reader) {
