@@ -34,14 +34,28 @@ class IndexedQueryTest extends EngineTestBase {
                 "WHERE tenant = 1 AND id < md5('9')::uuid ORDER BY id DESC LIMIT 30",
                 "WHERE (email, id) > ('User2', md5('2')::uuid) ORDER BY email, id LIMIT 30",
                 "WHERE email BETWEEN 'USER1' AND 'User10001' ORDER BY number")) {
-            String sql = "SELECT id, email FROM users " + clauses;
-            local.execute("SET enable_local_executor = off");
-            List<String> expected = local.query(sql);
-            local.execute("SET enable_local_executor = on");
-            for (int run = 0; run <= RUNS_BEFORE_LOAD; run++) {
-                assertThat(local.query(sql)).as(clauses).isNotEmpty().isEqualTo(expected);
-            }
-            assertThat(local.query("EXPLAIN " + sql).getFirst()).as(clauses).isEqualTo("Local executor");
+            assertAnswersLocally("SELECT id, email FROM users " + clauses);
         }
+    }
+
+    @Test
+    void narrowsScansInsideViewsByFallibleBounds() {
+        local.execute("""
+                CREATE TABLE events AS
+                SELECT n, 1 AS account, now() - n * interval '1 hour' AS created FROM generate_series(1, 250000) n;
+                CREATE VIEW funded AS SELECT n, created FROM events JOIN accounts ON id = account AND balance <> 0""");
+        assertAnswersLocally("SELECT n FROM funded WHERE created > now() - interval '1 day' ORDER BY n");
+        assertAnswersLocally(
+                "SELECT n FROM funded WHERE created::date = (SELECT max(created)::date - 2 FROM events WHERE n = 1) ORDER BY n");
+    }
+
+    private void assertAnswersLocally(String sql) {
+        local.execute("SET enable_local_executor = off");
+        List<String> expected = local.query(sql);
+        local.execute("SET enable_local_executor = on");
+        for (int run = 0; run <= RUNS_BEFORE_LOAD; run++) {
+            assertThat(local.query(sql)).as(sql).isNotEmpty().isEqualTo(expected);
+        }
+        assertThat(local.query("EXPLAIN " + sql).getFirst()).as(sql).isEqualTo("Local executor");
     }
 }
