@@ -21,9 +21,22 @@ Top-N is not linear. Its last row gives a threshold, and the rows at or above th
 
 The client stores no rows, because each is a function of its position; it keeps only each customer's positions. With checking included, it used 0.9 cores for 25,000 rows/s and 1,000 queries/s.
 
+## Wall-clock windows
+
+In the realistic profile, 15 minutes are 36 million rows at the reference load, so a pass over the matching rows is impossible.
+
+- The rows of one customer, one carrier or the whole table that have one of seven delays form a sequence whose times ascend. A window is a range of each sequence, and a lazily built tree of block fingerprints sums it. Blocks also hold the highest sort value, which prunes top-N checks.
+- Visiting a carrier's delayed rows one by one took 387 to 459 µs a check at 20x. Their own sequences take 134 to 190 µs.
+- The search first allows 20 ms of staleness and tries the prefixes of the acknowledgement order. At 20x, 5 s would be 8,000 candidate commits.
+- Each such query also selects `now()`. Searching for the bound as well as the snapshot would multiply the cost.
+- Weights follow a Pareto distribution. With uniform ones, hundreds of rows would tie for the top, each in another block.
+
+A program without a server ran the model at about the rate of 20x, from 100 to 343 million rows, on a busy 32-core machine. Generating and indexing rows took 1.0 to 1.2 cores, 40,000 checks a second an estimated 3.2 to 6.5, and the heap reached 4.6 GB. It omitted JDBC and the upserts, but it built blocks from few queries, which overstates the checks. So 8 cores are marginal for that load.
+
 ## What went wrong
 
 - **The "ad-hoc" scans were not scans.** The first version repeated two queries, and Wharf answered them from cached partial aggregates in 0.6 ms, so the science group put no load on anything. Each scan now multiplies one column by a new constant, which the client can still check by linearity.
+- **A commit with an unknown outcome overlapped all later ones,** so after a failover the search had too many candidates. The client now repeats such an insert until it succeeds or gets 23505.
 - **Low-rate loads took up to 35 s to stop,** because an idle connection slept until a send time far in the future.
 - **A backlog that did not drain closed the connections,** and the closed loop then "measured" 500,000 failures a second. The later phases are now skipped.
 

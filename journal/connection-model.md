@@ -35,6 +35,8 @@ Option 3. CPU is scarce only near saturation, where it is the cheapest. It also 
 count, so 2,000 busy clients cannot crowd out the commit loop in the kernel's run queue. It took under 14 KB of heap for each
 connection, not counting a real session.
 
+[Admission](admission.md) later replaced the JDK's scheduler, and with it moved to option 4.
+
 What follows from it:
 
 - Virtual threads are not preempted. A fast client never makes a bulk transfer block, so the transfer yields after each buffer.
