@@ -119,7 +119,7 @@ Found by the simulation: one of the first 240 seeds took over 5 s to serve. A cl
 
 The planted bugs "no attestation" and "no exclusion record" were first found by 1 and 3 of 1,000 seeds. The clients' keys advanced with time, so after an outage nobody read the lost ones. With keys that advance with completed operations, and more outages that move from node to node, 6 and 1 of 300 seeds found them.
 
-200,000 new seeds (165 million operations, 938,000 old or empty disks, 293,000 progress checks) found no loss and one deadlock. A node had paired with an old disk, and the returning third node knew of a purge that proved it. The third waited for it to catch up, and it waited for the third's rejoin. A replica that has paired but not yet synchronised now rejoins as soon as both peers answer.
+200,000 new seeds (165 million operations, 938,000 old or empty disks, 293,000 progress checks) found no loss and one deadlock. A node had paired with an old disk, and the returning third node knew of a purge that proved it. The third waited for it to catch up, and it waited for the third's rejoin. A replica that has paired but not yet synchronised now rejoins as soon as both peers answer. With that, 89,000 further seeds passed.
 
 ### Cost
 
