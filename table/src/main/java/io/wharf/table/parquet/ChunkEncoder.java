@@ -25,8 +25,11 @@ final class ChunkEncoder {
     /** Dictionary indexes allow random access and differences do not, so the latter must save this many bits a value. */
     private static final int MIN_DELTA_SAVED_BITS = 2;
 
-    /** A read of one row fetches a whole data page and dictionary. A full page of 8-byte values fits. */
+    /** A read of one row fetches a whole data page and dictionary. */
     private static final int MAX_MEAN_PAGE_BYTES = 160 << 10;
+
+/** Without a dictionary, values are wide or are decoded from the start of their page. */
+private static final int SHORT_PAGE_ROW_COUNT = ParquetWriter.PAGE_ROW_COUNT / 5;
 
     private static final int MAX_DICTIONARY_BYTES = 2 << 20;
     private static final int PAGE_HEADROOM_BYTES = 1024;
@@ -120,8 +123,8 @@ final class ChunkEncoder {
     }
 
     private int choosePageRowCount() {
-        int rowCount = ParquetWriter.PAGE_ROW_COUNT;
-        long bytesPerRow = dictionary == null ? values.getSizeBytes() / column.size() : 0;
+        if (dictionary != null) { return ParquetWriter.PAGE_ROW_COUNT; }
+int rowCount = SHORT_PAGE_ROW_COUNT; long bytesPerRow = values.getSizeBytes() / column.size();
         while (rowCount > 1 && rowCount * bytesPerRow > MAX_MEAN_PAGE_BYTES) {
             rowCount /= 2;
         }
