@@ -1,5 +1,6 @@
 package io.wharf.store;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,6 +78,11 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
     @Override
     public Optional<ByteString> getRange(String key, long offset, int length) {
         return runRequest(() -> store.getRange(key, offset, length));
+    }
+
+@Override
+    public Optional<List<ByteString>> getRanges(String key, List<Range> ranges) {
+        return runRequest(() -> store.getRanges(key, ranges));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.wharf.store;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -61,6 +62,16 @@ public abstract class ObjectStoreContract {
         prefix = UUID.randomUUID() + "/";
         key = prefix + "key";
     }
+
+@Test
+void readsSeveralRangesInOrder() {
+List<ObjectStore.Range> ranges = List.of(new ObjectStore.Range(2_000_000, 50_000), new ObjectStore.Range(3, 10));
+assertThat(store.getRanges(key, ranges)).isEmpty();
+byte[] content = new byte[3_000_000];
+new Random(1).nextBytes(content);
+store.putObject(key, ByteString.copyFrom(content));
+assertThat(store.getRanges(key, ranges).orElseThrow()).containsExactly(ByteString.copyFrom(content, 2_000_000, 50_000), ByteString.copyFrom(content, 3, 10));
+}
 
     @Test
     void reportsAbsentKey(@TempDir Path directory) {

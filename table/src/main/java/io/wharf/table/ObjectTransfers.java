@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -53,16 +54,14 @@ final class ObjectTransfers {
     }
 
     /** The caller verifies the content if the object has a trailer. */
-    ByteBuffer downloadRange(ObjectReference object, ByteRange range) {
-        String key = object.getKey();
-        ByteString content = callStore(key, () -> store.getRange(key, range.offset(), range.length()))
-                .orElseThrow(() -> createAbsentError(key));
-        if (content.size() != range.length()) {
-            throw new WharfException(
-                    SqlState.DATA_CORRUPTED, "object %s ends before offset %d".formatted(key, range.getEndOffset()));
-        }
-        return content.asReadOnlyByteBuffer().slice();
-    }
+List<ByteBuffer> downloadRanges(ObjectReference object, List<ByteRange> ranges) {
+String key = object.getKey();
+List<ByteString> contents = callStore(key, () -> store.getRanges(key, ranges.stream().map(range -> new ObjectStore.Range(range.offset(), range.length())).toList())).orElseThrow(() -> createAbsentError(key));
+if (contents.stream().mapToLong(ByteString::size).sum() != ranges.stream().mapToLong(ByteRange::length).sum()) {
+throw new WharfException(SqlState.DATA_CORRUPTED, "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
+}
+return contents.stream().map(content -> content.asReadOnlyByteBuffer().slice()).toList();
+}
 
     static boolean isCopy(ObjectReference object, Path path) {
         return hasSameContent(object, describeFile(object.getKey(), path));

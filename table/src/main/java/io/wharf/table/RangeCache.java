@@ -26,7 +26,7 @@ final class RangeCache {
     private static final int MAX_GAP_BYTES = 64 << 10;
 
     private static final int MAX_COALESCED_BYTES = 2 << 20;
-    private static final int MAX_CONCURRENT_REQUESTS = 32;
+    
 
     /** The ranges of a larger read are unlikely to be read again, and are not copied to the cache. */
     private static final int MAX_CACHED_READ_BYTES = 2 << 20;
@@ -94,12 +94,8 @@ final class RangeCache {
                 trailer == null
                         ? sortedRanges
                         : sortedRanges.stream().map(trailer::alignToBlocks).toList());
-        List<ByteBuffer> responses = requests.size() == 1
-                ? List.of(fetchBlocks(object, trailer, requests.getFirst()))
-                : requests.stream()
-                        .gather(Gatherers.mapConcurrent(
-                                MAX_CONCURRENT_REQUESTS, request -> fetchBlocks(object, trailer, request)))
-                        .toList();
+List<ByteBuffer> responses = transfers.downloadRanges(object, requests);
+for (int index = 0; trailer != null && index < requests.size(); index++) { trailer.verifyBlocks(requests.get(index), responses.get(index)); }
         boolean cachesRanges =
                 sortedRanges.stream().mapToLong(ByteRange::length).sum() <= MAX_CACHED_READ_BYTES;
         int requestIndex = 0;
@@ -137,20 +133,12 @@ final class RangeCache {
         return requests;
     }
 
-    private ByteBuffer fetchBlocks(ObjectReference object, @Nullable ObjectTrailer trailer, ByteRange range) {
-        ByteBuffer blocks = transfers.downloadRange(object, range);
-        if (trailer != null) {
-            trailer.verifyBlocks(range, blocks);
-        }
-        return blocks;
-    }
-
     private ObjectTrailer loadTrailer(ObjectReference object) {
         ByteRange range = ObjectTrailer.getRange(object);
         return loadMetadata(
                 object,
                 ObjectTrailer.class,
-                () -> new ObjectTrailer(object, transfers.downloadRange(object, range)),
+                () -> new ObjectTrailer(object, transfers.downloadRanges(object, List.of(range)).getFirst()),
                 _ -> range.length());
     }
 }

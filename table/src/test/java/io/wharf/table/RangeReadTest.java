@@ -260,8 +260,8 @@ class RangeReadTest {
         ObjectStore countingStore = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
             if (method.getName().equals("getFile")) {
                 downloadCount.incrementAndGet();
-            } else if (method.getName().equals("getRange")) {
-                rangeBytes.addAndGet((Integer) arguments[2]);
+            } else if (method.getName().equals("getRanges")) {
+                ((List<?>) arguments[1]).forEach(range -> rangeBytes.addAndGet(((ObjectStore.Range) range).length()));
             }
             return method.getName().equals("verifiesRanges") ? storeVerifiesRanges : method.invoke(store, arguments);
         });
