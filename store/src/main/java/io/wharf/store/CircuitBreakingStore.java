@@ -1,9 +1,9 @@
 package io.wharf.store;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -80,7 +80,7 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
         return runRequest(() -> store.getRange(key, offset, length));
     }
 
-@Override
+    @Override
     public Optional<List<ByteString>> getRanges(String key, List<Range> ranges) {
         return runRequest(() -> store.getRanges(key, ranges));
     }

@@ -1,6 +1,5 @@
 package io.wharf.store;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -63,15 +63,17 @@ public abstract class ObjectStoreContract {
         key = prefix + "key";
     }
 
-@Test
-void readsSeveralRangesInOrder() {
-List<ObjectStore.Range> ranges = List.of(new ObjectStore.Range(2_000_000, 50_000), new ObjectStore.Range(3, 10));
-assertThat(store.getRanges(key, ranges)).isEmpty();
-byte[] content = new byte[3_000_000];
-new Random(1).nextBytes(content);
-store.putObject(key, ByteString.copyFrom(content));
-assertThat(store.getRanges(key, ranges).orElseThrow()).containsExactly(ByteString.copyFrom(content, 2_000_000, 50_000), ByteString.copyFrom(content, 3, 10));
-}
+    @Test
+    void readsSeveralRangesInOrder() {
+        List<ObjectStore.Range> ranges =
+                List.of(new ObjectStore.Range(2_000_000, 50_000), new ObjectStore.Range(3, 10));
+        assertThat(store.getRanges(key, ranges)).isEmpty();
+        byte[] content = new byte[3_000_000];
+        new Random(1).nextBytes(content);
+        store.putObject(key, ByteString.copyFrom(content));
+        assertThat(store.getRanges(key, ranges).orElseThrow())
+                .containsExactly(ByteString.copyFrom(content, 2_000_000, 50_000), ByteString.copyFrom(content, 3, 10));
+    }
 
     @Test
     void reportsAbsentKey(@TempDir Path directory) {

@@ -1,6 +1,5 @@
 package io.wharf.table;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
@@ -54,14 +54,26 @@ final class ObjectTransfers {
     }
 
     /** The caller verifies the content if the object has a trailer. */
-List<ByteBuffer> downloadRanges(ObjectReference object, List<ByteRange> ranges) {
-String key = object.getKey();
-List<ByteString> contents = callStore(key, () -> store.getRanges(key, ranges.stream().map(range -> new ObjectStore.Range(range.offset(), range.length())).toList())).orElseThrow(() -> createAbsentError(key));
-if (contents.stream().mapToLong(ByteString::size).sum() != ranges.stream().mapToLong(ByteRange::length).sum()) {
-throw new WharfException(SqlState.DATA_CORRUPTED, "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
-}
-return contents.stream().map(content -> content.asReadOnlyByteBuffer().slice()).toList();
-}
+    List<ByteBuffer> downloadRanges(ObjectReference object, List<ByteRange> ranges) {
+        String key = object.getKey();
+        List<ByteString> contents = callStore(
+                        key,
+                        () -> store.getRanges(
+                                key,
+                                ranges.stream()
+                                        .map(range -> new ObjectStore.Range(range.offset(), range.length()))
+                                        .toList()))
+                .orElseThrow(() -> createAbsentError(key));
+        if (contents.stream().mapToLong(ByteString::size).sum()
+                != ranges.stream().mapToLong(ByteRange::length).sum()) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED,
+                    "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
+        }
+        return contents.stream()
+                .map(content -> content.asReadOnlyByteBuffer().slice())
+                .toList();
+    }
 
     static boolean isCopy(ObjectReference object, Path path) {
         return hasSameContent(object, describeFile(object.getKey(), path));

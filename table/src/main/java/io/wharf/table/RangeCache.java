@@ -14,8 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads verified ranges of objects from the store, and keeps the most frequently read ones in the heap, with the objects'
@@ -26,7 +24,6 @@ final class RangeCache {
     private static final int MAX_GAP_BYTES = 64 << 10;
 
     private static final int MAX_COALESCED_BYTES = 2 << 20;
-    
 
     /** The ranges of a larger read are unlikely to be read again, and are not copied to the cache. */
     private static final int MAX_CACHED_READ_BYTES = 2 << 20;
@@ -94,8 +91,10 @@ final class RangeCache {
                 trailer == null
                         ? sortedRanges
                         : sortedRanges.stream().map(trailer::alignToBlocks).toList());
-List<ByteBuffer> responses = transfers.downloadRanges(object, requests);
-for (int index = 0; trailer != null && index < requests.size(); index++) { trailer.verifyBlocks(requests.get(index), responses.get(index)); }
+        List<ByteBuffer> responses = transfers.downloadRanges(object, requests);
+        for (int index = 0; trailer != null && index < requests.size(); index++) {
+            trailer.verifyBlocks(requests.get(index), responses.get(index));
+        }
         boolean cachesRanges =
                 sortedRanges.stream().mapToLong(ByteRange::length).sum() <= MAX_CACHED_READ_BYTES;
         int requestIndex = 0;
@@ -138,7 +137,8 @@ for (int index = 0; trailer != null && index < requests.size(); index++) { trail
         return loadMetadata(
                 object,
                 ObjectTrailer.class,
-                () -> new ObjectTrailer(object, transfers.downloadRanges(object, List.of(range)).getFirst()),
+                () -> new ObjectTrailer(
+                        object, transfers.downloadRanges(object, List.of(range)).getFirst()),
                 _ -> range.length());
     }
 }

@@ -117,10 +117,16 @@ public class PaxosObjectStore implements ObjectStore {
         return readObject(key, offset == 0 ? Math.max(length, 0) : 0, chosen -> readRange(chosen, offset, length));
     }
 
-/** One quorum read serves all ranges. */
-@Override public Optional<List<ByteString>> getRanges(String key, List<Range> ranges) {
-return readObject(key, 0, chosen -> ByteRanges.readConcurrently(ranges, range -> Optional.ofNullable(readRange(chosen, range.offset(), range.length()))).orElse(null));
-}
+    /** One quorum read serves all ranges. */
+    @Override
+    public Optional<List<ByteString>> getRanges(String key, List<Range> ranges) {
+        return readObject(
+                key,
+                0,
+                chosen -> ByteRanges.readConcurrently(
+                                ranges, range -> Optional.ofNullable(readRange(chosen, range.offset(), range.length())))
+                        .orElse(null));
+    }
 
     @Override
     public boolean getFile(String key, Path targetFile) {

@@ -123,9 +123,9 @@ final class ColumnStorage {
             }
         }
 
-        /** Returns how much more this can store without an eviction. */
-        long getFreeBytes() {
-            return Math.max(getFreeDiskBytes(), prefersHeap ? getFreeHeapBytes() : 0);
+        /** Returns how much more this can store and still leave a third of the disk budget free for scans. */
+        long getSpareBytes() {
+            return Math.max(getFreeDiskBytes() - diskCapacityBytes / 3, prefersHeap ? getFreeHeapBytes() : 0);
         }
 
         synchronized void addHeapBytes(long sizeBytes) {

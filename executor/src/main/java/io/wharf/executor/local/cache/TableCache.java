@@ -177,7 +177,7 @@ public final class TableCache {
         return new WorkingSet(WorkingSet.describeUses(scanUses), WorkingSet.describeUses(lookupUses), firstRowIds);
     }
 
-    /** Loads as much of {@code workingSet} as fits. It waits only for what scans need, since lookups can read Parquet. */
+    /** Loads as many of the scan structures of {@code workingSet} as fit. Lookups can read Parquet instead. */
     public void loadWorkingSet(TableSnapshot table, WorkingSet workingSet) {
         List<ColumnUse> scanUses = WorkingSet.resolveUses(workingSet.scanStructures(), table.getDefinition());
         List<ColumnUse> lookupUses = WorkingSet.resolveUses(workingSet.lookupStructures(), table.getDefinition());
@@ -188,7 +188,6 @@ public final class TableCache {
                 .filter(workingSet::containsFile)
                 .toList();
         startWarming(dataFiles, _ -> scanUses, cache.getPools().getLoaders()).forEach(LoaderPools::awaitResult);
-        startWarming(dataFiles, _ -> lookupUses, cache.getPools().getBackgroundLoaders());
     }
 
     Collection<FileStructures> getFiles() {
@@ -273,7 +272,7 @@ public final class TableCache {
         BooleanSupplier isWorthwhile = () -> {
             long missingBytes = file.estimateMissingBytes(uses);
             boolean isSmall = Math.max(missingBytes, file.getFile().getSizeBytes()) <= FREE_LOAD_BYTES;
-            int minLookupCount = missingBytes > file.getAllocation().getFreeBytes()
+            int minLookupCount = missingBytes > file.getAllocation().getSpareBytes()
                     ? COLD_LOOKUPS_BEFORE_EVICTION
                     : isSmall ? 1 : COLD_LOOKUPS_BEFORE_LOAD;
             return lookupCount >= minLookupCount && cache.hasRoom(missingBytes);
