@@ -110,6 +110,11 @@ public final class ColumnCache implements AutoCloseable {
                                         .sum()));
     }
 
+    /** Like {@link #hasRoom(long)}, but the free heap counts only if {@code allocation} can use it. */
+    boolean hasRoom(ColumnStorage.Allocation allocation, long sizeBytes) {
+        return hasRoom(sizeBytes + (allocation.prefersHeap() ? 0 : storage.getFreeHeapBytes()));
+    }
+
     private boolean canUseDisk() {
         return getClockSeconds() - storage.getLastFailureSeconds() >= protectionSeconds && !storage.isHeapExceeded();
     }

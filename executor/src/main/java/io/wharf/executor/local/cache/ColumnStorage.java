@@ -128,6 +128,10 @@ final class ColumnStorage {
             return Math.max(getFreeDiskBytes() - diskCapacityBytes / 3, prefersHeap ? getFreeHeapBytes() : 0);
         }
 
+        boolean prefersHeap() {
+            return prefersHeap;
+        }
+
         synchronized void addHeapBytes(long sizeBytes) {
             if (!closed) {
                 ownHeapBytes += sizeBytes;

@@ -269,16 +269,16 @@ public final class TableCache {
         // A lookup in an unpaged file decodes all of it.
         int lookupCount = file.countColdLookups(
                 file.getFile().isPaged() ? Math.min(rowCount, COLD_LOOKUPS_BEFORE_LOAD) : COLD_LOOKUPS_BEFORE_EVICTION);
-        BooleanSupplier isWorthwhile = () -> {
-            long missingBytes = file.estimateMissingBytes(uses);
-            boolean isSmall = Math.max(missingBytes, file.getFile().getSizeBytes()) <= FREE_LOAD_BYTES;
-            int minLookupCount = missingBytes > file.getAllocation().getSpareBytes()
-                    ? COLD_LOOKUPS_BEFORE_EVICTION
-                    : isSmall ? 1 : COLD_LOOKUPS_BEFORE_LOAD;
-            return lookupCount >= minLookupCount && cache.hasRoom(missingBytes);
-        };
+        long missingBytes = file.estimateMissingBytes(uses);
+        boolean isSmall = Math.max(missingBytes, file.getFile().getSizeBytes()) <= FREE_LOAD_BYTES;
+        BooleanSupplier isWorthwhile = () -> lookupCount >= COLD_LOOKUPS_BEFORE_EVICTION
+                || ((isSmall || lookupCount >= COLD_LOOKUPS_BEFORE_LOAD)
+                        && missingBytes <= file.getAllocation().getSpareBytes());
         if (isWorthwhile.getAsBoolean()) {
-            file.queueLoad(uses, isWorthwhile, cache.getPools().getBackgroundLoaders());
+            file.queueLoad(
+                    uses,
+                    () -> isWorthwhile.getAsBoolean() && cache.hasRoom(file.getAllocation(), missingBytes),
+                    cache.getPools().getBackgroundLoaders());
         }
     }
 
