@@ -233,15 +233,17 @@ public final class Transaction {
         if (!triedCombining
                 && isCombinable(log.getWrites())
                 && log.allowsRerun()
-                && (!inBlock || database.getCatalog(false).equals(getBase().getCatalog()))) {
+                ) {
             log.getWrites().forEach(WriteStatement::resumeStatement);
             if (database.commitCombined(log.getWrites(), workspace)) {
                 return;
             }
             // The statements may have run again, so their outcomes no longer describe the workspace.
-            workspace = null;
-            advanceSnapshot(true);
-            workspace = translateErrors(() -> log.rerunWrites(getBase()), isImplicitWriteBatch());
+            Workspace staged = workspace;
+workspace = null;
+advanceSnapshot(true);
+if (inBlock) { staged.checkPreconditions(getBase()); }
+workspace = translateErrors(() -> log.rerunWrites(getBase()), isImplicitWriteBatch());
         }
         database.commitWorkspace(
                 addReads(workspace), (changes, newer) -> rebaseChanges(changes, newer, isImplicitWriteBatch()));

@@ -231,8 +231,12 @@ final class WriteCombiner {
             return workspace;
         }
         try {
-            Workspace changed = workspace;
-            for (WriteStatement statement : request.statements) {
+            if (request.changes != null) {
+// Only the transaction knows whether it may run again after concurrent DDL.
+request.changes.checkPreconditions(workspace.getBase());
+}
+Workspace changed = workspace;
+for (WriteStatement statement : request.statements) {
                 changed = statement.runStatement(changed);
             }
             WriteStatement last = request.statements.getLast();
