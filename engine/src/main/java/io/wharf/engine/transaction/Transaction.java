@@ -230,20 +230,19 @@ public final class Transaction {
         if (workspace == null || !workspace.hasChanges()) {
             return;
         }
-        if (!triedCombining
-                && isCombinable(log.getWrites())
-                && log.allowsRerun()
-                ) {
+        if (!triedCombining && isCombinable(log.getWrites()) && log.allowsRerun()) {
             log.getWrites().forEach(WriteStatement::resumeStatement);
             if (database.commitCombined(log.getWrites(), workspace)) {
                 return;
             }
             // The statements may have run again, so their outcomes no longer describe the workspace.
             Workspace staged = workspace;
-workspace = null;
-advanceSnapshot(true);
-if (inBlock) { staged.checkPreconditions(getBase()); }
-workspace = translateErrors(() -> log.rerunWrites(getBase()), isImplicitWriteBatch());
+            workspace = null;
+            advanceSnapshot(true);
+            if (inBlock) {
+                staged.checkPreconditions(getBase());
+            }
+            workspace = translateErrors(() -> log.rerunWrites(getBase()), isImplicitWriteBatch());
         }
         database.commitWorkspace(
                 addReads(workspace), (changes, newer) -> rebaseChanges(changes, newer, isImplicitWriteBatch()));

@@ -232,11 +232,11 @@ final class WriteCombiner {
         }
         try {
             if (request.changes != null) {
-// Only the transaction knows whether it may run again after concurrent DDL.
-request.changes.checkPreconditions(workspace.getBase());
-}
-Workspace changed = workspace;
-for (WriteStatement statement : request.statements) {
+                // Only the transaction knows whether it may run again after concurrent DDL.
+                request.changes.checkPreconditions(workspace.getBase());
+            }
+            Workspace changed = workspace;
+            for (WriteStatement statement : request.statements) {
                 changed = statement.runStatement(changed);
             }
             WriteStatement last = request.statements.getLast();
