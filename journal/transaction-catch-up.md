@@ -40,7 +40,8 @@ so a temporary table needs no special case.
   queries, pgjdbc's split query strings and pipelines with one mechanism, and keeps the order of notices and errors.
 
 `EtlModelTest` compares every table and result of random jobs with a run of the same job just before the commit. It found one
-bug: a `DELETE` did not read its target's key columns, so it missed the rows that a changed `NOT IN` list affected.
+bug: a `DELETE` did not read its target's key columns, so it missed the rows that a changed `NOT IN` list affected. On a busy
+machine it also showed that the limit on slow reruns counted the rounds between the statements of a `READ COMMITTED` block.
 
 ## Measurements
 

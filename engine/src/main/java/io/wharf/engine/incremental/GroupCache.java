@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** The groups of one aggregate that earlier rounds computed. A group may stem from many rows, and hot keys recur in every round. */
+/** The rows of an aggregate or an unindexed input that earlier rounds computed, grouped by key. Hot keys recur in every round. */
 final class GroupCache {
     private static final int MAX_ROW_COUNT = 10_000;
 

@@ -65,7 +65,9 @@ public final class RestrictedPlan {
     }
 
     private Plan restrictPlan(KeyPath path, RowBatch keys) {
-        if (!(path.plan() instanceof Plan.Aggregate aggregate)) {
+        boolean isExpensive = path.plan() instanceof Plan.Aggregate
+                || (change.lookup.isQueried(path) && !KeyPath.isTargetScan(path.plan()));
+        if (!isExpensive) {
             return restrictInputs(path, keys);
         }
         RowBatch groups = change.groupCaches
@@ -73,8 +75,8 @@ public final class RestrictedPlan {
                 .findGroups(
                         KeySets.convertKeys(keys, path.getKeyTypes()),
                         missingKeys -> change.computeRows(restrictInputs(path, missingKeys)),
-                        rows -> runner.projectRows(rows, aggregate.outputs(), path.keys(), snapshot));
-        return runner.addRelation(groups, aggregate.outputs());
+                        rows -> runner.projectRows(rows, path.plan().outputs(), path.keys(), snapshot));
+        return runner.addRelation(groups, path.plan().outputs());
     }
 
     private Plan restrictInputs(KeyPath path, RowBatch keys) {

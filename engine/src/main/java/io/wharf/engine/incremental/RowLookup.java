@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,7 @@ public final class RowLookup {
     private final Map<FileColumn, ColumnVector> fileColumns = new HashMap<>();
     private final Map<FileKeys, RowIndex> fileIndexes = new HashMap<>();
     private final Map<KeyPath, IndexedRows> subplanRows = new HashMap<>();
+    private final Set<KeyPath> queriedPaths = new HashSet<>();
     private boolean memoryExhausted;
 
     public RowLookup(PlanRunner runner, WriteReservation reservation) {
@@ -151,10 +153,16 @@ public final class RowLookup {
             }
         }
         if (indexed == null) {
+            queriedPaths.add(path);
             return queryRows(path, path.plan().outputs(), keys, snapshot);
         }
         int[] indexes = indexed.index.findRows(keys).stream().toArray();
         return indexed.rows.gather(indexes, indexes.length);
+    }
+
+    /** Returns whether a lookup in {@code path} has needed a query, for lack of memory. */
+    boolean isQueried(KeyPath path) {
+        return !queriedPaths.isEmpty() && queriedPaths.contains(path);
     }
 
     void evictSubplans(Predicate<Plan> isStale) {
@@ -180,6 +188,7 @@ public final class RowLookup {
         if (unindexedRowCount > 0
                 && !tryReserveBytes(
                         unindexedRowCount * (RowIndex.BYTES_PER_ROW + keys.getSizeBytes() / keys.rowCount()))) {
+            queriedPaths.add(path);
             Symbol address = PlanRunner.createSymbol(0, SqlType.BIGINT);
             KeyPath addressed =
                     new KeyPath(new Plan.TableScan(scan.table(), scan.columns(), address), path.keys(), List.of());

@@ -61,6 +61,7 @@ public final class Transaction {
     private final TransactionLog log = new TransactionLog();
     private boolean inBlock;
     private boolean hasBulkWrite;
+    private boolean committing;
 
     Transaction(SessionDatabase database, SessionSettings settings, long startMicros) {
         this.database = database;
@@ -227,6 +228,7 @@ public final class Transaction {
     }
 
     void commitChanges() {
+        committing = true;
         if (workspace == null || !workspace.hasChanges()) {
             return;
         }
@@ -298,7 +300,7 @@ public final class Transaction {
             // A streamed COPY only inserts, so a run on the newer snapshot would meet the same live key.
             throw conflict.getCause() instanceof WharfException cause ? cause : conflict;
         }
-        Workspace caughtUp = translateErrors(() -> log.catchUp(newer, conflict), restarts);
+        Workspace caughtUp = translateErrors(() -> log.catchUp(newer, conflict, committing), restarts);
         if (restarts) {
             firstReadStates.clear();
             log.getWrites().forEach(statement -> recordReads(statement.getPlan(), newer));

@@ -106,7 +106,7 @@ final class TransactionLog {
     }
 
     /** Returns the transaction's changes on {@code newer}, where they met {@code conflict}. */
-    Workspace catchUp(DatabaseState newer, WharfException conflict) {
+    Workspace catchUp(DatabaseState newer, WharfException conflict, boolean committing) {
         if (disabledReason != null) {
             throw conflict.withHint("The transaction cannot catch up with concurrent commits, because it %s."
                     .formatted(disabledReason));
@@ -126,6 +126,9 @@ final class TransactionLog {
         try {
             for (LoggedStatement statement : statements) {
                 workspace = statement.catchUp(workspace, catalogChanged);
+                if (!committing && statement instanceof LoggedWrite write) {
+                    write.resetRerunCount();
+                }
             }
         } catch (RerunRequiredException e) {
             throw conflict.withHint(

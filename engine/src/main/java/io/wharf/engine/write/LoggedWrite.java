@@ -64,6 +64,11 @@ public final class LoggedWrite implements LoggedStatement {
         return rowsAreLive == null;
     }
 
+    /** Exempts the reruns so far from the limit, because no commit has failed after them. */
+    public void resetRerunCount() {
+        slowRerunCount = 0;
+    }
+
     @Override
     public void fixResult() {
         WriteOutcome _ = statement.reportOutcome();
