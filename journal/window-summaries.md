@@ -83,6 +83,11 @@ result was compared with the general executor's on one snapshot, and matched.
 
 A first build on warm columns took 0.3 to 2.2 s.
 
+The realistic profile of `bench mixed`, with the whole cluster and the client on that machine, overloaded it: the p99 of both ingest and
+dashboards exceeded 50 s. None of its 136,264 checked answers was wrong. In a second run the dashboard node used 1.9 cores. Queries spent 35% of
+that on summaries, and 22% on row differences alone. Each summary of a hot customer computes and filters the same difference again; sharing
+that work was not tried.
+
 ## Wrong guesses
 
 - **Finding the rows that leave was expected to be free.** About 50 rows leave between two queries, but the search visits a range index in
