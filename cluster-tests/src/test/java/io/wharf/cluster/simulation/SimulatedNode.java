@@ -7,8 +7,11 @@ import io.wharf.commit.node.ClusterClock;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.PeerInterceptor;
 import io.wharf.maintenance.collection.GarbageCollector;
+import io.wharf.server.node.Directories;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.TableStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Random;
@@ -89,6 +92,11 @@ final class SimulatedNode {
                 3 + random.nextInt(2),
                 random.nextInt(3),
                 1000);
+        try {
+            Directories.deleteDirectory(storageOptions.directory());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         Ticker ticker = new Ticker() {
             @Override
             public long read() {
