@@ -157,6 +157,17 @@ class PointWriteTest extends EngineTestBase {
     }
 
     @Test
+    void changesKeysListedAsTuplesOrAlternatives() {
+        assertThat(local.query("DELETE FROM accounts WHERE id = 1 OR id = 1 OR id = 7 RETURNING id"))
+                .containsExactly("1");
+        local.execute("CREATE TABLE pairs (a smallint, b varchar(1), total int, PRIMARY KEY (a, b))");
+        local.execute("INSERT INTO pairs VALUES (1, 'x', 0), (1, 'y', 0), (2, 'x', 0), (2, 'y', 0)");
+        assertThat(local.query("UPDATE pairs SET total = total + 1 WHERE (b, a) IN"
+                        + " (('x', 1), ('y', 2), ('x', 1), ('yy', 1), ('x', NULL), ('x', 65538)) RETURNING *"))
+                .containsExactlyInAnyOrder("1|x|1", "2|y|1");
+    }
+
+    @Test
     void commitsBatchesOfUpsertsInBlocksWithoutConflict() throws Exception {
         runConcurrently(6, threadIndex -> {
             TestSession session = openSession(threadIndex % 2);
@@ -199,6 +210,7 @@ class PointWriteTest extends EngineTestBase {
             value = {
                 "id = 1 + 1 | true",
                 "id IN (1, 2) AND balance > 0 | true",
+                "id = 1 OR id = 2 | true",
                 "id = balance | false",
                 "id IN (1, balance) | false",
                 "id = (random() * 9)::int | false",

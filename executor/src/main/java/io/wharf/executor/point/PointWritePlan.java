@@ -8,6 +8,7 @@ import io.wharf.executor.bulk.KeyJoinPlan;
 import io.wharf.executor.bulk.RowProgram;
 import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.vector.Vectors;
+import io.wharf.executor.rewrite.TupleList;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
@@ -146,6 +147,7 @@ record PointWritePlan(Plan source, Plan rowPlan, @Nullable Lookup lookup) {
                 .<Expression>map(Expression.Column::new)
                 .toList();
         Plan joined = source;
+        int firstSymbolId = ROW_NUMBER.id();
         for (int index = conjuncts.size() - 1; index >= 0; index--) {
             Membership membership = Membership.findMembership(conjuncts.get(index));
             if (membership == null
@@ -154,7 +156,8 @@ record PointWritePlan(Plan source, Plan rowPlan, @Nullable Lookup lookup) {
                     || !keyColumns.containsAll(membership.operands())) {
                 continue;
             }
-            Plan members = listMembers(conjuncts.remove(index), ROW_NUMBER.id() - 1 - index);
+            firstSymbolId -= membership.operands().size();
+            Plan members = listMembers(conjuncts.remove(index), firstSymbolId);
             Plan distinct = new Plan.Aggregate(members, members.outputs(), List.of(members.outputs()), List.of());
             joined = joined.equals(SINGLE_ROW) ? distinct : createCrossJoin(joined, distinct);
             Streams.forEachPair(
@@ -166,29 +169,49 @@ record PointWritePlan(Plan source, Plan rowPlan, @Nullable Lookup lookup) {
         return joined;
     }
 
-    private static Plan listMembers(Expression membership, int symbolId) {
-        if (membership instanceof Expression.ArrayComparison comparison) {
-            SqlType type = Objects.requireNonNull(comparison.array().type().elementType());
-            return new Plan.TableFunction(
-                    "unnest", List.of(comparison.array()), false, List.of(new Symbol(symbolId, type)));
-        }
-        if (!(membership instanceof Expression.InList list)) {
-            return ((Expression.SubqueryComparison) membership).query();
-        }
-        SqlType type = switch (list.operand().type().kind()) {
+    private static Plan listMembers(Expression membership, int firstSymbolId) {
+        return switch (membership) {
+            case Expression.ArrayComparison comparison -> {
+                SqlType type = Objects.requireNonNull(comparison.array().type().elementType());
+                yield new Plan.TableFunction(
+                        "unnest", List.of(comparison.array()), false, List.of(new Symbol(firstSymbolId, type)));
+            }
+            case Expression.InList list ->
+                listTuples(
+                        new TupleList(
+                                List.of(list.operand()),
+                                list.items().stream().map(List::of).toList()),
+                        firstSymbolId);
+            case Expression.Or or -> listTuples(Objects.requireNonNull(TupleList.findTuples(or)), firstSymbolId);
+            default -> ((Expression.SubqueryComparison) membership).query();
+        };
+    }
+
+    private static Plan listTuples(TupleList list, int firstSymbolId) {
+        List<Symbol> symbols = new ArrayList<>();
+        list.operands()
+                .forEach(operand -> symbols.add(new Symbol(firstSymbolId + symbols.size(), widenType(operand.type()))));
+        return new Plan.Values(
+                symbols,
+                list.tuples().stream()
+                        .map(tuple -> Streams.zip(
+                                        tuple.stream(), symbols.stream().map(Symbol::type), PointWritePlan::castItem)
+                                .toList())
+                        .toList());
+    }
+
+    /** Returns a type that holds every value that can be compared with {@code type} without a cast. */
+    private static SqlType widenType(SqlType type) {
+        return switch (type.kind()) {
             case SMALLINT, INTEGER -> SqlType.BIGINT;
             case VARCHAR -> SqlType.TEXT;
-            case ARRAY -> list.operand().type();
-            default -> SqlType.of(list.operand().type().kind());
+            case ARRAY -> type;
+            default -> SqlType.of(type.kind());
         };
-        return new Plan.Values(
-                List.of(new Symbol(symbolId, type)),
-                list.items().stream()
-                        .map(item -> List.of(
-                                item.type().equals(type)
-                                        ? item
-                                        : new Expression.Cast(type, item, CastContext.EXPLICIT)))
-                        .toList());
+    }
+
+    private static Expression castItem(Expression item, SqlType type) {
+        return item.type().equals(type) ? item : new Expression.Cast(type, item, CastContext.EXPLICIT);
     }
 
     private static Plan.Join createCrossJoin(Plan left, Plan right) {
