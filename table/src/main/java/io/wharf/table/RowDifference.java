@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -79,22 +80,10 @@ public final class RowDifference {
         for (TableSegment segment : table.getTree().subtractTree(other.getTree())) {
             TableSegment counterpart = other.getTree().findSegment(segment.getFirstRowId());
             int commonRowCount = counterpart == null ? 0 : countCommonRows(segment, counterpart, table.getDefinition());
-            if (commonRowCount == 0 && segment.getFirstRowId() < RowIdSpace.STAGED.firstId) {
-                counterpart = deleteMissingIds(segment, other);
-                commonRowCount = segment.getRowCount();
-            }
-            if (counterpart != null) {
-                for (int position : counterpart.getMask().subtractMask(segment.getMask())) {
-                    if (position < commonRowCount) {
-                        addresses.add(segment.getFirstRowId() + position);
-                    }
-                }
-            }
-            for (int position = commonRowCount; position < segment.getRowCount(); position++) {
-                if (!segment.getMask().isDeleted(position)) {
-                    addresses.add(segment.getFirstRowId() + position);
-                }
-            }
+            IntArrayList positions = counterpart != null && commonRowCount > 0
+ ? SegmentDifferences.subtractByPosition(segment, counterpart, commonRowCount)
+ : SegmentDifferences.subtractByRowId(segment, SegmentDifferences.collectCommittedIds(other.getTree().listSegments(segment.getFirstRowId(), segment.getEndRowId())));
+ positions.forEach((int position) -> addresses.add(segment.getFirstRowId() + position));
             if (addresses.size() > MAX_ROW_COUNT) {
                 throw TableErrors.createSerializationFailure("concurrent changes of over %d rows of table \"%s\""
                         .formatted(MAX_ROW_COUNT, table.getDefinition().name()));
@@ -127,13 +116,5 @@ public final class RowDifference {
             }
         }
         return rowCount;
-    }
-
-    private static TableSegment deleteMissingIds(TableSegment segment, TableState other) {
-        RowIdSet.Builder liveIds = new RowIdSet.Builder();
-        for (TableSegment overlapping : other.getTree().listSegments(segment.getFirstRowId(), segment.getEndRowId())) {
-            overlapping.collectLiveIds(liveIds);
-        }
-        return segment.deleteIds(segment.getRows().getRowIds().subtract(liveIds.build()));
     }
 }

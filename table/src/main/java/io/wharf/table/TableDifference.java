@@ -49,8 +49,9 @@ public record TableDifference(List<SegmentPositions> added, List<SegmentPosition
         ChangedSegments changed = matchSegments(source, target);
         TableDifference difference = new TableDifference(new ArrayList<>(), new ArrayList<>());
         for (SegmentPair pair : changed.pairs) {
-            addPositions(pair.target, subtractByPosition(pair.target, pair.source), difference.added);
-            addPositions(pair.source, subtractByPosition(pair.source, pair.target), difference.removed);
+            int commonRowCount = Math.min(pair.source.getRowCount(), pair.target.getRowCount());
+            addPositions(pair.target, SegmentDifferences.subtractByPosition(pair.target, pair.source, commonRowCount), difference.added);
+            addPositions(pair.source, SegmentDifferences.subtractByPosition(pair.source, pair.target, commonRowCount), difference.removed);
         }
         subtractByRowId(changed.targetOnly, changed.sourceOnly, difference.added);
         subtractByRowId(changed.sourceOnly, changed.targetOnly, difference.removed);
@@ -105,51 +106,16 @@ public record TableDifference(List<SegmentPositions> added, List<SegmentPosition
         };
     }
 
-    /** Returns the positions that are live in {@code segment}, and deleted or absent in {@code other}. */
-    private static IntArrayList subtractByPosition(TableSegment segment, TableSegment other) {
-        IntArrayList positions = IntArrayList.wrap(other.getMask().subtractMask(segment.getMask()));
-        int rowCount = segment.getRowCount();
-        while (!positions.isEmpty() && positions.topInt() >= rowCount) {
-            positions.popInt();
-        }
-        positions.ensureCapacity(positions.size() + Math.max(0, rowCount - other.getRowCount()));
-        for (int position = other.getRowCount(); position < rowCount; position++) {
-            if (!segment.getMask().isDeleted(position)) {
-                positions.add(position);
-            }
-        }
-        return positions;
-    }
-
     /** Adds to {@code output} the live rows of {@code segments} that are not live in {@code others}. */
     private static void subtractByRowId(
             List<TableSegment> segments, List<TableSegment> others, List<SegmentPositions> output) {
         if (segments.isEmpty()) {
             return;
         }
-        RowIdSet.Builder builder = new RowIdSet.Builder();
-        for (TableSegment other : others) {
-            // Every transaction assigns the same staged ids.
-            if (other.getFirstRowId() < RowIdSpace.STAGED.firstId) {
-                other.collectLiveIds(builder);
-            }
-        }
-        RowIdSet otherIds = builder.build();
+        RowIdSet otherIds = SegmentDifferences.collectCommittedIds(others);
         for (TableSegment segment : segments) {
-            addPositions(segment, listLivePositions(segment.deleteIds(otherIds)), output);
+            addPositions(segment, SegmentDifferences.subtractByRowId(segment, otherIds), output);
         }
-    }
-
-    private static IntArrayList listLivePositions(TableSegment segment) {
-        int[] positions = new int[segment.getLiveRowCount()];
-        for (int wordIndex = 0, count = 0; count < positions.length; wordIndex++) {
-            for (long bits = ~segment.getMask().getWord(wordIndex);
-                    bits != 0 && count < positions.length;
-                    bits &= bits - 1) {
-                positions[count++] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits);
-            }
-        }
-        return IntArrayList.wrap(positions);
     }
 
     private static void addPositions(TableSegment segment, IntArrayList positions, List<SegmentPositions> output) {
