@@ -33,10 +33,14 @@ public final class LocalExecutor implements AutoCloseable {
     private final long maxWarmedBytes;
 
     public LocalExecutor(QueryExecutor general, DataFileCache files, ColumnCache.Settings cacheSettings) {
+ this(general, files, cacheSettings, HeapBudget.SUMMARY_CACHE.getSizeBytes());
+ }
+
+ public LocalExecutor(QueryExecutor general, DataFileCache files, ColumnCache.Settings cacheSettings, long summaryCapacityBytes) {
         this.general = general;
         this.maxWarmedBytes = files.getCapacityBytes() / 2;
         this.columns = new ColumnCache(files, cacheSettings);
-        this.summaries = new SummaryCache(HeapBudget.SUMMARY_CACHE.getSizeBytes());
+        this.summaries = new SummaryCache(summaryCapacityBytes);
     }
 
     /** Returns the executor of the plan nodes that have no local form. */

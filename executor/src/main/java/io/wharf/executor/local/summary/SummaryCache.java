@@ -162,6 +162,8 @@ public final class SummaryCache implements AutoCloseable {
         return workers;
     }
 
+long getSizeBytes() { return entries.asMap().values().stream().mapToLong(entry -> entry.getVersions().getSizeBytes()).sum(); }
+
     long getMaxSummaryBytes() {
         return capacityBytes / SUMMARY_SIZE_DIVISOR;
     }

@@ -26,6 +26,10 @@ final class SummaryFixture implements AutoCloseable {
     private final LocalExecutor local;
 
     SummaryFixture(Path directory, long seed) {
+ this(directory, seed, 256 << 20);
+ }
+
+ SummaryFixture(Path directory, long seed, long summaryCapacityBytes) {
         database = new MutatingDatabase(directory, seed);
         general = new GeneralExecutor(
                 database.getFileCache(),
@@ -33,7 +37,7 @@ final class SummaryFixture implements AutoCloseable {
         local = new LocalExecutor(
                 general,
                 database.getFileCache(),
-                ColumnCache.Settings.createDefault(directory.resolve("columns"), 1 << 30));
+                ColumnCache.Settings.createDefault(directory.resolve("columns"), 1 << 30), summaryCapacityBytes);
         database.setPreviewListener(local.getSummaries()::prepareCommit);
     }
 
@@ -54,6 +58,8 @@ final class SummaryFixture implements AutoCloseable {
     SummaryCache.Statistics getStatistics() {
         return local.getSummaries().getStatistics();
     }
+
+long getSummarySizeBytes() { return local.getSummaries().getSizeBytes(); }
 
     void sweepSummaries() {
         local.getSummaries().sweepSummaries(List.of(database.getSnapshot()), System.nanoTime());
