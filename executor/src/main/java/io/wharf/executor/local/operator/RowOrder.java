@@ -1,5 +1,6 @@
 package io.wharf.executor.local.operator;
 
+import java.util.Objects;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.runtime.Rows;
@@ -48,7 +49,7 @@ public final class RowOrder implements IntComparator {
         // Rows are often stored in ascending key order, so a descending sort finds its first rows at the end.
         boolean backwards = keys.getFirst().descending();
         IntHeapPriorityQueue lastOnTop = new IntHeapPriorityQueue(count, order.reversed());
-        ColumnVector firstKey = rows.getColumn(keys.getFirst().symbol());
+        ColumnVector firstKey = order.getSortValues(0);
         long[] slots = firstKey instanceof LongVector longs ? longs.getValues() : null;
         // A slot with all bits flipped has the reverse order.
         long flippedBits = backwards ? -1 : 0;
@@ -76,14 +77,19 @@ public final class RowOrder implements IntComparator {
         return indexes;
     }
 
+private ColumnVector getSortValues(int keyIndex) {
+ColumnVector column = columns[keyIndex];
+            if (column == null) {
+                column = Objects.requireNonNull(rows.findSortValues(keys.get(keyIndex).symbol()));
+                columns[keyIndex] = column;
+            }
+return column;
+}
+
     @Override
     public int compare(int leftIndex, int rightIndex) {
         for (int keyIndex = 0; keyIndex < columns.length; keyIndex++) {
-            ColumnVector column = columns[keyIndex];
-            if (column == null) {
-                column = rows.getColumn(keys.get(keyIndex).symbol());
-                columns[keyIndex] = column;
-            }
+            ColumnVector column = getSortValues(keyIndex);
             boolean leftNull = column.isNull(leftIndex);
             boolean rightNull = column.isNull(rightIndex);
             if (leftNull != rightNull) {

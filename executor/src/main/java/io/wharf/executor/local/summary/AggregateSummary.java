@@ -286,6 +286,20 @@ final class AggregateSummary implements Summary {
             return new GroupRows(gatherIds(groupIds, Arrays.copyOf(indexes, count)));
         }
 
+@Override
+public @Nullable ColumnVector findSortValues(Symbol symbol) {
+ Measure measure = findMeasure(symbol);
+ ColumnVector values = measure == null ? null : measure.findSortValues(groupIds);
+ return values == null ? findColumn(symbol) : values;
+}
+
+private @Nullable Measure findMeasure(Symbol symbol) {
+ for (int index = 0; index < measures.length; index++) {
+  if (layout.calls().get(index).symbol().id() == symbol.id()) { return measures[index]; }
+ }
+ return null;
+}
+
         @Override
         protected @Nullable ColumnVector computeColumn(Symbol symbol) {
             int keyIndex = layout.keys().indexOf(symbol);
@@ -299,16 +313,9 @@ final class AggregateSummary implements Summary {
                         null,
                         Arrays.stream(groupIds).asLongStream().toArray());
             }
-            for (int callIndex = 0; callIndex < measures.length; callIndex++) {
-                if (layout.calls().get(callIndex).symbol().id() == symbol.id()) {
-                    VectorBuilder builder = new VectorBuilder(symbol.type(), groupIds.length);
-                    for (int groupId : groupIds) {
-                        builder.appendValue(measures[callIndex].getResult(groupId));
-                    }
-                    return builder.build();
-                }
-            }
-            return null;
-        }
-    }
-}
+Measure measure = findMeasure(symbol);
+if (measure == null) { return null; }
+VectorBuilder builder = new VectorBuilder(symbol.type(), groupIds.length);
+for (int groupId : groupIds) { builder.appendValue(measure.getResult(groupId)); }
+return builder.build();
+}}}

@@ -136,6 +136,17 @@ class SummaryCacheTest {
                 .isEqualTo(1);
     }
 
+@Test
+void sortsGroupsByNullNegativeAndWideSums() {
+ String template = "SELECT id / 500, %s FROM facts GROUP BY 1 ORDER BY 2 %s, 1 LIMIT 10";
+ for (String aggregate : List.of("sum(price) FILTER (WHERE id > 2000)", "sum(quantity - id % 777)", "sum(id * 100000000000000)", "avg(id % 777) FILTER (WHERE id % 500 <= id / 500)")) {
+  long previousAnswerCount = fixture.getStatistics().answerCount();
+  fixture.repeatQuery(template.formatted(aggregate, "DESC"));
+  fixture.checkQuery(template.formatted(aggregate, "ASC"));
+  assertThat(fixture.getStatistics().answerCount()).as(aggregate).isGreaterThan(previousAnswerCount);
+ }
+}
+
     @Test
     void reportsOnlyErrorsOfRowsInTheWindow() {
         String template = "SELECT sum(1000000 / (id - 50100)) FROM facts WHERE {ids}";
