@@ -1,11 +1,10 @@
 package io.wharf.table;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.table.encoding.RowIdSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -81,9 +80,12 @@ public final class RowDifference {
             TableSegment counterpart = other.getTree().findSegment(segment.getFirstRowId());
             int commonRowCount = counterpart == null ? 0 : countCommonRows(segment, counterpart, table.getDefinition());
             IntArrayList positions = counterpart != null && commonRowCount > 0
- ? SegmentDifferences.subtractByPosition(segment, counterpart, commonRowCount)
- : SegmentDifferences.subtractByRowId(segment, SegmentDifferences.collectCommittedIds(other.getTree().listSegments(segment.getFirstRowId(), segment.getEndRowId())));
- positions.forEach((int position) -> addresses.add(segment.getFirstRowId() + position));
+                    ? SegmentDifferences.subtractByPosition(segment, counterpart, commonRowCount)
+                    : SegmentDifferences.subtractByRowId(
+                            segment,
+                            SegmentDifferences.collectCommittedIds(
+                                    other.getTree().listSegments(segment.getFirstRowId(), segment.getEndRowId())));
+            positions.forEach((int position) -> addresses.add(segment.getFirstRowId() + position));
             if (addresses.size() > MAX_ROW_COUNT) {
                 throw TableErrors.createSerializationFailure("concurrent changes of over %d rows of table \"%s\""
                         .formatted(MAX_ROW_COUNT, table.getDefinition().name()));

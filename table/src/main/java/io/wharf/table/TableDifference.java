@@ -40,6 +40,16 @@ public record TableDifference(List<SegmentPositions> added, List<SegmentPosition
         return other != null && getLineage(other).equals(getLineage(table));
     }
 
+    /** Returns how many rows the table's commits have inserted or updated. */
+    public static long countWrittenRows(TableSnapshot table) {
+        RowIdCounters counters = ((TableState) table).getCounters();
+        long rowCount = 0;
+        for (RowIdSpace space : RowIdSpace.COMMITTED) {
+            rowCount += counters.getNextId(space) - space.firstId;
+        }
+        return rowCount;
+    }
+
     public static boolean hasUncommittedRows(TableSnapshot table) {
         return ((TableState) table).getCounters().nextStagedId() != RowIdSpace.STAGED.firstId;
     }
@@ -50,8 +60,14 @@ public record TableDifference(List<SegmentPositions> added, List<SegmentPosition
         TableDifference difference = new TableDifference(new ArrayList<>(), new ArrayList<>());
         for (SegmentPair pair : changed.pairs) {
             int commonRowCount = Math.min(pair.source.getRowCount(), pair.target.getRowCount());
-            addPositions(pair.target, SegmentDifferences.subtractByPosition(pair.target, pair.source, commonRowCount), difference.added);
-            addPositions(pair.source, SegmentDifferences.subtractByPosition(pair.source, pair.target, commonRowCount), difference.removed);
+            addPositions(
+                    pair.target,
+                    SegmentDifferences.subtractByPosition(pair.target, pair.source, commonRowCount),
+                    difference.added);
+            addPositions(
+                    pair.source,
+                    SegmentDifferences.subtractByPosition(pair.source, pair.target, commonRowCount),
+                    difference.removed);
         }
         subtractByRowId(changed.targetOnly, changed.sourceOnly, difference.added);
         subtractByRowId(changed.sourceOnly, changed.targetOnly, difference.removed);

@@ -1,6 +1,5 @@
 package io.wharf.executor.local;
 
-import io.wharf.common.HeapBudget;
 import io.wharf.data.TableDefinition;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PhysicalPlan;
@@ -33,14 +32,18 @@ public final class LocalExecutor implements AutoCloseable {
     private final long maxWarmedBytes;
 
     public LocalExecutor(QueryExecutor general, DataFileCache files, ColumnCache.Settings cacheSettings) {
- this(general, files, cacheSettings, HeapBudget.SUMMARY_CACHE.getSizeBytes());
- }
+        this(general, files, cacheSettings, SummaryCache.Settings.createDefault());
+    }
 
- public LocalExecutor(QueryExecutor general, DataFileCache files, ColumnCache.Settings cacheSettings, long summaryCapacityBytes) {
+    public LocalExecutor(
+            QueryExecutor general,
+            DataFileCache files,
+            ColumnCache.Settings cacheSettings,
+            SummaryCache.Settings summarySettings) {
         this.general = general;
         this.maxWarmedBytes = files.getCapacityBytes() / 2;
         this.columns = new ColumnCache(files, cacheSettings);
-        this.summaries = new SummaryCache(summaryCapacityBytes);
+        this.summaries = new SummaryCache(summarySettings);
     }
 
     /** Returns the executor of the plan nodes that have no local form. */

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.operator;
 
-import java.util.Objects;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.runtime.Rows;
@@ -11,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Orders rows by sort keys. Rows with equal keys keep their order. */
@@ -77,14 +77,15 @@ public final class RowOrder implements IntComparator {
         return indexes;
     }
 
-private ColumnVector getSortValues(int keyIndex) {
-ColumnVector column = columns[keyIndex];
-            if (column == null) {
-                column = Objects.requireNonNull(rows.findSortValues(keys.get(keyIndex).symbol()));
-                columns[keyIndex] = column;
-            }
-return column;
-}
+    private ColumnVector getSortValues(int keyIndex) {
+        ColumnVector column = columns[keyIndex];
+        if (column == null) {
+            column = Objects.requireNonNull(
+                    rows.findSortValues(keys.get(keyIndex).symbol()));
+            columns[keyIndex] = column;
+        }
+        return column;
+    }
 
     @Override
     public int compare(int leftIndex, int rightIndex) {

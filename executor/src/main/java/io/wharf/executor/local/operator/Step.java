@@ -82,17 +82,17 @@ public sealed interface Step permits Step.Filter, Step.Project, JoinStep, Latera
                 }
 
                 @Override
- public @Nullable ColumnVector findSortValues(Symbol symbol) {
- ColumnVector values = switch (findExpression(symbol)) {
- case null -> rows.findSortValues(symbol);
- case Expression.Column column -> rows.findSortValues(column.symbol());
- default -> null;
- };
- return values == null ? findColumn(symbol) : values;
- }
+                public @Nullable ColumnVector findSortValues(Symbol symbol) {
+                    ColumnVector values = switch (findExpression(symbol)) {
+                        case null -> rows.findSortValues(symbol);
+                        case Expression.Column column -> rows.findSortValues(column.symbol());
+                        default -> null;
+                    };
+                    return values == null ? findColumn(symbol) : values;
+                }
 
- @Override
- public Rows selectRows(int[] indexes, int count) {
+                @Override
+                public Rows selectRows(int[] indexes, int count) {
                     return transformRows(rows.selectRows(indexes, count), execution);
                 }
             };

@@ -119,7 +119,9 @@ public abstract class Rows {
     }
 
     /** Returns values with the order and the NULLs of a column, which may be cheaper to compare, or null if there is no such column. */
-    public @Nullable ColumnVector findSortValues(Symbol symbol) { return findColumn(symbol); }
+    public @Nullable ColumnVector findSortValues(Symbol symbol) {
+        return findColumn(symbol);
+    }
 
     /** Returns the rows at the first {@code count} entries of {@code indexes}, which the caller no longer modifies. */
     public Rows selectRows(int[] indexes, int count) {

@@ -286,19 +286,21 @@ final class AggregateSummary implements Summary {
             return new GroupRows(gatherIds(groupIds, Arrays.copyOf(indexes, count)));
         }
 
-@Override
-public @Nullable ColumnVector findSortValues(Symbol symbol) {
- Measure measure = findMeasure(symbol);
- ColumnVector values = measure == null ? null : measure.findSortValues(groupIds);
- return values == null ? findColumn(symbol) : values;
-}
+        @Override
+        public @Nullable ColumnVector findSortValues(Symbol symbol) {
+            Measure measure = findMeasure(symbol);
+            ColumnVector values = measure == null ? null : measure.findSortValues(groupIds);
+            return values == null ? findColumn(symbol) : values;
+        }
 
-private @Nullable Measure findMeasure(Symbol symbol) {
- for (int index = 0; index < measures.length; index++) {
-  if (layout.calls().get(index).symbol().id() == symbol.id()) { return measures[index]; }
- }
- return null;
-}
+        private @Nullable Measure findMeasure(Symbol symbol) {
+            for (int index = 0; index < measures.length; index++) {
+                if (layout.calls().get(index).symbol().id() == symbol.id()) {
+                    return measures[index];
+                }
+            }
+            return null;
+        }
 
         @Override
         protected @Nullable ColumnVector computeColumn(Symbol symbol) {
@@ -313,9 +315,15 @@ private @Nullable Measure findMeasure(Symbol symbol) {
                         null,
                         Arrays.stream(groupIds).asLongStream().toArray());
             }
-Measure measure = findMeasure(symbol);
-if (measure == null) { return null; }
-VectorBuilder builder = new VectorBuilder(symbol.type(), groupIds.length);
-for (int groupId : groupIds) { builder.appendValue(measure.getResult(groupId)); }
-return builder.build();
-}}}
+            Measure measure = findMeasure(symbol);
+            if (measure == null) {
+                return null;
+            }
+            VectorBuilder builder = new VectorBuilder(symbol.type(), groupIds.length);
+            for (int groupId : groupIds) {
+                builder.appendValue(measure.getResult(groupId));
+            }
+            return builder.build();
+        }
+    }
+}

@@ -92,20 +92,25 @@ final class LongSumMeasure extends Measure {
         return average ? Numerics.divide(sum, BigDecimal.valueOf(counts[groupId])) : sum;
     }
 
-/** Returns the unscaled sums if all fit in 64 bits. */
-@Override
-@Nullable ColumnVector findSortValues(int[] groupIds) {
- if (average) { return null; }
- long[] sums = new long[groupIds.length];
- boolean[] nulls = new boolean[groupIds.length];
- for (int index = 0; index < groupIds.length; index++) {
-  int groupId = groupIds[index];
-  sums[index] = words[2 * groupId];
-  nulls[index] = counts[groupId] == 0;
-  if (words[2 * groupId + 1] != sums[index] >> (Long.SIZE - 1)) { return null; }
- }
- return new LongVector(SqlType.BIGINT, groupIds.length, nulls, sums);
-}
+    /** Returns the unscaled sums if all fit in 64 bits. */
+    @Override
+    @Nullable
+    ColumnVector findSortValues(int[] groupIds) {
+        if (average) {
+            return null;
+        }
+        long[] sums = new long[groupIds.length];
+        boolean[] nulls = new boolean[groupIds.length];
+        for (int index = 0; index < groupIds.length; index++) {
+            int groupId = groupIds[index];
+            sums[index] = words[2 * groupId];
+            nulls[index] = counts[groupId] == 0;
+            if (words[2 * groupId + 1] != sums[index] >> (Long.SIZE - 1)) {
+                return null;
+            }
+        }
+        return new LongVector(SqlType.BIGINT, groupIds.length, nulls, sums);
+    }
 
     @Override
     long getSizeBytes() {

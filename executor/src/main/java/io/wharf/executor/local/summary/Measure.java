@@ -89,8 +89,11 @@ abstract class Measure {
         return 0;
     }
 
-/** Returns values that sort like the results of {@code groupIds} and are cheaper to compute, or null. */
-@Nullable ColumnVector findSortValues(int[] groupIds) { return null; }
+    /** Returns values that sort like the results of {@code groupIds} and are cheaper to compute, or null. */
+    @Nullable
+    ColumnVector findSortValues(int[] groupIds) {
+        return null;
+    }
 
     abstract Measure createEmpty();
 

@@ -2,6 +2,7 @@ package io.wharf.executor.local.summary;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.common.HeapBudget;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableDifference;
@@ -37,7 +38,15 @@ public final class SummaryCache implements AutoCloseable {
     /** The queries that summaries have answered, and the table rows that were read to build and update them. */
     public record Statistics(long answerCount, long rowCount) {}
 
+    /** {@code updateCost} is the fixed cost, in rows, of answering one query from a summary */
+    public record Settings(long capacityBytes, int updateCost) {
+        public static Settings createDefault() {
+            return new Settings(HeapBudget.SUMMARY_CACHE.getSizeBytes(), 8192);
+        }
+    }
+
     private final long capacityBytes;
+    private final int updateCost;
     private final Cache<Object, SummaryShape.Token> shapes = Caffeine.newBuilder()
             .maximumSize(MAX_SHAPE_COUNT)
             .executor(Runnable::run)
@@ -49,8 +58,9 @@ public final class SummaryCache implements AutoCloseable {
     private final LongAdder answerCount = new LongAdder();
     private final LongAdder rowCount = new LongAdder();
 
-    public SummaryCache(long capacityBytes) {
-        this.capacityBytes = capacityBytes;
+    public SummaryCache(Settings settings) {
+        this.capacityBytes = settings.capacityBytes();
+        this.updateCost = settings.updateCost();
         this.entries = Caffeine.newBuilder()
                 .maximumWeight(capacityBytes)
                 .<Object, SummaryEntry>weigher((_, entry) -> entry.getWeightBytes())
@@ -148,7 +158,7 @@ public final class SummaryCache implements AutoCloseable {
     }
 
     SummaryEntry getEntry(Object key) {
-        return entries.get(key, _ -> new SummaryEntry());
+        return entries.get(key, _ -> new SummaryEntry(updateCost));
     }
 
     void changeVersions(SummaryRequest request, SummaryEntry entry, UnaryOperator<SummaryVersions> change) {
@@ -158,11 +168,20 @@ public final class SummaryCache implements AutoCloseable {
         }
     }
 
+    /** Returns the cost of the smallest scan that a summary replaces. */
+    int getMinDirectCost() {
+        return SummaryEntry.MIN_COST_RATIO * updateCost;
+    }
+
     SummaryWorkers getWorkers() {
         return workers;
     }
 
-long getSizeBytes() { return entries.asMap().values().stream().mapToLong(entry -> entry.getVersions().getSizeBytes()).sum(); }
+    long getSizeBytes() {
+        return entries.asMap().values().stream()
+                .mapToLong(entry -> entry.getVersions().getSizeBytes())
+                .sum();
+    }
 
     long getMaxSummaryBytes() {
         return capacityBytes / SUMMARY_SIZE_DIVISOR;

@@ -20,6 +20,17 @@ final class SummaryEntry {
     private static final int BACKOFF_FACTOR = 8;
     private static final int OVERHEAD_BYTES = 600;
 
+    /** The weight of the latest value in a moving average. */
+    private static final double SMOOTHING_FACTOR = 0.25;
+
+    /** A summary is built if it is expected to be this many times cheaper than scans. */
+    static final int MIN_COST_RATIO = 2;
+
+    /** After this many answers, a scan of at most {@link #MAX_SAMPLED_COST} runs again to measure its cost. */
+    private static final int SAMPLE_INTERVAL = 256;
+
+    private static final int MAX_SAMPLED_COST = 131_072;
+
     /** Lets one query do work that concurrent ones would repeat. */
     static final class WorkLock {
         private final AtomicReference<@Nullable CompletableFuture<Void>> release = new AtomicReference<>();
@@ -45,6 +56,8 @@ final class SummaryEntry {
     private final AtomicLong directCost = new AtomicLong();
     private final AtomicLong buildCost = new AtomicLong();
     private final AtomicLong remainingScanCount = new AtomicLong(INITIAL_REQUIRED_SCAN_COUNT);
+    private final AtomicLong answerCount = new AtomicLong();
+    private final int updateCost;
     private volatile long requiredCredit;
     private volatile SummaryVersions versions = SummaryVersions.EMPTY;
     private volatile long lastUseSeconds = SummaryCache.getClockSeconds();
@@ -53,6 +66,16 @@ final class SummaryEntry {
     private volatile int weightBytes = OVERHEAD_BYTES;
     private long requiredScanCount = INITIAL_REQUIRED_SCAN_COUNT;
     private long idleCost;
+    private long lastCumulativeCost = -1;
+
+    /** The moving average of what the table's changes between two queries cost the summary. */
+    private volatile double meanDifferenceCost;
+
+    private volatile double meanDirectCost;
+
+    SummaryEntry(int updateCost) {
+        this.updateCost = updateCost;
+    }
 
     SummaryVersions getVersions() {
         return versions;
@@ -84,29 +107,57 @@ final class SummaryEntry {
 
     /** Records a query, and returns whether it should use the summary. */
     boolean admitQuery(long clockSeconds) {
-        if (!usedSinceSweep || lastUseSeconds != clockSeconds) {
-            usedSinceSweep = true;
+        if (lastUseSeconds != clockSeconds) {
             lastUseSeconds = clockSeconds;
         }
-        return remainingScanCount.get() <= 0 && (!versions.recent().isEmpty() || credit.get() >= requiredCredit);
+        if (meanDirectCost < updateCost) {
+            return false;
+        }
+        if (!usedSinceSweep) {
+            usedSinceSweep = true;
+        }
+        return remainingScanCount.get() <= 0 && (!versions.recent().isEmpty() || isWorthBuilding());
+    }
+
+    private boolean isWorthBuilding() {
+        return credit.get() >= requiredCredit && MIN_COST_RATIO * (updateCost + meanDifferenceCost) <= meanDirectCost;
+    }
+
+    /** Records, once for each query, the difference cost of all rows that were ever written to the table. */
+    synchronized void recordWrites(long cumulativeCost) {
+        if (lastCumulativeCost >= 0) {
+            meanDifferenceCost = updateAverage(meanDifferenceCost, Math.max(0, cumulativeCost - lastCumulativeCost));
+        }
+        lastCumulativeCost = Math.max(lastCumulativeCost, cumulativeCost);
     }
 
     /** Records a query that ran without the summary. */
     void recordDirectScan(long cost) {
-        directCost.accumulateAndGet(cost, Math::max);
-        addCredit(cost);
+        recordDirectCost(cost);
         remainingScanCount.decrementAndGet();
     }
 
     /** Like {@link #recordDirectScan} for a query that another summary has shown to recur. */
     void recordDemand(long cost) {
-        directCost.accumulateAndGet(cost, Math::max);
-        addCredit(cost);
+        recordDirectCost(cost);
         remainingScanCount.addAndGet(-INITIAL_REQUIRED_SCAN_COUNT);
+    }
+
+    private synchronized void recordDirectCost(long cost) {
+        directCost.accumulateAndGet(cost, Math::max);
+        meanDirectCost = updateAverage(meanDirectCost, cost);
+        addCredit(cost);
+    }
+
+    private static double updateAverage(double average, long value) {
+        return average == 0 ? (double) value : average + SMOOTHING_FACTOR * (value - average);
     }
 
     void recordAnswer() {
         addCredit(directCost.get());
+        if (meanDirectCost <= MAX_SAMPLED_COST && answerCount.incrementAndGet() % SAMPLE_INTERVAL == 0) {
+            remainingScanCount.accumulateAndGet(1, Math::max);
+        }
     }
 
     private void addCredit(long cost) {

@@ -8,6 +8,7 @@ import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.TableDifference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,9 +33,6 @@ record SummaryRequest(
         Execution execution,
         Consumer<ScanCause> largeScanListener) {
     private static final Logger LOGGER = LoggerFactory.getLogger(SummaryRequest.class);
-
-    /** A scan of fewer rows costs about as much as the update of a summary. */
-    private static final int MIN_DIRECT_COST = 1024;
 
     /** Why a summary needed a large scan. */
     enum ScanCause {
@@ -77,6 +75,7 @@ record SummaryRequest(
         if (entry == null) {
             return null;
         }
+        recordWrites(entry);
         if (!entry.clusters.isActive()) {
             return awaitSummary(entry);
         }
@@ -147,7 +146,7 @@ record SummaryRequest(
             recordDirectScan(execution.getChargedRowCount() - previousRowCount);
             return rows;
         } catch (FallbackException e) {
-            recordDirectScan(e.isCostLimit() ? SummaryEntry.UNLIMITED_COST : MIN_DIRECT_COST);
+            recordDirectScan(e.isCostLimit() ? SummaryEntry.UNLIMITED_COST : cache.getMinDirectCost());
             // Otherwise all the queries that start together would go to the general executor.
             summary = e.isCostLimit() ? findSummary() : null;
             if (summary == null) {
@@ -158,9 +157,19 @@ record SummaryRequest(
     }
 
     private void recordDirectScan(long cost) {
-        if (cost >= MIN_DIRECT_COST) {
-            cache.getEntry(key).recordDirectScan(cost);
+        SummaryEntry entry = cache.findEntry(key);
+        if (entry == null && cost >= cache.getMinDirectCost()) {
+            entry = cache.getEntry(key);
+            recordWrites(entry);
         }
+        if (entry != null) {
+            entry.recordDirectScan(cost);
+        }
+    }
+
+    private void recordWrites(SummaryEntry entry) {
+        entry.recordWrites(shape.estimateDifferenceCost(
+                TableDifference.countWrittenRows(getSnapshot().getTable(shape.getTableId()))));
     }
 
     SummaryRequest detachFromSession() {

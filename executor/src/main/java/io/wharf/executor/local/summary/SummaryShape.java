@@ -45,6 +45,9 @@ record SummaryShape(
         List<Dimension> dimensions,
         List<Symbol> edgeSymbols) {
 
+    /** A changed row that a range condition rejects costs this many times less than one that is summarized. */
+    private static final int RANGE_TEST_DISCOUNT = 8;
+
     /** Identifies a shape. */
     static final class Token {
         /** For the shape of a {@link PartialAggregation}: the number of large scans that it would have avoided. */
@@ -104,6 +107,10 @@ record SummaryShape(
         return step instanceof Step.Filter(Expression.Call call) && LenientConditions.isLenient(call)
                 ? new Step.Filter(call.arguments().getFirst())
                 : step;
+    }
+
+    long estimateDifferenceCost(long changedRowCount) {
+        return changedRowCount / (pipeline.access().hasRangeCondition() ? RANGE_TEST_DISCOUNT : 1);
     }
 
     long getTableId() {

@@ -39,9 +39,6 @@ final class SummaryUpdate implements AutoCloseable {
     /** An unchanged version is published again at this age, so that it does not expire. */
     private static final long RENEWAL_NANOS = Duration.ofSeconds(5).toNanos();
 
-    /** A changed row that a range condition rejects costs this many times less than one that is summarized. */
-    private static final int RANGE_TEST_DISCOUNT = 8;
-
     /** Another query holds a lock that the update needs. */
     static final class LockedException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -114,10 +111,7 @@ final class SummaryUpdate implements AutoCloseable {
     }
 
     long estimateDifferenceCost() {
-        return closest == null
-                ? 0
-                : closest.rowCount()
-                        / (request.shape().pipeline().access().hasRangeCondition() ? RANGE_TEST_DISCOUNT : 1);
+        return closest == null ? 0 : request.shape().estimateDifferenceCost(closest.rowCount());
     }
 
     /** Returns the summary of the request's window, or null if a scan is cheaper. */

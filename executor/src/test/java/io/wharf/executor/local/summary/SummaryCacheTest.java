@@ -61,6 +61,35 @@ class SummaryCacheTest {
     }
 
     @Test
+    void scansWhileTheTableChangesByMoreRowsThanTheQueryReads() {
+        String query = SummaryFixture.formatQuery("SELECT sum(quantity) FROM facts WHERE {ids}", 1000, 2500);
+        for (int run = 0; run < 5; run++) {
+            database.insertFacts(3000);
+            fixture.checkQuery(query);
+        }
+        assertThat(fixture.getStatistics().answerCount()).isZero();
+
+        fixture.repeatQuery(query);
+        fixture.repeatQuery(query);
+        assertThat(fixture.getStatistics().answerCount()).isPositive();
+    }
+
+    @Test
+    void returnsToScansOnceTheWindowIsSmall() {
+        String template = "SELECT sum(quantity) FROM facts WHERE {ids}";
+        fixture.repeatQuery(SummaryFixture.formatQuery(template, 1000, 2500));
+        assertThat(fixture.getStatistics().answerCount()).isPositive();
+
+        String smallQuery = SummaryFixture.formatQuery(template, 1000, 1050);
+        for (int run = 0; run < 2000; run++) {
+            fixture.runLocally(smallQuery, database.getSnapshot());
+        }
+        long answerCount = fixture.getStatistics().answerCount();
+        fixture.repeatQuery(smallQuery);
+        assertThat(fixture.getStatistics().answerCount()).isEqualTo(answerCount);
+    }
+
+    @Test
     void preparesBulkWritesAndFollowsIdleTables() {
         fixture.repeatQuery(formatQuery(TOTALS, 1000));
         database.insertFacts(70_000);
@@ -136,16 +165,20 @@ class SummaryCacheTest {
                 .isEqualTo(1);
     }
 
-@Test
-void sortsGroupsByNullNegativeAndWideSums() {
- String template = "SELECT id / 500, %s FROM facts GROUP BY 1 ORDER BY 2 %s, 1 LIMIT 10";
- for (String aggregate : List.of("sum(price) FILTER (WHERE id > 2000)", "sum(quantity - id % 777)", "sum(id * 100000000000000)", "avg(id % 777) FILTER (WHERE id % 500 <= id / 500)")) {
-  long previousAnswerCount = fixture.getStatistics().answerCount();
-  fixture.repeatQuery(template.formatted(aggregate, "DESC"));
-  fixture.checkQuery(template.formatted(aggregate, "ASC"));
-  assertThat(fixture.getStatistics().answerCount()).as(aggregate).isGreaterThan(previousAnswerCount);
- }
-}
+    @Test
+    void sortsGroupsByNullNegativeAndWideSums() {
+        String template = "SELECT id / 500, %s FROM facts GROUP BY 1 ORDER BY 2 %s, 1 LIMIT 10";
+        for (String aggregate : List.of(
+                "sum(price) FILTER (WHERE id > 2000)",
+                "sum(quantity - id % 777)",
+                "sum(id * 100000000000000)",
+                "avg(id % 777) FILTER (WHERE id % 500 <= id / 500)")) {
+            long previousAnswerCount = fixture.getStatistics().answerCount();
+            fixture.repeatQuery(template.formatted(aggregate, "DESC"));
+            fixture.checkQuery(template.formatted(aggregate, "ASC"));
+            assertThat(fixture.getStatistics().answerCount()).as(aggregate).isGreaterThan(previousAnswerCount);
+        }
+    }
 
     @Test
     void reportsOnlyErrorsOfRowsInTheWindow() {

@@ -7,35 +7,37 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SummaryEvictionTest {
- private static final long CAPACITY_BYTES = 1 << 20;
- private static final int SHAPE_COUNT = 24;
+    private static final long CAPACITY_BYTES = 1 << 20;
+    private static final int SHAPE_COUNT = 24;
 
- @Test
- void evictsSummariesAtTheCapacity(@TempDir Path directory) {
-  try (SummaryFixture fixture = new SummaryFixture(directory, 1, CAPACITY_BYTES)) {
-   String template = "SELECT (id + %d) / 50, count(*), sum(quantity) FROM facts GROUP BY 1";
-   fixture.repeatQuery(template.formatted(0));
-   assertThat(SHAPE_COUNT * fixture.getSummarySizeBytes()).isGreaterThan(CAPACITY_BYTES);
+    @Test
+    void evictsSummariesAtTheCapacity(@TempDir Path directory) {
+        try (SummaryFixture fixture =
+                new SummaryFixture(directory, 1, new SummaryCache.Settings(CAPACITY_BYTES, 512))) {
+            String template = "SELECT (id + %d) / 50, count(*), sum(quantity) FROM facts GROUP BY 1";
+            fixture.repeatQuery(template.formatted(0));
+            assertThat(SHAPE_COUNT * fixture.getSummarySizeBytes()).isGreaterThan(CAPACITY_BYTES);
 
-   for (int shapeIndex = 1; shapeIndex < SHAPE_COUNT; shapeIndex++) {
-    fixture.repeatQuery(template.formatted(shapeIndex));
-    assertThat(fixture.getSummarySizeBytes()).isBetween(1L, CAPACITY_BYTES);
-   }
-   for (int shapeIndex = 0; shapeIndex < SHAPE_COUNT; shapeIndex++) {
-    fixture.getDatabase().insertFacts(10);
-    fixture.checkQuery(template.formatted(shapeIndex));
-    assertThat(fixture.getSummarySizeBytes()).isBetween(1L, CAPACITY_BYTES);
-   }
-  }
- }
+            for (int shapeIndex = 1; shapeIndex < SHAPE_COUNT; shapeIndex++) {
+                fixture.repeatQuery(template.formatted(shapeIndex));
+                assertThat(fixture.getSummarySizeBytes()).isBetween(1L, CAPACITY_BYTES);
+            }
+            for (int shapeIndex = 0; shapeIndex < SHAPE_COUNT; shapeIndex++) {
+                fixture.getDatabase().insertFacts(10);
+                fixture.checkQuery(template.formatted(shapeIndex));
+                assertThat(fixture.getSummarySizeBytes()).isBetween(1L, CAPACITY_BYTES);
+            }
+        }
+    }
 
- @Test
- void scansIfOneSummaryExceedsItsSizeLimit(@TempDir Path directory) {
-  try (SummaryFixture fixture = new SummaryFixture(directory, 1, CAPACITY_BYTES)) {
-   fixture.repeatQuery("SELECT id / 4, count(*), sum(quantity) FROM facts GROUP BY 1");
-   assertThat(fixture.getStatistics().rowCount()).isPositive();
-   assertThat(fixture.getStatistics().answerCount()).isZero();
-   assertThat(fixture.getSummarySizeBytes()).isZero();
-  }
- }
+    @Test
+    void scansIfOneSummaryExceedsItsSizeLimit(@TempDir Path directory) {
+        try (SummaryFixture fixture =
+                new SummaryFixture(directory, 1, new SummaryCache.Settings(CAPACITY_BYTES, 512))) {
+            fixture.repeatQuery("SELECT id / 4, count(*), sum(quantity) FROM facts GROUP BY 1");
+            assertThat(fixture.getStatistics().rowCount()).isPositive();
+            assertThat(fixture.getStatistics().answerCount()).isZero();
+            assertThat(fixture.getSummarySizeBytes()).isZero();
+        }
+    }
 }

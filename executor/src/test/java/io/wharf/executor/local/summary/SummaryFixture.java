@@ -26,10 +26,10 @@ final class SummaryFixture implements AutoCloseable {
     private final LocalExecutor local;
 
     SummaryFixture(Path directory, long seed) {
- this(directory, seed, 256 << 20);
- }
+        this(directory, seed, new SummaryCache.Settings(256 << 20, 512));
+    }
 
- SummaryFixture(Path directory, long seed, long summaryCapacityBytes) {
+    SummaryFixture(Path directory, long seed, SummaryCache.Settings settings) {
         database = new MutatingDatabase(directory, seed);
         general = new GeneralExecutor(
                 database.getFileCache(),
@@ -37,7 +37,8 @@ final class SummaryFixture implements AutoCloseable {
         local = new LocalExecutor(
                 general,
                 database.getFileCache(),
-                ColumnCache.Settings.createDefault(directory.resolve("columns"), 1 << 30), summaryCapacityBytes);
+                ColumnCache.Settings.createDefault(directory.resolve("columns"), 1 << 30),
+                settings);
         database.setPreviewListener(local.getSummaries()::prepareCommit);
     }
 
@@ -59,7 +60,9 @@ final class SummaryFixture implements AutoCloseable {
         return local.getSummaries().getStatistics();
     }
 
-long getSummarySizeBytes() { return local.getSummaries().getSizeBytes(); }
+    long getSummarySizeBytes() {
+        return local.getSummaries().getSizeBytes();
+    }
 
     void sweepSummaries() {
         local.getSummaries().sweepSummaries(List.of(database.getSnapshot()), System.nanoTime());
