@@ -88,6 +88,36 @@ dashboards exceeded 50 s. None of its 136,264 checked answers was wrong. In a se
 that on summaries, and 22% on row differences alone. Each summary of a hot customer computes and filters the same difference again; sharing
 that work was not tried.
 
+## Which queries get a summary
+
+At first, any query that had twice read 1,024 rows did. That was wrong in two ways:
+
+- In the baseline profile at 12x, summaries of windows with 600 to 6,000 rows took 29% of the dashboard node's CPU time. Zone summaries had taken 7%.
+- In the realistic profile, the 100th busiest customer has about 7,000 rows and one query of a shape in 10 s. The table gains 500,000 rows in that time.
+
+A summary is now built only if the mean scan costs twice as much as an update: 8,192 rows, plus the mean difference between two
+queries. The constant is an estimate, and no other value was measured. Every 256th run of a small query scans, so that an outlier does not
+keep a summary alive. Separately, a top-N of groups now sorts by unscaled 64-bit sums, and no longer creates a `BigDecimal` for each group.
+
+The default `bench mixed` ran on four 8-core virtual machines: dashboards; ingest and three storage nodes; the other groups; the client.
+Their network tunnels use their own cores, and a profiler was attached. The runs were not alternated. No answer was wrong, and each MERGE committed at its first attempt.
+
+| | Before, two runs | After both changes, one run |
+|---|---|---|
+| Dashboard p99 from the start of the MERGE, ms | 11.4; 13.0 | 10.3 |
+| Ingest p99, ms | 31; 36 | 30 |
+| `recent_top_customers` p50, ms | 10.0; 10.4 | 5.7 |
+| Its p99, ms | 28; 49 | **198** |
+| Bursts: p99, ms | Not run; 266 | 201 |
+| Closed loop: queries/s | Not run; 14,485 | 22,574 |
+| Closed loop: p99, ms | Not run; 262 | 143 |
+| Cores of the dashboard node in the open loop | 1.8 to 2.2 | 1.5 to 1.9 |
+| Of those, row differences | 0.37 to 0.51 | 0.23 to 0.27 |
+| Direct scans of aggregates | 0.11 to 0.17 | 0.25 to 0.41 |
+| Sorting | 0.06 to 0.10 | 0.02 to 0.03 |
+
+The p99 of 198 ms comes from waits of up to 422 ms after the MERGE, whose cause was not found.
+
 ## Wrong guesses
 
 - **Finding the rows that leave was expected to be free.** About 50 rows leave between two queries, but the search visits a range index in
@@ -104,3 +134,4 @@ that work was not tried.
 
 `SummaryHistoryTest` compares 34 query forms with the general executor under seeded random writes, flushes, bulk commits and
 dimension changes, on current, old and uncommitted snapshots. `SummaryCacheTest` checks how many rows each kind of change reads.
+`SummaryEvictionTest` exceeds the cache's capacity and one summary's size limit.
