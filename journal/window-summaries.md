@@ -118,6 +118,16 @@ Their network tunnels use their own cores, and a profiler was attached. The runs
 
 The p99 of 198 ms comes from waits of up to 422 ms after the MERGE, whose cause was not found.
 
+With `--rows 100000000`, the default warm-up **misses 200 ms**. Profiles show the owner and the dashboard node still loading columns
+during the measurement. One run each, after both changes; no answer was wrong:
+
+| p99, ms | Warm-up of 20 s | 75 s |
+|---|---|---|
+| Ingest before the MERGE; from its start | **14,352; 4,817** | 39; 35 |
+| Dashboards before the MERGE; from its start | **6,357**; 16 | 13; 13 |
+
+Of ingest, only the upserts, which reach the whole history, took seconds from the start of the MERGE. What they waited for was not measured.
+
 ## Wrong guesses
 
 - **Finding the rows that leave was expected to be free.** About 50 rows leave between two queries, but the search visits a range index in
