@@ -141,10 +141,121 @@ MERGE, UPDATE, DELETE, upserts, TRUNCATE, DROP, clones, restores and reads of pa
 nodes, while nodes were killed and paused. In 300 s on `9e0217e`, with 17 faults, 624 clones and restores and 360 distributed writes, all
 12,993 comparisons agreed, and `verify` passed.
 
+## Figures of the final check
+
+These are from the builds named under [Final check](#final-check), without witnesses.
+
+### Separate machines
+
+Three storage nodes, four compute nodes and the client each had a 4-core virtual machine, with a round trip of about 3 ms. Processor
+speeds differ by up to 2x between these machines. Three runs of `bench faults --cluster-file` with 40 databases took 250 to 330 s each, and also
+checked 232,000 operations on the store. One of the runs at 20,000 rows a second had two more dashboard nodes, and so a relay. From the last third
+of the first run on, the clocks were up to 5 hours apart.
+
+| Fault | Write gap at 20,000 ingested rows/s, s | At 50,000 |
+|---|---|---|
+| `kill -9` of the owner | | 1.4, 0.8 |
+| Power loss of the owner | 1.6 | |
+| The owner is paused for 10 s | 4.3 | 3.9 |
+| The owner is cut off from all nodes | 3.9 | 3.3 |
+| One way: the owner cannot send to storage, or its peers cannot send to it | 3.6, 3.9 | |
+| The owner and a storage node are cut off together | 3.5 | |
+| The owner loses 15% of its packets, with duplicates and reordering | 0.7 | |
+| A storage node is cut off, loses power, or is limited to 20 disk operations a second | Under 0.5 | Under 0.5 |
+| Clocks are stepped by -3 to +2 hours | Under 0.5 | |
+| All storage disks are full for 8 s | About 8; 1,069 writes got 53100, each within 0.1 s | |
+| Power loss of all nodes, including the restart | 11.3 | 10.6, and then 2.5 |
+
+Of 8,251 refusals with 57P03, 293 took over 1.5 s. All of those fell in a pause or partition of the owner, when
+[a write that was already sent](../docs/ownership.md#writes-during-a-failover) must wait for the takeover.
+
+At 50,000 rows a second, a storage node lost power and returned 15 s later. Over those 30 s, the p99 of COPY and INSERT was 40 ms. In the 10 s
+of its catch-up it was 233 ms, which misses the target of 200 ms.
+
+### One machine
+
+Ten runs of `bench faults --dir` with the default load checked 240 faults, 20 of each kind, and 660,000 operations on the store. Nine
+clusters had a 4-core virtual machine and four compute nodes. The tenth had 8 cores and groups of two and three nodes, with relays and a
+distributed MERGE. All had 30 s of retention and no optimizing compiler. No read failed in a group that the fault had not hit, and `verify`
+found no problem afterwards.
+
+| Fault | Longest write gap, s |
+|---|---|
+| The owner is killed, alone or with a storage node | 1.5 |
+| The owner is paused | 4.0 |
+| The owner gets SIGTERM | 0.8 |
+| A random compute node, which may be the owner, is killed or paused | 3.3 |
+| A storage node is killed or paused | 1.4 |
+| A storage node returns with an empty or old disk | 2.0 |
+| Two storage nodes are paused for 19 s | 19.5 |
+| All nodes are killed, and restarted up to 7 s later | 28.7 |
+
+In three further runs, three storage nodes were added and two removed under that load, and two were killed meanwhile. One kill hit a
+[shard move](../docs/shards.md#the-shard-map) that had only two voters, and writes stopped for 5.9 s, until that node returned.
+
+Seeds 70,000 to 99,999 of the store's simulation pass, as do seeds 70,000 to 79,999 of the commit simulation. On an 8-core virtual machine, 5,000 seeds take about
+1.5 minutes and 5 to 10 minutes.
+
+The 30-minute form of `LongScanTest` passed on an 8-core virtual machine, with two tables of 10 million rows, a cache of 20 MB and a pause of 180 s.
+
+### Freshness
+
+A local cluster on a shared 32-core machine had 40 databases, and each of the five groups besides the owner's had a session on each database.
+
+| Measure | Result |
+|---|---|
+| From the acknowledgement of a commit until all five groups have read it; 1,000 commits, two runs | p50 7 ms, p99 21 and 24 ms |
+| Requests a second at each storage node, at 189 and at 12,333 queries a second | 261 and 287 |
+| The same without load | 69; up to 150 for parts of the first 4 minutes after the last write |
+
+## Check with witnesses
+
+Since `9e5e6f6` the store gained witnesses and a circuit breaker, and the commit path gained transaction catch-up, point writes, concurrent flushes and the eviction of a slow owner.
+The check was repeated independently of those changes. [Guarantees](../docs/guarantees.md#results) has the machines and the gap for each fault.
+
+| Run on separate machines, `f9b37ac` | Faults | `bench mixed` | `bench faults` |
+|---|---|---|---|
+| 1 | A partition that moves over the storage nodes; power loss of two and of three; a slow, a cut-off and a killed owner | 766,965 answers, all right | 262,277 checks passed |
+| 2 | A killed and a paused owner; a moving partition of the owner with a storage node; power loss of all; an empty disk during a failover | 673,671 answers, 179 reported as wrong | 2 of 236,056 checks failed |
+| 3 | As run 2, and the moving partition of run 1; with a corrected client | 630,839 answers, all right | 4 of 218,085 checks failed |
+
+Each table had 5 million rows at the start. The MERGE of `mixed` took under 2 s, so it was mostly the repeated MERGEs of `bench faults` that met the faults.
+
+The store simulation used consecutive seeds from 50,000,000 on `f9b37ac` and from 60,000,000 on `e505afe`. The commit simulation used eight ranges, 10,000 apart, from 1,000,000 and from 3,000,000.
+`bench faults --dir` used the seeds 100, 101, 200 and 201, the last two with a second dashboard node and without `science` and `dev`; and on `e505afe` 2300, 2400 and 2500.
+
+### Failed checks
+
+**179 scan answers in run 2.** The report keeps one example for each shape, and both said that over 30 commits had no known order. The longest COPY took 70 s.
+The first guess, a half-open socket, was wrong: a thread dump 30 s after the kill showed no thread in a COPY, and ten sleeping in `Commit.repeatInsert`.
+`Client` reconnected only if the driver reported the connection as closed, which it evidently does not after an I/O error in COPY. Those inserts were never resolved.
+Run 3 used a client that aborts its connection after any error of class 08, and decided every answer. The 179 answers themselves remain unchecked. `e505afe` does not have the correction.
+
+**Gaps above 15 s after the power loss of all machines**, in runs 2 and 3. In run 2, storage was up 7 s after the fault and `ingest` after 11 s. `science` and `dev`, which share a machine with two more
+nodes, were up after 23 s, of which `CacheWarmer` took 11 and 10 s with the SQL port closed. The final check, without warming and with a machine for each node, had measured 14.8 s. `e505afe` is unchanged in this.
+
+### Missed targets
+
+- A moving partition should cost at most 5 s, and took 5.9, 5.0, 4.7, 3.5 and 2.2 s. In the worst case the returning node began its rejoin 5 s after its links were back.
+  TCP's retransmission backoff is an untested suspect; the simulation does not model it.
+- A slow owner should hand over within 5 s, and took 8 s.
+- In run 1, dashboards had a p99 of 606 ms and a maximum of 1.1 s in the 20 s before the MERGE, of which only the last second had a fault. The cause was not isolated. Runs 2 and 3, on warm processes, had 9 and 10 ms.
+
+### Review of the changed simulations
+
+| Change | Verdict |
+|---|---|
+| `ExclusionScenarioTest` replaces seed 79748 (`8285380`) | As strict. With the condition of `2c1e356` removed, one of its three cases fails. Seeds 0 to 9,999 all pass with that defect, so the scenario must stay |
+| The store simulation's faults and workload | As strict: every old fault and assertion remains, progress is now asserted, and all nine planted bugs are found. Only a quarter of the seeds lack witnesses, and half replace 80% of their faults by moving outages, so the old mix needs eight times as many seeds |
+| The commit simulation writes real Parquet files, and runs 30 seeds instead of 20 | Stricter. All four planted bugs are found |
+| Its `ClusterClock` follows the simulated ticker | As strict. All nodes agree on the time, so skew is not simulated |
+| It empties a node's cache at each start (`d751ef4`) | As strict as before, but production now keeps the cache, which the simulation does not cover. A temporary variant that kept it across restarts passed seeds 2,000,000 to 2,000,299 |
+| `bench faults` does not count the witness as a compute node | As strict. Only `KILL_ALL` hits the witness |
+
 ## Not covered
 
 - The clients are paced, not open loop, so a gap is exact only to about 0.1 s and the latencies are not comparable with `bench mixed`.
-- The workload has no DDL, no DELETE and no `SERIALIZABLE`, and none of the reference load's 2,000 dashboard connections.
+- The workload has no DDL, no DELETE and no `SERIALIZABLE`. `bench mixed` ran under faults only with `--profile baseline`.
 - The exit code enforces a gap of 15 s. The targets of 2 s and 5 s, and the promptness of 57P03, must be read from the report.
 - A failed read is excused in the whole group of a faulty node, also on its healthy nodes.
 - The commit simulation never switches threads inside `collectGarbage`, which holds a monitor, except at its storage and network calls.
