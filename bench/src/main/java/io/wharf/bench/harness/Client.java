@@ -95,6 +95,11 @@ public final class Client implements AutoCloseable {
             try {
                 return attempt.run(getConnection());
             } catch (SQLException exception) {
+                Connection failedConnection = connection;
+                if (failedConnection != null && String.valueOf(exception.getSQLState()).startsWith("08")) {
+                    // The driver does not mark a connection as closed after an I/O error in COPY.
+                    failedConnection.abort(Runnable::run);
+                }
                 boolean refused = isRefusal(exception);
                 refusalCount += refused ? 1 : 0;
                 deadline = Math.min(deadline, Clock.getNanos() + RETRY_TIMEOUT.toNanos());
