@@ -29,7 +29,10 @@ final class CacheWarmer implements AutoCloseable {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String KEY_PREFIX = "catalog/cache-usage/";
     private static final int FORMAT_VERSION = 1;
-    private static final Duration WARMING_TIMEOUT = Duration.ofSeconds(20);
+
+    /** After a power loss of all machines, no node serves during this time. See journal/fault-testing.md. */
+    private static final Duration WARMING_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Duration FINAL_SAVE_TIMEOUT = Duration.ofSeconds(1);
     private static final long SAVE_INTERVAL_SECONDS = 5;
     private static final int CONCURRENT_TABLE_COUNT = 8;
