@@ -41,3 +41,25 @@ position must follow its id.
   the tail limit follows the owner's heap.
 - An 8-core virtual machine at 5x was meant to stand in for 24 cores at 20x. Both versions collapsed there, even at 3x. About 40% of the ingest
   node's CPU samples were the JIT compiler's, 30 to 50 s after the load began.
+
+## The next limits
+
+At 14x (6074fa6, 5 million rows, 24 cores), ingest built a backlog of over 20 s in every run, while storage wrote about as much as at 8x.
+
+| Process | Cores used, of its share |
+|---|---|
+| Dashboards | 6.8 to 7.2 of 8. In a profile at 12x, summaries of small windows took 29%; 51dc658 scans those instead |
+| Ingest | 2.6 to 2.8 of 5. At 12x, its sessions mostly waited for commits |
+| Storage, all three | 1.2 of 3 |
+| Maintenance | 0.8 of 2 |
+
+The limit of ingest is not isolated. The benchmark has 20 insert connections, so 14x needs a mean latency under 18 ms, and the client used 6 to 7
+of its 8 cores at 10x already. A query costs about 250 us against a roofline of 45. The disk's limit was not measured.
+
+Less inlining (`FreqInlineSize=100`, `InlineSmallCode=1000`, `MaxInlineLevel=9`) lowered the ingest node's CPU at 2x on 8-core machines from 0.94,
+0.99 and 1.50 user cores to 0.88, 0.84 and 0.76. At 14x on 24 cores the dashboards node used more with it, 7.6 to 7.7 cores in two runs, so it was not
+adopted. Compact object headers gained nothing.
+
+Single-row commits fell from 46,155, 50,352 and 49,047 a second at 9e5e6f6 to 39,665, 37,242 and 28,303 at e435b8d, and the MERGE at 1x rose from
+1.01, 1.03 and 1.35 s to 1.45, 1.53 and 1.64, in alternating runs. The candidates are the smaller shares of cores for storage, `etl` and `science`, the
+witness and the session scheduler. They were not separated.

@@ -96,7 +96,8 @@ public final class Client implements AutoCloseable {
                 return attempt.run(getConnection());
             } catch (SQLException exception) {
                 Connection failedConnection = connection;
-                if (failedConnection != null && String.valueOf(exception.getSQLState()).startsWith("08")) {
+                if (failedConnection != null
+                        && String.valueOf(exception.getSQLState()).startsWith("08")) {
                     // The driver does not mark a connection as closed after an I/O error in COPY.
                     failedConnection.abort(Runnable::run);
                 }
