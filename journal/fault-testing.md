@@ -229,10 +229,10 @@ The store simulation used consecutive seeds from 50,000,000 on `f9b37ac` and fro
 **179 scan answers in run 2.** The report keeps one example for each shape, and both said that over 30 commits had no known order. The longest COPY took 70 s.
 The first guess, a half-open socket, was wrong: a thread dump 30 s after the kill showed no thread in a COPY, and ten sleeping in `Commit.repeatInsert`.
 `Client` reconnected only if the driver reported the connection as closed, which it evidently does not after an I/O error in COPY. Those inserts were never resolved.
-Run 3 used a client that aborts its connection after any error of class 08, and decided every answer. The 179 answers themselves remain unchecked. `e505afe` does not have the correction.
+Run 3 used a client that aborts its connection after any error of class 08, and decided every answer. The 179 answers themselves remain unchecked. The correction came after `e505afe`.
 
 **Gaps above 15 s after the power loss of all machines**, in runs 2 and 3. In run 2, storage was up 7 s after the fault and `ingest` after 11 s. `science` and `dev`, which share a machine with two more
-nodes, were up after 23 s, of which `CacheWarmer` took 11 and 10 s with the SQL port closed. The final check, without warming and with a machine for each node, had measured 14.8 s. `e505afe` is unchanged in this.
+nodes, were up after 23 s, of which `CacheWarmer` took 11 and 10 s with the SQL port closed. The final check, without warming and with a machine for each node, had measured 14.8 s. After `e505afe`, the wait was cut to 3 s; the run was not repeated.
 
 ### Missed targets
 
