@@ -15,7 +15,6 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
@@ -92,19 +91,10 @@ final class Probes {
                 hasRows = statement.getMoreResults()) {
             lines.addAll(
                     hasRows
-                            ? readRows(statement.getResultSet(), fixesOrder(sql))
+                            ? readRows(statement.getResultSet(), new QueryText(sql).isOrdered())
                             : List.of(statement.getUpdateCount() + " rows changed"));
         }
         return lines;
-    }
-
-    /** Returns whether {@code sql} is a FETCH, or has an ORDER BY outside all parentheses. */
-    private static boolean fixesOrder(String sql) {
-        String outermost = sql.toUpperCase(Locale.ROOT).replaceAll("'[^']*'", "");
-        for (String previous = ""; !outermost.equals(previous); outermost = outermost.replaceAll("\\([^()]*\\)", "")) {
-            previous = outermost;
-        }
-        return outermost.startsWith("FETCH") || (outermost.contains("ORDER BY") && !outermost.contains("RETURNING"));
     }
 
     /** Returns a line with the names and types of the columns, then one for each row. */

@@ -24,6 +24,9 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
     /** A missing privilege, a statement that cannot run in a transaction block, a timeout, or a resource limit. */
     private static final Pattern ORACLE_LIMIT_STATE = Pattern.compile("42501|25001|57014|5[34]...");
 
+    /** A statement with such a call could store different values on each server, so it is always rolled back. */
+    private static final Pattern RANDOM_CALL = Pattern.compile("(?i)\\b(random\\w*|gen_random_uuid|uuidv\\d)\\s*\\(");
+
     private static final Result SKIPPED = new Result(Verdict.SKIPPED, "");
 
     record Result(Verdict verdict, String description) {}
@@ -40,9 +43,9 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
             return compareTransactionControl(step);
         }
         boolean isInBlock = getTransactionState(postgres) != TransactionState.IDLE;
-        String begin = isInBlock ? "SAVEPOINT suite_step" : "BEGIN";
+        String begin = getBeginSql(isInBlock);
         String commit = isInBlock ? "RELEASE suite_step" : "COMMIT";
-        String rollback = isInBlock ? "ROLLBACK TO suite_step; RELEASE suite_step" : "ROLLBACK";
+        String rollback = getRollbackSql(isInBlock);
         executeIfOpen(postgres, begin);
         Outcome expected = Outcome.observeStep(step, postgres);
         if (postgres.isClosed()
@@ -50,12 +53,14 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
             executeIfOpen(postgres, rollback);
             return SKIPPED;
         }
-        boolean usesAutocommit = !isInBlock && !expected.isError();
+        boolean needsRollback =
+                expected.isError() || RANDOM_CALL.matcher(step.text()).find();
+        boolean usesAutocommit = !isInBlock && !needsRollback;
         if (!usesAutocommit) {
             executeIfOpen(wharf, begin);
         }
         Outcome actual = Outcome.observeStep(step, wharf);
-        String end = expected.isError() || actual.isError() ? rollback : commit;
+        String end = needsRollback || actual.isError() ? rollback : commit;
         executeIfOpen(postgres, end);
         if (!usesAutocommit) {
             executeIfOpen(wharf, end);
@@ -96,13 +101,36 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
         return isRefused ? new Result(Verdict.REFUSED, step.text()) : createResult(step, expected, actual);
     }
 
-    private Result createResult(Step step, Outcome expected, Outcome actual) throws SQLException {
-        Verdict verdict = wharf.isClosed() ? Verdict.CRASH : Verdict.compareOutcomes(step.text(), expected, actual);
+    private Result createResult(Step step, Outcome expected, Outcome actual) throws SQLException, IOException {
+        Verdict verdict = wharf.isClosed()
+                ? Verdict.CRASH
+                : new NondeterminismCheck(this::runOracleQuery, new QueryText(step.text()), expected, actual)
+                        .refineVerdict(Verdict.compareOutcomes(step.text(), expected, actual));
         return new Result(
                 verdict,
                 verdict == Verdict.SAME || verdict == Verdict.SAME_ERROR
                         ? ""
                         : Outcome.describeDifference(step, expected, actual));
+    }
+
+    private Outcome runOracleQuery(String setupSql, String sql) throws SQLException, IOException {
+        boolean isInBlock = !postgres.isClosed() && getTransactionState(postgres) != TransactionState.IDLE;
+        executeIfOpen(postgres, getBeginSql(isInBlock));
+        Step step = new Step(sql, connection -> {
+            TestCluster.executeSql(connection, setupSql + "; SET TRANSACTION READ ONLY");
+            return Probes.runStatement(connection, sql);
+        });
+        Outcome outcome = Outcome.observeStep(step, postgres);
+        executeIfOpen(postgres, getRollbackSql(isInBlock));
+        return outcome;
+    }
+
+    private static String getBeginSql(boolean isInBlock) {
+        return isInBlock ? "SAVEPOINT suite_step" : "BEGIN";
+    }
+
+    private static String getRollbackSql(boolean isInBlock) {
+        return isInBlock ? "ROLLBACK TO suite_step; RELEASE suite_step" : "ROLLBACK";
     }
 
     private static TransactionState getTransactionState(Connection connection) throws SQLException {

@@ -18,12 +18,17 @@ enum Verdict {
     REJECTED(false),
     /** Both fail, with different SQLSTATEs. */
     OTHER_SQLSTATE(false),
-    /** The same rows in another order, which is valid if the sort keys have ties. */
-    OTHER_ORDER(false),
+    /** The results differ only in the order, or a LIMIT's choice, of rows that the outermost ORDER BY does not distinguish. */
+    TIED_ROWS(false),
+    /** PostgreSQL's own rows depend on its plan or input order. The row count and the columns that do not are equal. */
+    UNSPECIFIED(false),
+    /** Only PostgreSQL fails, and it returns Wharf's result with another plan or input order. */
+    PLAN_DEPENDENT_ERROR(false),
     /** PostgreSQL reports the statement as unsupported, and Wharf runs it. */
     EXTENSION(false),
     OTHER_COLUMNS(true),
     OTHER_ROWS(true),
+    OTHER_ORDER(true),
     /** Only PostgreSQL fails. */
     ACCEPTED(true),
     INTERNAL_ERROR(true),
