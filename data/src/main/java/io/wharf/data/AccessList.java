@@ -51,6 +51,16 @@ public record AccessList(
         return withGrant(grantee, Sets.difference(getPrivileges(grantee), privileges), getHiddenColumnIds(grantee));
     }
 
+    /** Returns a list in which no grant of SELECT covers {@code columnIds}. */
+    public AccessList hideColumns(Set<Integer> columnIds) {
+        AccessList updated = this;
+        for (String grantee : privilegesByGrantee.keySet()) {
+            updated = updated.withGrant(
+                    grantee, getPrivileges(grantee), Sets.union(getHiddenColumnIds(grantee), columnIds));
+        }
+        return updated;
+    }
+
     public AccessList withOwner(@Nullable String roleId) {
         return new AccessList(roleId, privilegesByGrantee, hiddenColumnIdsByGrantee);
     }

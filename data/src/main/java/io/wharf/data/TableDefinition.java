@@ -3,6 +3,9 @@ package io.wharf.data;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,14 @@ public record TableDefinition(
     /** Returns the name of the primary key's constraint and index. */
     public String getPrimaryKeyName() {
         return keyName == null ? name + "_pkey" : keyName;
+    }
+
+    /** Returns the ids below {@code nextColumnId} that no column has. */
+    public Set<Integer> listDroppedColumnIds() {
+        Set<Integer> columnIds = new TreeSet<>();
+        IntStream.range(1, nextColumnId).forEach(columnIds::add);
+        columns.forEach(column -> columnIds.remove(column.id()));
+        return columnIds;
     }
 
     public List<SqlType> getColumnTypes() {

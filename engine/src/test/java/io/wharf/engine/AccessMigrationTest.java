@@ -41,6 +41,23 @@ class AccessMigrationTest extends AccessTestBase {
         first.expectError("DROP SCHEMA fin", "42501");
     }
 
+    @Test
+    void migratedGrantCoversNoColumnDroppedBeforeMigration() {
+        local.execute("ALTER TABLE accounts ADD note text");
+        String source = "accounts FOR VERSION AS OF " + local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute(expandNames("ALTER TABLE accounts DROP balance; GRANT SELECT ON accounts TO :first, PUBLIC"));
+        Map<String, AccessList> policyLists = removeListsFromLog();
+        storeInPolicy(policyLists);
+        assertThat(first.query("SELECT id FROM " + source)).hasSize(2);
+        first.expectError("SELECT balance FROM " + source, "42501");
+
+        runMigration(policyLists);
+        local.execute("ALTER TABLE accounts DROP note");
+        assertThat(first.query("SELECT id, note FROM " + source)).hasSize(2);
+        first.expectError("SELECT balance FROM " + source, "42501");
+        second.expectError("SELECT balance FROM " + source, "42501");
+    }
+
     /** Returns the removed lists by their keys in the policy. */
     private Map<String, AccessList> removeListsFromLog() {
         Database database = cluster.openDatabase(databaseName);
@@ -52,7 +69,9 @@ class AccessMigrationTest extends AccessTestBase {
                 String suffix = key instanceof AccessKey.Schema(String name)
                         ? "/schema/" + name
                         : "/relation/" + ((AccessKey.Relation) key).relationId();
-                policyLists.put("database/" + database.getId() + suffix, list);
+                policyLists.put(
+                        "database/" + database.getId() + suffix,
+                        new AccessList(list.owner(), list.privilegesByGrantee()));
             });
             database.commitTransaction(Workspace.begin(pin.getState()).applySchemaChanges(changes), Workspace::rebase);
         }

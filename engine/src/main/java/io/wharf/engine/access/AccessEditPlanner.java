@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Authorizes one {@link AccessEdit}, and translates it to the schema changes that it makes in one catalog. */
 final class AccessEditPlanner {
@@ -87,19 +86,11 @@ final class AccessEditPlanner {
     private void changeRelationPrivileges(PrivilegeChange change, List<RelationDefinition> relations) {
         ResolvedGrant grant = ResolvedGrant.resolveChange(change, Securable.Kind.TABLE, user);
         for (RelationDefinition relation : relations) {
-            updateRelation(
-                    relation,
-                    list -> grant.updateList(list, listDroppedColumnIds(checker.getCurrentDefinition(relation))));
+            Set<Integer> droppedColumnIds = checker.getCurrentDefinition(relation) instanceof TableDefinition table
+                    ? table.listDroppedColumnIds()
+                    : Set.of();
+            updateRelation(relation, list -> grant.updateList(list, droppedColumnIds));
         }
-    }
-
-    private static Set<Integer> listDroppedColumnIds(RelationDefinition relation) {
-        Set<Integer> columnIds = new HashSet<>();
-        if (relation instanceof TableDefinition table) {
-            IntStream.range(1, table.nextColumnId()).forEach(columnIds::add);
-            table.columns().forEach(column -> columnIds.remove(column.id()));
-        }
-        return columnIds;
     }
 
     private void changeDefaultPrivileges(AccessEdit.ChangeDefaultPrivileges edit) {

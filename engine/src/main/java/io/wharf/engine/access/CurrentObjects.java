@@ -18,7 +18,7 @@ record CurrentObjects(Securable database, SchemaCatalog snapshot, SchemaCatalog 
     }
 
     Securable getRelation(RelationDefinition relation) {
-        return database.getRelation(selectCatalog(new AccessKey.Relation(relation.id())), relation);
+        return database.getRelation(selectCatalog(new AccessKey.Relation(relation.id())), getDefinition(relation));
     }
 
     /** Returns {@code relation} itself if it has been dropped. */

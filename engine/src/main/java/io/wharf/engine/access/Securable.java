@@ -8,6 +8,7 @@ import io.wharf.data.AccessList;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -21,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  *     {@link AccessMigration} has run. Those of a database's objects start with its key
  * @param databaseKey for the schema {@code public}, the key of the database whose owner owns it by default
  * @param catalogList the list of a schema or relation in its {@link SchemaCatalog}
+ * @param relation the current definition of a relation; null if it has been dropped, and for other objects
  */
 public record Securable(
         Kind kind,
         String name,
         String key,
         @Nullable String databaseKey,
-        @Nullable AccessList catalogList) {
+        @Nullable AccessList catalogList,
+        @Nullable RelationDefinition relation) {
     public enum Kind {
         TABLE(Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE),
         SCHEMA(Privilege.USAGE, Privilege.CREATE),
@@ -50,11 +53,11 @@ public record Securable(
     }
 
     public static Securable createForDatabase(String databaseId, String name) {
-        return new Securable(Kind.DATABASE, name, "database/" + databaseId, null, null);
+        return new Securable(Kind.DATABASE, name, "database/" + databaseId, null, null, null);
     }
 
     public static Securable createForGroup(String name) {
-        return new Securable(Kind.COMPUTE_GROUP, name, "group/" + name, null, null);
+        return new Securable(Kind.COMPUTE_GROUP, name, "group/" + name, null, null, null);
     }
 
     /** Returns a schema of this database. */
@@ -64,7 +67,8 @@ public record Securable(
                 schemaName,
                 key + "/schema/" + schemaName,
                 schemaName.equals("public") ? key : null,
-                catalog.getAccessLists().get(new AccessKey.Schema(schemaName)));
+                catalog.getAccessLists().get(new AccessKey.Schema(schemaName)),
+                null);
     }
 
     /** Returns a table or view of this database. */
@@ -74,7 +78,8 @@ public record Securable(
                 relation.name(),
                 key + "/relation/" + relation.id(),
                 null,
-                catalog.getAccessLists().get(new AccessKey.Relation(relation.id())));
+                catalog.getAccessLists().get(new AccessKey.Relation(relation.id())),
+                catalog.findRelation(relation.id()).isPresent() ? relation : null);
     }
 
     /** Returns the schemas and relations of this database. */
@@ -99,9 +104,18 @@ public record Securable(
 
     /** Returns the stored list, or else the default one. */
     AccessList getOwnList(AccessPolicy policy) {
-        AccessList stored =
-                catalogList != null ? catalogList : policy.accessLists().get(key);
+        AccessList stored = catalogList != null ? catalogList : findPolicyList(policy);
         return stored != null ? stored : new AccessList(null, getDefaultPrivileges());
+    }
+
+    /** {@code policy} does not record whether a grant preceded a DROP COLUMN, so its grants cover no dropped column. */
+    private @Nullable AccessList findPolicyList(AccessPolicy policy) {
+        AccessList stored = kind == Kind.TABLE && relation == null
+                ? null
+                : policy.accessLists().get(key);
+        return stored != null && relation instanceof TableDefinition table
+                ? stored.hideColumns(table.listDroppedColumnIds())
+                : stored;
     }
 
     /** Returns the grants of a new object, as in PostgreSQL. Every role may use a compute group. */
