@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 record NondeterminismCheck(Oracle oracle, QueryText query, Outcome expected, Outcome actual) {
     private static final Splitter COLUMN_SPLITTER = Splitter.onPattern("(?<='|NULL) \\| (?='|NULL)");
     private static final Pattern DECIMAL_NUMBER = Pattern.compile("\\d+(\\.\\d+)?(e[+-]\\d+)?");
+    private static final int REPEATED_RUN_COUNT = 20;
     private static final MathContext FLOAT_PRECISION = new MathContext(12);
     private static final List<String> PLANNER_SETTINGS = List.of(
             "SET enable_hashagg = off; SET enable_hashjoin = off; SET enable_nestloop = off",
@@ -34,6 +35,15 @@ record NondeterminismCheck(Oracle oracle, QueryText query, Outcome expected, Out
 
     /** Returns the verdict that explains the difference, or {@code verdict} if there is none. */
     Verdict refineVerdict(Verdict verdict) throws SQLException, IOException {
+        if (query.callsRandomFunction() && (verdict == Verdict.OTHER_ROWS || verdict == Verdict.OTHER_ORDER)) {
+            // The oracle is read-only, so it cannot repeat a write.
+            if (!query.isQuery()) {
+                return Verdict.SERVER_SPECIFIC;
+            }
+            if (matchesRepeatedRuns()) {
+                return Verdict.UNSPECIFIED;
+            }
+        }
         if (!query.isQuery()) {
             return verdict;
         }
@@ -42,6 +52,15 @@ record NondeterminismCheck(Oracle oracle, QueryText query, Outcome expected, Out
             case OTHER_ORDER, OTHER_ROWS -> refineRowVerdict(verdict);
             default -> verdict;
         };
+    }
+
+    private boolean matchesRepeatedRuns() throws SQLException, IOException {
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int run = 0; run < REPEATED_RUN_COUNT; run++) {
+            outcomes.add(oracle.runQuery("", query.sql()));
+        }
+        outcomes.removeIf(Outcome::isError);
+        return !isInvariant(outcomes, Outcome::lines) && matchesInvariants(outcomes);
     }
 
     private boolean matchesAnotherPlan() throws SQLException, IOException {
@@ -56,9 +75,9 @@ record NondeterminismCheck(Oracle oracle, QueryText query, Outcome expected, Out
 
     private Verdict refineRowVerdict(Verdict verdict) throws SQLException, IOException {
         QueryText unlimited = query.removeRowLimit();
-        List<String> columns = Splitter.on(" | ").splitToList(expected.lines().getFirst());
-        Outcome ascending = oracle.runQuery("", unlimited.appendSortKeys(columns.size(), "ASC"));
-        Outcome descending = oracle.runQuery("", unlimited.appendSortKeys(columns.size(), "DESC"));
+        int columnCount = getColumns().size();
+        Outcome ascending = oracle.runQuery("", unlimited.appendSortKeys(columnCount, "ASC"));
+        Outcome descending = oracle.runQuery("", unlimited.appendSortKeys(columnCount, "DESC"));
         if (!ascending.isError()
                 && !descending.isError()
                 && matchesExceptForTies(getRows(ascending), getRows(descending))) {
@@ -68,7 +87,7 @@ record NondeterminismCheck(Oracle oracle, QueryText query, Outcome expected, Out
         outcomes.addAll(List.of(ascending, descending));
         outcomes.removeIf(Outcome::isError);
         boolean isUnspecified = !isInvariant(outcomes, outcome -> ImmutableMultiset.copyOf(getRows(outcome)));
-        return isUnspecified && matchesInvariants(outcomes, columns) ? Verdict.UNSPECIFIED : verdict;
+        return isUnspecified && matchesInvariants(outcomes) ? Verdict.UNSPECIFIED : verdict;
     }
 
     /**
@@ -108,8 +127,9 @@ record NondeterminismCheck(Oracle oracle, QueryText query, Outcome expected, Out
         return matchedRowCount == actualRows.size();
     }
 
-    /** Checks the actual row count and the values of each of the {@code columns}, unless they vary among {@code outcomes}. */
-    private boolean matchesInvariants(List<Outcome> outcomes, List<String> columns) {
+    /** Checks the actual row count and the values of each column, unless they vary among {@code outcomes}. */
+    private boolean matchesInvariants(List<Outcome> outcomes) {
+        List<String> columns = getColumns();
         for (int index = 0; index < columns.size(); index++) {
             int columnIndex = index;
             boolean isFloat = columns.get(index).matches(".* _?float[48]");
@@ -131,6 +151,10 @@ record NondeterminismCheck(Oracle oracle, QueryText query, Outcome expected, Out
         }
         return actual.lines().size() == expected.lines().size()
                 || !isInvariant(outcomes, outcome -> outcome.lines().size());
+    }
+
+    private List<String> getColumns() {
+        return Splitter.on(" | ").splitToList(expected.lines().getFirst());
     }
 
     private List<Outcome> runWithOtherPlansAndInputOrders(String sql) throws SQLException, IOException {

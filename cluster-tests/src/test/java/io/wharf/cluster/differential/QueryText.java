@@ -15,6 +15,11 @@ record QueryText(String sql) {
     private static final Pattern ROW_LIMIT = Pattern.compile("(?i)\\b(limit|offset|fetch)\\b");
     private static final Pattern OFFSET = Pattern.compile("(?is)\\boffset\\b(.*?)(\\b(rows?|limit|fetch|for)\\b|$)");
     private static final Pattern QUERY_START = Pattern.compile("(?i)\\s*(select|with|values|table)\\b");
+    private static final Pattern RANDOM_CALL = Pattern.compile("(?i)\\b(random\\w*|gen_random_uuid|uuidv\\d)\\s*\\(");
+
+    boolean callsRandomFunction() {
+        return RANDOM_CALL.matcher(sql).find();
+    }
 
     boolean isQuery() {
         return sql.startsWith("(") || QUERY_START.matcher(sql).lookingAt();

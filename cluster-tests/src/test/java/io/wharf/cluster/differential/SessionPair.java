@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
@@ -24,8 +25,7 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
     /** A missing privilege, a statement that cannot run in a transaction block, a timeout, or a resource limit. */
     private static final Pattern ORACLE_LIMIT_STATE = Pattern.compile("42501|25001|57014|5[34]...");
 
-    /** A statement with such a call could store different values on each server, so it is always rolled back. */
-    private static final Pattern RANDOM_CALL = Pattern.compile("(?i)\\b(random\\w*|gen_random_uuid|uuidv\\d)\\s*\\(");
+    private static final Pattern CURSOR_MOVEMENT = Pattern.compile("(?is)(?:fetch|move)\\b.*\\s(\\S+)");
 
     private static final Result SKIPPED = new Result(Verdict.SKIPPED, "");
 
@@ -53,8 +53,9 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
             executeIfOpen(postgres, rollback);
             return SKIPPED;
         }
+        // Random values would differ between the servers.
         boolean needsRollback =
-                expected.isError() || RANDOM_CALL.matcher(step.text()).find();
+                expected.isError() || new QueryText(step.text()).callsRandomFunction();
         boolean usesAutocommit = !isInBlock && !needsRollback;
         if (!usesAutocommit) {
             executeIfOpen(wharf, begin);
@@ -65,7 +66,16 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
         if (!usesAutocommit) {
             executeIfOpen(wharf, end);
         }
+        Matcher cursorMovement = CURSOR_MOVEMENT.matcher(step.text());
+        if (expected.isError() != actual.isError() && cursorMovement.matches()) {
+            // A rollback does not restore the position of a cursor.
+            compareStatement("CLOSE " + cursorMovement.group(1));
+        }
         return createResult(step, expected, actual);
+    }
+
+    Verdict compareStatement(String sql) throws SQLException, IOException {
+        return compareStep(new Step(sql, connection -> Probes.runStatement(connection, sql))).verdict();
     }
 
     /** Returns whether both databases now hold only an empty schema public. */
@@ -78,9 +88,7 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
             rows.next();
             sql = rows.getString(1);
         }
-        return compareStep(new Step(sql, connection -> Probes.runStatement(connection, sql)))
-                        .verdict()
-                == Verdict.SAME;
+        return compareStatement(sql) == Verdict.SAME;
     }
 
     @Override

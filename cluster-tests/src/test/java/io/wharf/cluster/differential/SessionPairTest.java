@@ -57,6 +57,9 @@ class SessionPairTest {
             OTHER_ROWS  | SELECT id, lag(id) OVER () k FROM t ORDER BY 1  | (2, 3), (1, 2), (3, 4), (4, NULL)
             UNSPECIFIED | SELECT sum(id / 10::float8) id FROM t WHERE id < 4 | (0.6::float8)
             OTHER_ROWS  | SELECT sum(id / 10::float8) id FROM t WHERE id < 4 | (0.6001::float8)
+            UNSPECIFIED | SELECT id, random() AS k FROM t WHERE k = 0     | (1, 0.5::float8)
+            OTHER_ROWS  | SELECT id, random(5, 9) AS k FROM t WHERE k = 0 | (2, 5)
+            OTHER_ROWS  | SELECT id FROM t WHERE random() < 2             | (1), (2), (3)
             ACCEPTED    | SELECT 1 / k AS id FROM t                       | (1)
             PLAN_DEPENDENT_ERROR | SELECT id FROM (SELECT a.* FROM t a JOIN t b ON a.id = b.id + 3) WHERE 2 / k = 1 | (4)
             ACCEPTED             | SELECT id FROM (SELECT a.* FROM t a JOIN t b ON a.id = b.id + 3) WHERE 2 / k = 1 | (3)
@@ -73,11 +76,11 @@ class SessionPairTest {
                                     ? sql
                                     : new QueryText(sql).isOrdered() ? actualSql : "(" + actualSql + ")"));
             assertThat(sessions.compareStep(step).verdict()).isEqualTo(expectedVerdict);
-            assertThat(compareStatement(sessions, "BEGIN")).isEqualTo(Verdict.SAME);
+            assertThat(sessions.compareStatement("BEGIN")).isEqualTo(Verdict.SAME);
             assertThat(sessions.compareStep(step).verdict())
                     .as("in a transaction block")
                     .isEqualTo(expectedVerdict);
-            assertThat(compareStatement(sessions, "DELETE FROM t RETURNING ctid, id"))
+            assertThat(sessions.compareStatement("DELETE FROM t RETURNING ctid, id"))
                     .isEqualTo(Verdict.SAME);
         }
     }
@@ -85,15 +88,10 @@ class SessionPairTest {
     @Test
     void rollsBackWritesOfRandomValues() throws Exception {
         try (SessionPair sessions = openSessions()) {
-            assertThat(compareStatement(sessions, "UPDATE t SET k = random() * 1e9"))
+            assertThat(sessions.compareStatement("UPDATE t SET k = random() * 1e9"))
                     .isEqualTo(Verdict.SAME);
-            assertThat(compareStatement(sessions, "TABLE t")).isEqualTo(Verdict.SAME);
+            assertThat(sessions.compareStatement("TABLE t")).isEqualTo(Verdict.SAME);
         }
-    }
-
-    private static Verdict compareStatement(SessionPair sessions, String sql) throws SQLException, IOException {
-        return sessions.compareStep(new Step(sql, connection -> Probes.runStatement(connection, sql)))
-                .verdict();
     }
 
     private static SessionPair openSessions() throws SQLException {

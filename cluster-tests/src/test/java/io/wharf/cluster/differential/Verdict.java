@@ -10,7 +10,7 @@ enum Verdict {
     SAME_ERROR(false),
     /** Not sent to Wharf: the statement acts outside its database, or exceeds the oracle's privileges or limits. */
     SKIPPED(false),
-    /** Both succeed with different rows, which depend on the clock, random numbers, the planner or the catalogs. */
+    /** Both succeed with different rows, which depend on the clock, the planner or the catalogs. */
     SERVER_SPECIFIC(false),
     /** Wharf fails, and names an unsupported feature or an undefined object. */
     REFUSED(false),
@@ -20,7 +20,7 @@ enum Verdict {
     OTHER_SQLSTATE(false),
     /** The results differ only in the order, or a LIMIT's choice, of rows that the outermost ORDER BY does not distinguish. */
     TIED_ROWS(false),
-    /** PostgreSQL's own rows depend on its plan or input order. The row count and the columns that do not are equal. */
+    /** PostgreSQL's own rows depend on its plan, input order or random numbers. The row count and the columns that do not are equal. */
     UNSPECIFIED(false),
     /** Only PostgreSQL fails, and it returns Wharf's result with another plan or input order. */
     PLAN_DEPENDENT_ERROR(false),
@@ -36,8 +36,8 @@ enum Verdict {
 
     private static final Set<String> REFUSAL_STATES = Set.of("0A000", "42883", "42P01", "42704");
     private static final Pattern SERVER_SPECIFIC_SQL = Pattern.compile(
-            "(?i)^(explain|show)\\b|\\b(random\\w*|now|\\w+(?<!to|make)_timestamp|timeofday|gen_random_uuid|uuidv\\d|version)\\s*\\("
-                    + "|\\b(current_(?!schema)\\w+|session_user|(?<=select )user|localtime\\w*|pg_(?!typeof|input_)\\w+|information_schema)\\b");
+            "(?i)^(explain|show)\\b|\\b(now|\\w+(?<!to|make)_timestamp|timeofday|version)\\s*\\("
+                    + "|\\b(current_(?!schema)\\w+|session_user|(?<=select )user|localtime\\w*|pg_(?!typeof|input_|size_)\\w+|information_schema|regclass::oid)\\b");
 
     private final boolean isFailure;
 
