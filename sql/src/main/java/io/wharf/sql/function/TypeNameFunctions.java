@@ -7,6 +7,8 @@ import io.wharf.data.TypeKind;
 import io.wharf.data.format.TextFormat;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.parser.Parser;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The catalog functions that need no catalog: they convert between names, type OIDs and sizes and their text. */
 final class TypeNameFunctions {
     private static final List<String> SIZE_UNITS = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
-    private static final long MAX_SIZE_IN_UNITS = 10 * 1024;
+    private static final BigDecimal MAX_SIZE_IN_UNITS = BigDecimal.valueOf(10 * 1024);
 
     private TypeNameFunctions() {}
 
@@ -44,7 +46,7 @@ final class TypeNameFunctions {
                     throw new WharfException(sqlState, call.getText(0) + " \"" + call.getText(1) + "\" does not exist");
                 });
         registry.define("pg_size_pretty(T) -> text for T in int8, numeric")
-                .withJava(call -> formatSize(((Number) call.getValue(0)).longValue()));
+                .withJava(call -> formatSize(call.getValue(0) instanceof Long size ? BigDecimal.valueOf(size) : call.getDecimal(0)));
     }
 
     private static boolean isValidInput(Arguments call) {
@@ -108,13 +110,13 @@ final class TypeNameFunctions {
         }
     }
 
-    private static String formatSize(long sizeBytes) {
+    private static String formatSize(BigDecimal sizeBytes) {
         int unitIndex = 0;
-        long size = sizeBytes;
-        while (Math.abs(size) >= MAX_SIZE_IN_UNITS && unitIndex < SIZE_UNITS.size() - 1) {
+        BigDecimal size = sizeBytes;
+        while (size.abs().compareTo(MAX_SIZE_IN_UNITS) >= 0 && unitIndex < SIZE_UNITS.size() - 1) {
             unitIndex++;
-            size = Long.signum(sizeBytes) * (((Math.abs(sizeBytes) >> (10 * unitIndex - 1)) + 1) / 2);
+            size = sizeBytes.divide(BigDecimal.valueOf(1L << (10 * unitIndex)), 0, RoundingMode.HALF_UP);
         }
-        return size + " " + SIZE_UNITS.get(unitIndex);
+        return size.toPlainString() + " " + SIZE_UNITS.get(unitIndex);
     }
 }
