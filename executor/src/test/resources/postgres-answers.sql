@@ -587,6 +587,34 @@ select cot(1)
 --> [0.6420926159343306]
 select pg_size_pretty(123456::int8)
 --> [121 kB]
+select pg_size_pretty(-10.5), pg_size_pretty(10485247::int8), pg_size_pretty(-10485248::int8), pg_size_pretty(11528652096115048447), pg_size_pretty('-9223372036854775808'::int8)
+--> [-10.5 bytes|10239 kB|-10 MB|10239 PB|-8192 PB]
+select count(*) filter (where random() = random()), count(*) filter (where gen_random_uuid() = gen_random_uuid()) from generate_series(1, 160000) a(x)
+--> [0|0]
+select round(count(*) filter (where random() < 0.5 and random() < 0.5) / 1e4), round(sum(((random() < 0.5 and x > 0) or (random() < 0.5 and x > 1))::int) / 1e4), round(count(case when random() < 0.5 then null when random() < 0.5 then 1 end) / 1e4) from generate_series(1, 160000) a(x)
+--> [4|12|4]
+select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where exists (select from generate_series(0, 0) b(y) where y = x - x and random() < 0.5 and random() < 0.5)
+--> [4]
+select round(count(y) / 1e4) from generate_series(1, 160000) a(x) left join generate_series(1, 160000) b(y) on x = y and random() < 0.5 and random() < 0.5
+--> [4]
+select round(count(*) / 1e4) from generate_series(1, 160000) a(x) join generate_series(1, 160000) b(y) on x = y and x = y + floor(random() * 2)::int
+--> [8]
+select round(count(*) / 1e4) from (select x from generate_series(1, 160000) a(x) group by x having random() < 0.5 and random() < 0.5) s
+--> [4]
+select round(count(*) / 1e4) from (select x from generate_series(1, 160000) a(x) where random() < 0.5) s where random() < 0.5
+--> [4]
+select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where (x % 2)::float8 = floor(random() * 2) and (x % 2)::float8 = 0
+--> [4]
+select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where not (random() < 0.5 or random() < 0.5)
+--> [4]
+select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where (random() < 0.5 and x > 0) or (random() < 0.5 and x > 1)
+--> [12]
+select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where random() < 0.25 and random() > 0.75
+--> [1]
+select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where random() between 0.25 and 0.75
+--> [9]
+select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where random() < 0.5 and random() < 0.5
+--> [4]
 select j->'a', j->>'a', j->1, j->>-1, j#>'{b,2}', j#>>'{b,2,c}', js->'b', js->>'a', js->0, j@>'{"a":1.0}', j@>'"a"', j?'a', j?|array['a','z'], j||'{"z":1}', jsonb_typeof(j), json_typeof(js), j::text, js::jsonb, jsonb_strip_nulls(j), j['a'], jsonb_extract_path_text(j,'b','0') from t order by i
 --> [1|1|NULL|NULL|{"c": "x"}|x|[1, 2]|1.0|NULL|t|f|t|t|{"a": 1, "b": [1, 2, {"c": "x"}], "z": 1}|object|object|{"a": 1, "b": [1, 2, {"c": "x"}]}|{"a": 1.0, "b": [1, 2]}|{"a": 1, "b": [1, 2, {"c": "x"}]}|1|1; NULL|NULL|"a"|NULL|NULL|NULL|NULL|NULL|1|f|t|t|t|[1, "a", null, {"z": 1}]|array|array|[1, "a", null]|[1, "a", null]|[1, "a", null]|NULL|NULL; NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL; null|NULL|NULL|NULL|NULL|NULL|NULL|2|NULL|f|f|t|t|{"a": null, "z": 1}|object|object|{"a": null}|{"a": 2}|{}|null|NULL; NULL|NULL|NULL|s|NULL|NULL|NULL|NULL|NULL|f|f|f|f|["s", {"z": 1}]|string|number|"s"|12.50|"s"|NULL|NULL]
 select to_json(ts), to_jsonb(tz), to_json(dt), to_json(a), to_jsonb(a), to_json(iv), to_json(f), json_build_object('a',i,'b',s,1,js,'c',c), jsonb_build_object('n',n,'aa',a), json_build_array(i,s,j,true) from t order by i

@@ -54,8 +54,7 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
             return SKIPPED;
         }
         // Random values would differ between the servers.
-        boolean needsRollback =
-                expected.isError() || new QueryText(step.text()).callsRandomFunction();
+        boolean needsRollback = expected.isError() || new QueryText(step.text()).callsRandomFunction();
         boolean usesAutocommit = !isInBlock && !needsRollback;
         if (!usesAutocommit) {
             executeIfOpen(wharf, begin);
@@ -75,7 +74,8 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
     }
 
     Verdict compareStatement(String sql) throws SQLException, IOException {
-        return compareStep(new Step(sql, connection -> Probes.runStatement(connection, sql))).verdict();
+        return compareStep(new Step(sql, connection -> Probes.runStatement(connection, sql)))
+                .verdict();
     }
 
     /** Returns whether both databases now hold only an empty schema public. */

@@ -8,6 +8,7 @@ import io.wharf.data.VectorKind;
 import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -46,6 +47,8 @@ final class ExpressionPrinter {
 
     /** Whether the expression being printed is in a branch that not every row takes. */
     private boolean isInBranch;
+
+    private int volatileConditionCount;
 
     ExpressionPrinter(PlanPrinter plans, PrintTarget target, ZoneId timeZone) {
         this.plans = plans;
@@ -137,15 +140,27 @@ final class ExpressionPrinter {
             case Expression.Or(List<Expression> operands)
             when !operands.isEmpty() ->
                 operands.stream().map(this::printCondition).collect(Collectors.joining(" OR ", "(", ")"));
-            default -> printExpression(condition);
+            default -> isolateIfVolatile(condition, printExpression(condition));
         };
+    }
+
+    /**
+     * DuckDB merges equal conditions and derives transitive ones, even if they are volatile. A lambda hides the {@code sql}
+     * of {@code condition} from these rules, and a unique argument distinguishes it from its other occurrences.
+     */
+    private String isolateIfVolatile(Expression condition, String sql) {
+        return Expressions.getVolatility(condition) == Volatility.VOLATILE
+                ? "invoke(lambda result, occurrence: result, %s, %d)".formatted(sql, volatileConditionCount++)
+                : sql;
     }
 
     /** Prints AND or OR as a value. An operand that can fail is evaluated only if the preceding ones leave the result open. */
     private String printShortCircuit(List<Expression> operands, boolean isConjunction) {
         String operator = isConjunction ? " AND " : " OR ";
         String decidingValue = isConjunction ? "FALSE" : "TRUE";
-        List<String> items = operands.stream().map(this::printExpression).toList();
+        List<String> items = operands.stream()
+                .map(operand -> isolateIfVolatile(operand, printExpression(operand)))
+                .toList();
         String sql = items.isEmpty() ? "(NOT " + decidingValue + ")" : "(" + String.join(operator, items) + ")";
         int guardCount = (int) Math.min(
                 operands.size() - 1,

@@ -46,7 +46,8 @@ final class TypeNameFunctions {
                     throw new WharfException(sqlState, call.getText(0) + " \"" + call.getText(1) + "\" does not exist");
                 });
         registry.define("pg_size_pretty(T) -> text for T in int8, numeric")
-                .withJava(call -> formatSize(call.getValue(0) instanceof Long size ? BigDecimal.valueOf(size) : call.getDecimal(0)));
+                .withJava(call -> formatSize(
+                        call.getValue(0) instanceof Long size ? BigDecimal.valueOf(size) : call.getDecimal(0)));
     }
 
     private static boolean isValidInput(Arguments call) {
