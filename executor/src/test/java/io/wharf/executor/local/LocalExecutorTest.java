@@ -1,8 +1,10 @@
 package io.wharf.executor.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.common.Cancellation;
+import io.wharf.common.WharfException;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.FixedSession;
 import io.wharf.executor.PreparedQuery;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -71,6 +74,29 @@ class LocalExecutorTest {
             assertThat(fallbackCount.get())
                     .as("queries that the local executor passed on")
                     .isLessThan(QUERY_COUNT * ROUND_COUNT / 5);
+        }
+    }
+
+    @Test
+    void reportsInvalidTimeZoneInRangeCondition(@TempDir Path directory) {
+        try (MutatingDatabase database = new MutatingDatabase(directory, 0);
+                GeneralExecutor general = new GeneralExecutor(
+                        database.getFileCache(),
+                        GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
+                LocalExecutor local = new LocalExecutor(
+                        general, database.getFileCache(), createCacheSettings(0, directory.resolve("columns")))) {
+            ExecutionContext context = new ExecutionContext(
+                    database.getSnapshot(), List.of(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation());
+            for (String zoneName : List.of("Europe/Pariss", "UTC+20")) {
+                String sql = "SELECT count(*) FROM facts f WHERE f.created AT TIME ZONE '%s' > '9000-01-01'"
+                        .formatted(zoneName);
+                PreparedQuery query = new PhysicalPlanner(local)
+                        .prepareQuery(TestQueries.bindQuery(
+                                new QueryGenerator.Query(sql, List.of(), false), database.getSnapshot()));
+                assertThatThrownBy(() -> TestQueries.readRows(query, context, false))
+                        .isInstanceOf(WharfException.class)
+                        .hasMessageContaining(zoneName);
+            }
         }
     }
 

@@ -1,8 +1,10 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.DateTimes;
 import io.wharf.data.SqlType;
+import io.wharf.data.TimeZones;
 import io.wharf.data.TypeKind;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
@@ -12,7 +14,10 @@ import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +51,7 @@ final class TimeBuckets {
     private static final long MAX_TIMESTAMP = Long.MAX_VALUE / 2;
 
     /** An operand is at most {@code lengthMicros} before its column's value, apart from the conversions of time zones. */
-    private record Distance(long lengthMicros, int sessionConversionCount, int namedConversionCount) {}
+    private record Distance(long lengthMicros, int sessionConversionCount, List<String> zoneNames) {}
 
     private TimeBuckets() {}
 
@@ -60,7 +65,7 @@ final class TimeBuckets {
         }
         Duration length = Duration.ZERO;
         int sessionConversionCount = 0;
-        int namedConversionCount = 0;
+        List<String> zoneNames = new ArrayList<>();
         Expression operand = comparison.operand();
         while (!(operand instanceof Expression.Column)) {
             if (operand instanceof Expression.Cast cast
@@ -77,7 +82,9 @@ final class TimeBuckets {
                 if (bucketLength == null && !function.name().equals("timezone")) {
                     return null;
                 }
-                namedConversionCount += bucketLength == null ? 1 : 0;
+                if (bucketLength == null) {
+                    zoneNames.add(name);
+                }
                 sessionConversionCount += bucketLength != null && isZoned(operand) ? 2 : 0;
                 length = length.plus(Objects.requireNonNullElse(bucketLength, Duration.ZERO));
                 operand = arguments.getLast();
@@ -89,8 +96,7 @@ final class TimeBuckets {
         if (column == null || column.type().kind() == TypeKind.DATE) {
             return null;
         }
-        Distance distance =
-                new Distance(TimeUnit.MICROSECONDS.convert(length), sessionConversionCount, namedConversionCount);
+        Distance distance = new Distance(TimeUnit.MICROSECONDS.convert(length), sessionConversionCount, zoneNames);
         return new RangeFinder.Source(column, execution -> bindRange(column, comparison, distance, execution));
     }
 
@@ -103,10 +109,18 @@ final class TimeBuckets {
         if (value > MAX_TIMESTAMP / unitMicros || value < -MAX_TIMESTAMP / unitMicros) {
             return null;
         }
-        boolean inUtc =
-                execution.getContext().session().getTimeZone().normalized().equals(ZoneOffset.UTC);
+        ZoneId sessionZone = execution.getContext().session().getTimeZone();
+        try {
+            for (String name : distance.zoneNames()) {
+                var _ = TimeZones.parseReference(name, sessionZone);
+            }
+        } catch (WharfException invalidZone) {
+            // A range could exclude all rows, and then the condition would not report the error.
+            return null;
+        }
+        boolean inUtc = sessionZone.normalized().equals(ZoneOffset.UTC);
         long margin =
-                MAX_OFFSET_MICROS * (distance.namedConversionCount() + (inUtc ? 0 : distance.sessionConversionCount()));
+                MAX_OFFSET_MICROS * (distance.zoneNames().size() + (inUtc ? 0 : distance.sessionConversionCount()));
         ComparisonOperator operator = comparison.operator();
         boolean hasMinimum = operator != ComparisonOperator.LESS && operator != ComparisonOperator.LESS_OR_EQUAL;
         boolean hasMaximum = operator != ComparisonOperator.GREATER && operator != ComparisonOperator.GREATER_OR_EQUAL;
