@@ -67,7 +67,11 @@ public final class ChangeWriter implements AutoCloseable {
 
     /** Returns the RETURNING columns and then the primary key of the applied changes, or null if there is no RETURNING. */
     public @Nullable RowBatch applyBatch(RowBatch batch) {
-        RowBatch changes = dropRows(batch, deleteOldRows(batch));
+        return insertNewRows(deleteOldRows(batch));
+    }
+
+    /** The second step of {@link #applyBatch}. {@code changes} is the result of {@link #deleteOldRows}. */
+    public @Nullable RowBatch insertNewRows(RowBatch changes) {
         int returningIndex = Write.FIRST_COLUMN_INDEX + table.columns().size();
         int[] insertIndexes = new int[changes.rowCount()];
         int insertCount = 0;
@@ -95,8 +99,34 @@ public final class ChangeWriter implements AutoCloseable {
         return dropRows(new RowBatch(returned, changes.rowCount()), skippedRows);
     }
 
+    /** The first step of {@link #applyBatch}. Returns the changes that take effect. */
+    public RowBatch deleteOldRows(RowBatch changes) {
+        return dropRows(changes, repeatPolicy == Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION ? deleteUpsertedRows(changes) : deleteAddressedRows(changes));
+    }
+
+    /** Returns the indexes of the changes to skip, because they have failed the WHERE of DO UPDATE. */
+    private BitSet deleteUpsertedRows(RowBatch changes) {
+        LongVector addresses = (LongVector) changes.getColumn(Write.DELETED_ADDRESS_INDEX);
+        long[] insertFlags = ((LongVector) changes.getColumn(Write.INSERTS_ROW_INDEX)).getValues();
+        BitSet skippedRows = new BitSet(0);
+        for (int rowIndex = 0; rowIndex < changes.rowCount(); rowIndex++) {
+            if (addresses.isNull(rowIndex)) {
+                continue;
+            }
+            long address = addresses.getLong(rowIndex);
+            boolean isSkipped = insertFlags[rowIndex] == 0;
+            if (isSkipped ? writer.hasDeletedRow(address) : !writer.deleteRow(address)) {
+                throw createRepeatedRowError(kind);
+            }
+            if (isSkipped) {
+                skippedRows.set(rowIndex);
+            }
+        }
+        return skippedRows;
+    }
+
     /** Returns the indexes of the changes to skip, because the statement already changed their row. */
-    private BitSet deleteOldRows(RowBatch changes) {
+    private BitSet deleteAddressedRows(RowBatch changes) {
         LongVector addressVector = (LongVector) changes.getColumn(Write.DELETED_ADDRESS_INDEX);
         long[] addresses = addressVector.getValues();
         boolean[] nulls = addressVector.getNulls();

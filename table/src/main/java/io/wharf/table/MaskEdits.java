@@ -40,6 +40,15 @@ final class MaskEdits {
         return true;
     }
 
+    /** Returns whether an edit has deleted the row, which was live before the edits. */
+    boolean isDeleted(long address) {
+        SegmentEdit edit = lastEdit;
+        if (edit != null && (address < edit.firstAddress || address >= edit.endAddress)) {
+            edit = editsByFirstAddress.get(table.getSegmentOfAddress(address).getFirstRowId());
+        }
+        return edit != null && edit.editor.isMarked((int) (address - edit.firstAddress));
+    }
+
     void restoreRow(long address) {
         SegmentEdit edit = findEdit(address);
         edit.editor.clearPosition((int) (address - edit.firstAddress));

@@ -142,6 +142,11 @@ final class PagedMask implements DeletionMask {
             return deletedCount != previousCount;
         }
 
+        boolean isMarked(int position) {
+            int wordIndex = position / Long.SIZE;
+            return (getPage(pages, wordIndex / WORDS_PER_PAGE)[wordIndex % WORDS_PER_PAGE] >>> position & 1) != 0;
+        }
+
         void clearPosition(int position) {
             long[] page = getWritablePage(position / Long.SIZE / WORDS_PER_PAGE);
             int offset = position / Long.SIZE % WORDS_PER_PAGE;

@@ -69,16 +69,23 @@ public final class TableWriter implements AutoCloseable {
     public BitSet deleteRows(long[] addresses, int count) {
         BitSet repeated = new BitSet();
         for (int index = 0; index < count; index++) {
-            if (addresses[index] < 0) {
-                continue;
-            }
-            if (deletes.deleteRow(addresses[index])) {
-                rowCountChange--;
-            } else {
+            if (addresses[index] >= 0 && !deleteRow(addresses[index])) {
                 repeated.set(index);
             }
         }
         return repeated;
+    }
+
+    /** Deletes the live row of the snapshot at {@code address}. Returns false if this statement had deleted it already. */
+    public boolean deleteRow(long address) {
+        boolean isDeleted = deletes.deleteRow(address);
+        rowCountChange -= isDeleted ? 1 : 0;
+        return isDeleted;
+    }
+
+    /** Returns whether this statement has deleted the live row of the snapshot at {@code address}. */
+    public boolean hasDeletedRow(long address) {
+        return deletes.isDeleted(address);
     }
 
     /**

@@ -130,7 +130,7 @@ public final class RestrictedPlan {
         }
         Expression condition = Expressions.combineConjuncts(List.copyOf(conjuncts));
         return path.followsLeft(join)
-                ? new Plan.Join(join.kind(), input, other, condition, join.lateral())
+                ? new Plan.Join(join.kind(), input, other, condition, join.lateral(), join.ordered())
                 : new Plan.Join(join.kind(), other, input, condition, false);
     }
 

@@ -39,8 +39,9 @@ final class ChangeApplier implements AutoCloseable {
 
     void applyBatch(RowBatch batch) {
         scope.getCancellation().throwIfCancelled();
-        reservation.addChanges(batch.getSizeBytes(), scope.getCancellation());
-        RowBatch returned = writer.applyBatch(batch);
+        RowBatch changes = writer.deleteOldRows(batch);
+        reservation.addChanges(changes.getSizeBytes(), scope.getCancellation());
+        RowBatch returned = writer.insertNewRows(changes);
         if (returned != null) {
             reservation.addRetainedRows(returned.getSizeBytes());
             returnedRows.add(returned);

@@ -1,5 +1,6 @@
 package io.wharf.executor.distributed;
 
+import io.wharf.executor.rewrite.OrderedJoins;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.executor.ExecutionContext;
@@ -63,7 +64,7 @@ public final class DistributedWriter implements WriteSplitter {
     @Override
     public Optional<SplitWrite> splitWrite(Write write, ExecutionContext context) {
         List<ScanPeer> peers = peerSupplier.get();
-        if (peers.isEmpty() || !write.returning().isEmpty() || !isSelfContained(write.changes())) {
+        if (peers.isEmpty() || !write.returning().isEmpty() || !isSelfContained(write.changes()) || OrderedJoins.dependsOnSort(write.changes())) {
             return Optional.empty();
         }
         Plan plan = new ConstantFolder(context.parameters(), context.session()).foldPlan(write.changes());

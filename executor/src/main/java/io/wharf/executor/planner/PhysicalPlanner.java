@@ -1,5 +1,6 @@
 package io.wharf.executor.planner;
 
+import io.wharf.executor.rewrite.OrderedJoins;
 import com.google.common.base.Suppliers;
 import io.wharf.data.TableDefinition;
 import io.wharf.executor.PhysicalPlan;
@@ -75,7 +76,7 @@ public final class PhysicalPlanner implements QueryExecutor {
                 plan,
                 bulkPlan,
                 localPlan,
-                Suppliers.memoize(() -> general.prepareQuery(plan)),
+                Suppliers.memoize(() -> general.prepareQuery(OrderedJoins.lowerJoins(plan))),
                 usesColumnCache ? local.createUsageRecorder(plan) : null);
     }
 }

@@ -1,5 +1,7 @@
 package io.wharf.executor.rewrite;
 
+import io.wharf.executor.bulk.JoinCondition;
+import io.wharf.executor.bulk.KeyJoinPlan;
 import io.wharf.data.SqlType;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
@@ -183,8 +185,14 @@ public final class EvaluationBarriers {
         List<Expression> guards =
                 new ArrayList<>(isInner && !isOn ? Expressions.splitConjuncts(join.condition()) : List.of());
         Set<Symbol> exposedSymbols = new HashSet<>();
+        boolean defersConjuncts = false;
         for (Expression conjunct : isOn ? onConjuncts : whereConjuncts) {
-            if (filtersLeft && isLocalTo(conjunct, join.left())) {
+            defersConjuncts |= Expressions.mayRejectInput(conjunct) && readsMatchedTarget(conjunct, guards, join);
+            if (defersConjuncts && readsMatchedTarget(conjunct, guards, join)) {
+                exposedSymbols.addAll(fallibility.findExposedSymbols(conjunct));
+                guards.add(conjunct);
+                remaining.add(ConditionOrder.createOrderedConjunction(guards.stream().filter(guard -> isLocalTo(guard, join)).toList()));
+            } else if (filtersLeft && isLocalTo(conjunct, join.left())) {
                 leftConjuncts.add(conjunct);
             } else if (filtersRight && !join.lateral() && isLocalTo(conjunct, join.right())) {
                 rightConjuncts.add(conjunct);
@@ -213,6 +221,21 @@ public final class EvaluationBarriers {
                         Expressions.combineConjuncts(remaining),
                         join.lateral())
                 : addFilter(inputs, remaining);
+    }
+
+    /**
+     * Returns whether the fallible {@code conjunct} reads a write's target that {@code guards} join by its primary key. Key
+     * joins and point writes evaluate it only on matched rows, as PostgreSQL does with an index scan.
+     */
+    private boolean readsMatchedTarget(Expression conjunct, List<Expression> guards, Plan.Join join) {
+        boolean targetIsLeft = KeyJoinPlan.isTarget(join.left());
+        Plan source = targetIsLeft ? join.right() : join.left();
+        return (targetIsLeft ? join.left() : join.right()) instanceof Plan.TableScan target
+                && KeyJoinPlan.isTarget(target)
+                && exposesOutputs(conjunct, target)
+                // A conjunct that also reads one of several source tables may be the join key of that table.
+                && isLocalTo(conjunct, source instanceof Plan.Join ? target : join)
+                && JoinCondition.splitConjuncts(guards, source, target) != null;
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.plan.Symbol;
+import java.util.HashMap;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -158,7 +160,9 @@ final class InsertBinder {
                 .<Expression>map(index ->
                         new Expression.Comparison(ComparisonOperator.EQUAL, proposedRow.get(index), oldRow.get(index)))
                 .toList());
-        Plan join = new Plan.Join(Plan.JoinKind.LEFT, source, scan, keyEquality, false);
+        // An unconditional DO UPDATE fails on a repeated key in any order.
+        boolean dependsOnOrder = onConflict.assignments().isEmpty() || onConflict.where() != null;
+        Plan join = new Plan.Join(Plan.JoinKind.LEFT, source, scan, keyEquality, false, dependsOnOrder);
         Expression isNew = new Expression.IsNull(WriteTarget.getAddress(scan));
         // PostgreSQL checks a proposed row even if it conflicts. The test is true unless it raises an error.
         Expression failsCheck = new Expression.Not(Checks.createTest(context, table, proposedRow));
@@ -194,40 +198,66 @@ final class InsertBinder {
         List<Expression> updatedRow = target.bindUpdatedRow(
                 onConflict.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
         boolean keepsKey = KeyAnalysis.keepsPrimaryKey(table, oldRow, updatedRow, keys);
-        // PostgreSQL would insert a proposed row whose key an earlier row has vacated, whereas WHERE would skip it
-        // here.
-        if (!keepsKey && onConflict.where() != null && !Plans.hasAtMostOneRow(source)) {
-            throw WharfException.createUnsupported(
-                    "ON CONFLICT DO UPDATE of several rows that has WHERE and changes the primary key");
-        }
+        Plan rows = join;
+        Expression writesRow = Expressions.TRUE;
         Expression condition =
                 new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(onConflict.where(), "WHERE");
-        List<Expression> newRow = IntStream.range(0, oldRow.size())
-                .mapToObj(index ->
-                        target.isExactKeyColumn(index) && updatedRow.get(index).equals(oldRow.get(index))
-                                ? proposedRow.get(index)
+        List<Expression.When> decisions = new ArrayList<>();
+        decisions.add(new Expression.When(Comparisons.combineAlternatives(mustInsert), Expressions.TRUE));
+        if (!table.checks().isEmpty()) {
+            decisions.add(new Expression.When(failsCheck, Expressions.FALSE));
+        }
+        if (onConflict.where() == null) {
+            rows = SelectBinder.createFilter(rows, WriteTarget.selectValue(decisions, Expressions.TRUE));
+        } else {
+            // A row that fails WHERE reaches the writer too, because it is an error if an earlier one updated its target.
+            decisions.add(new Expression.When(condition, Expressions.TRUE));
+            Projection projection = Projection.extendInput(context, rows);
+            writesRow = new Expression.Column(projection.add(WriteTarget.selectValue(decisions, Expressions.FALSE)));
+            rows = projection.build();
+        }
+        List<Expression> newRow = new ArrayList<>();
+        for (int index = 0; index < oldRow.size(); index++) {
+            Expression proposedValue = proposedRow.get(index);
+            newRow.add(target.isExactKeyColumn(index) && updatedRow.get(index).equals(oldRow.get(index))
+                                ? proposedValue
                                 : WriteTarget.selectValue(
                                         Stream.of(isNew, violations.get(index))
                                                 .filter(Objects::nonNull)
-                                                .map(test -> new Expression.When(test, proposedRow.get(index)))
+                                                .map(test -> new Expression.When(test, proposedValue))
                                                 .toList(),
-                                        updatedRow.get(index)))
-                .toList();
-        if (!table.checks().isEmpty()) {
-            condition = new Expression.Case(
-                    SqlType.BOOLEAN, List.of(new Expression.When(failsCheck, Expressions.FALSE)), condition);
+                                        guardValue(writesRow, updatedRow.get(index))));
         }
-        Plan rows = SelectBinder.createFilter(
-                join,
-                WriteTarget.selectValue(
-                        List.of(new Expression.When(Comparisons.combineAlternatives(mustInsert), Expressions.TRUE)),
-                        condition));
-        RowChange change = new RowChange(rows, WriteTarget.getAddress(scan), Expressions.TRUE, oldRow, newRow);
+        RowChange change = new RowChange(rows, WriteTarget.getAddress(scan), writesRow, oldRow, newRow);
         return new Operation(
                 Write.Kind.INSERT,
                 Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION,
-                target.projectChange(change, returning, outer, namespace -> namespace, null),
+                guardReturning(writesRow, target.projectChange(change, returning, outer, namespace -> namespace, null)),
                 keepsKey ? keys : null,
                 keepsKey);
+    }
+
+    private static BoundQuery guardReturning(Expression writesRow, BoundQuery changes) {
+        List<Expression> outputs = new ArrayList<>(changes.outputs());
+        outputs.subList(outputs.size() - changes.names().size(), outputs.size())
+                .replaceAll(value -> guardValue(writesRow, value));
+        return new BoundQuery(changes.input(), changes.names(), outputs);
+    }
+
+    /** Returns an expression that equals {@code value} where {@code writesRow} holds, and cannot fail on other rows. */
+    private static Expression guardValue(Expression writesRow, Expression value) {
+        if (writesRow.equals(Expressions.TRUE) || value instanceof Expression.Column || value instanceof Expression.Constant || value instanceof Expression.Parameter) {
+            return value;
+        }
+        // DuckDB evaluates a subquery even in a branch that is not taken, so its outer references are NULL there.
+        Map<Symbol, Expression> references = new HashMap<>();
+        if (Expressions.anyMatch(value, node -> Expressions.getSubquery(node) != null)) {
+            Expressions.getReferencedSymbols(value).forEach(symbol -> references.put(symbol, selectOrNull(writesRow, new Expression.Column(symbol))));
+        }
+        return selectOrNull(writesRow, Expressions.replaceColumns(value, references));
+    }
+
+    private static Expression selectOrNull(Expression condition, Expression value) {
+        return WriteTarget.selectValue(List.of(new Expression.When(condition, value)), Coercions.createNull(value.type()));
     }
 }

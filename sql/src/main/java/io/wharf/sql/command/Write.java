@@ -43,7 +43,10 @@ public record Write(
     public enum RepeatPolicy {
         /** Plain INSERT, and MERGE: a repeated address is error 21000, and a repeated key is error 23505. */
         FAIL,
-        /** ON CONFLICT DO UPDATE: both are error 21000. */
+        /**
+         * ON CONFLICT DO UPDATE: both are error 21000. A change that inserts no row has failed WHERE. It deletes nothing, but
+         * is that error too if an earlier change has deleted its address.
+         */
         FAIL_AS_CARDINALITY_VIOLATION,
         /** UPDATE FROM and DELETE USING: a change with a repeated address is skipped. */
         SKIP_REPEATED_ADDRESS,

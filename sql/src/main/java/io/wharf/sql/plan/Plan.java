@@ -92,8 +92,17 @@ public sealed interface Plan {
         FULL
     }
 
-    /** A cross join is INNER on TRUE. If {@code lateral}, {@code right} may refer to the outputs of {@code left}. */
-    record Join(JoinKind kind, Plan left, Plan right, Expression condition, boolean lateral) implements Plan {
+    /**
+     * A cross join is INNER on TRUE.
+     *
+     * @param lateral whether {@code right} may refer to the outputs of {@code left}
+     * @param ordered whether rows with equal join keys keep their order in {@code left}, which an upsert needs
+     */
+    record Join(JoinKind kind, Plan left, Plan right, Expression condition, boolean lateral, boolean ordered) implements Plan {
+        public Join(JoinKind kind, Plan left, Plan right, Expression condition, boolean lateral) {
+            this(kind, left, right, condition, lateral, false);
+        }
+
         @Override
         public List<Symbol> outputs() {
             return concatenate(left.outputs(), right.outputs().stream());
