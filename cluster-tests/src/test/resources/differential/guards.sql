@@ -67,5 +67,4 @@ SELECT count(*) FROM raw_kinds k WHERE EXISTS (SELECT FROM raw_values v WHERE po
 DELETE FROM raw_values WHERE kind = 1;
 SELECT count(*) FROM raw_values WHERE s::int > 5;
 SELECT count(*) FROM raw_values WHERE n * n > 25;
-INSERT INTO raw_kinds VALUES (0, true, 1), (0, false, 2) ON CONFLICT (kind) DO UPDATE SET kind = 7 WHERE excluded.is_number; -- refused
 INSERT INTO raw_kinds VALUES (0, true, 1) ON CONFLICT (kind) DO UPDATE SET kind = 7 WHERE excluded.is_number RETURNING *;

@@ -36,15 +36,18 @@ public record NumericFields(BigDecimal value, String excess, int scale) {
         return new NumericFields(value, excess, Math.max(0, numeric.scale()));
     }
 
+    /** Returns the message of error 22003 for a {@code numeric} that is out of range. */
+    public static String formatRangeError(BigDecimal numeric) {
+        return "numeric value %s is out of range: without a declared precision, the limit is %d digits before and %d after the decimal point"
+                .formatted(numeric, MAX_INTEGER_DIGITS, MAX_SCALE);
+    }
+
     /** Throws 22003 if {@code boxedValue}, an unconstrained numeric or an array of them, is out of range. */
     public static void checkRange(@Nullable Object boxedValue) {
         if (boxedValue instanceof List<?> elements) {
             elements.forEach(NumericFields::checkRange);
         } else if (boxedValue instanceof BigDecimal numeric && !isInRange(numeric)) {
-            throw new WharfException(
-                            SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric value " + numeric + " is out of range")
-                    .withDetail("The limit is %d digits before and %d digits after the decimal point."
-                            .formatted(MAX_INTEGER_DIGITS, MAX_SCALE));
+            throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, formatRangeError(numeric));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.engine.api.SqlSession.PreparedStatement;
 import io.wharf.engine.statement.StatementHandle;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -58,6 +60,27 @@ class CatchUpTest extends EngineTestBase {
         local.sync();
 
         assertThat(local.query("SELECT * FROM items ORDER BY id")).isEqualTo(expected);
+    }
+
+    @Test
+    void upsertsRepeatedKeysInSourceOrder() {
+        local.execute(
+                "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT n, 9 FROM generate_series(0, 2999) n");
+        local.execute("CREATE TABLE s AS SELECT n % 3000 AS id, n / 3000 AS v FROM generate_series(0, 5999) n");
+        String upsert =
+                "INSERT INTO t SELECT * FROM s ORDER BY v %s ON CONFLICT (id) DO UPDATE SET v = 9 WHERE t.v < excluded.v";
+
+        // The reported row count must repeat, so the catch-up loses one insert and gains one update.
+        local.execute("INSERT INTO s VALUES (-1, 9)");
+        local.executeWithoutSync(upsert.formatted("ASC"));
+        remote.execute("INSERT INTO t VALUES (-1, 9); UPDATE t SET v = 0 WHERE id = 5");
+        local.sync();
+        assertThat(local.queryValue("SELECT min(v) FROM t")).isEqualTo("9");
+
+        local.execute("INSERT INTO s VALUES (-2, 9)");
+        local.executeWithoutSync(upsert.formatted("DESC"));
+        remote.execute("INSERT INTO t VALUES (-2, 9); UPDATE t SET v = 0 WHERE id = 5");
+        assertThatThrownBy(local::sync).hasMessageContaining("cannot affect row a second time");
     }
 
     @ParameterizedTest

@@ -62,6 +62,8 @@ class DistributedWriteTest extends EngineTestBase {
                         + UPSERT_CLAUSES,
                 "by key range;|MERGE INTO target t USING source s ON t.code = s.code WHEN MATCHED AND s.v > 3 THEN DELETE WHEN NOT MATCHED BY SOURCE THEN UPDATE SET v = 0 WHEN NOT MATCHED THEN INSERT VALUES (-s.id, s.v)",
                 "by key range;|INSERT INTO target SELECT * FROM source ON CONFLICT (id) DO UPDATE SET v = target.v + excluded.v",
+                "by key range;|INSERT INTO target SELECT * FROM source ON CONFLICT (id) DO UPDATE SET v = 100 / excluded.v WHERE excluded.v > 0",
+                "sorting 1 input|INSERT INTO target SELECT DISTINCT ON (id) * FROM source ORDER BY id, v ON CONFLICT (id) DO UPDATE SET v = 1 WHERE excluded.v > 0",
                 "sorting 1 input|INSERT INTO target SELECT id / 4 * 4, 1 FROM source ON CONFLICT DO NOTHING",
                 "by key range;|UPDATE target t SET v = s.v FROM source s WHERE t.id = s.id AND s.v < 5",
                 "sorting 1 input|DELETE FROM target t USING source s WHERE t.id = s.id / 4",
@@ -133,6 +135,15 @@ class DistributedWriteTest extends EngineTestBase {
     void staysOnOneNode(String sql) {
         assertThat(remote.execute(sql).tag()).doesNotEndWith(" 0");
         assertThat(group.remoteQueryCount).hasValue(0);
+    }
+
+    @Test
+    void upsertsRepeatedKeysInSourceOrder() {
+        String upsert =
+                "INSERT INTO target SELECT id / 4 * 4, id %% 4 FROM source WHERE id BETWEEN 4 AND 39999 AND id / 4 %% 11 > 0 ORDER BY id %s"
+                        + " ON CONFLICT (id) DO UPDATE SET v = excluded.v WHERE excluded.v > 0";
+        remote.expectError(upsert.formatted("DESC"), "21000");
+        assertThat(remote.execute(upsert.formatted("ASC")).tag()).isEqualTo("INSERT 0 9090");
     }
 
     @Test

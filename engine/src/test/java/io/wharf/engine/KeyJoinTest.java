@@ -68,6 +68,24 @@ class KeyJoinTest extends EngineTestBase {
         assertThat(observeWrite(sql, true)).isEqualTo(observeWrite(sql, false));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void upsertsRepeatedKeysInSourceOrder(boolean usesKeyJoin) {
+        local.execute(
+                "CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t SELECT k, 0 FROM generate_series(0, 14999) k");
+        local.execute("CREATE TABLE s AS SELECT i % 15000 AS k, i / 15000 AS n FROM generate_series(0, 29999) i");
+        local.execute("SET enable_local_executor = " + usesKeyJoin);
+        String upsert =
+                "INSERT INTO t SELECT * FROM s ORDER BY %s ON CONFLICT (k) DO UPDATE SET n = 1 / excluded.n WHERE t.n <> excluded.n";
+        assertThat(local.query("EXPLAIN " + upsert.formatted("n")).toString().contains("Key join on t"))
+                .isEqualTo(usesKeyJoin);
+        local.expectError(upsert.formatted("CASE WHEN k = 7000 THEN -n ELSE n END"), "21000");
+        assertThat(local.execute(upsert.formatted("n")).tag()).isEqualTo("INSERT 0 15000");
+        local.execute("INSERT INTO t SELECT -1 - k, n FROM s ORDER BY (k + n) % 2 ON CONFLICT DO NOTHING");
+        assertThat(local.queryValue("SELECT count(*) FROM t WHERE k < 0 AND n = (-1 - k) % 2"))
+                .isEqualTo("15000");
+    }
+
     @Test
     void reportsErrorsAndReleasesItsPermit() {
         createTables(KEYS.getFirst());

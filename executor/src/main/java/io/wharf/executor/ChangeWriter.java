@@ -101,7 +101,11 @@ public final class ChangeWriter implements AutoCloseable {
 
     /** The first step of {@link #applyBatch}. Returns the changes that take effect. */
     public RowBatch deleteOldRows(RowBatch changes) {
-        return dropRows(changes, repeatPolicy == Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION ? deleteUpsertedRows(changes) : deleteAddressedRows(changes));
+        return dropRows(
+                changes,
+                repeatPolicy == Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION
+                        ? deleteUpsertedRows(changes)
+                        : deleteAddressedRows(changes));
     }
 
     /** Returns the indexes of the changes to skip, because they have failed the WHERE of DO UPDATE. */

@@ -1,12 +1,12 @@
 package io.wharf.executor.distributed;
 
-import io.wharf.executor.rewrite.OrderedJoins;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.proto.WriteResponse;
 import io.wharf.executor.pruning.ConstantFolder;
+import io.wharf.executor.rewrite.OrderedJoins;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
@@ -64,7 +64,10 @@ public final class DistributedWriter implements WriteSplitter {
     @Override
     public Optional<SplitWrite> splitWrite(Write write, ExecutionContext context) {
         List<ScanPeer> peers = peerSupplier.get();
-        if (peers.isEmpty() || !write.returning().isEmpty() || !isSelfContained(write.changes()) || OrderedJoins.dependsOnSort(write.changes())) {
+        if (peers.isEmpty()
+                || !write.returning().isEmpty()
+                || !isSelfContained(write.changes())
+                || OrderedJoins.dependsOnSort(write.changes())) {
             return Optional.empty();
         }
         Plan plan = new ConstantFolder(context.parameters(), context.session()).foldPlan(write.changes());

@@ -1,6 +1,5 @@
 package io.wharf.executor.planner;
 
-import io.wharf.executor.rewrite.OrderedJoins;
 import com.google.common.base.Suppliers;
 import io.wharf.data.TableDefinition;
 import io.wharf.executor.PhysicalPlan;
@@ -9,6 +8,7 @@ import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.bulk.KeyJoinQuery;
 import io.wharf.executor.local.LocalExecutor;
+import io.wharf.executor.rewrite.OrderedJoins;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DataFile;

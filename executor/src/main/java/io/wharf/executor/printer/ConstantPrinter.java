@@ -31,7 +31,7 @@ public final class ConstantPrinter {
     /** A value that is out of range fails only if it is evaluated. */
     private static String printNumeric(BigDecimal numeric) {
         if (!NumericFields.isInRange(numeric)) {
-            return "error('22003:numeric value " + numeric + " is out of range')";
+            return "error('22003:" + NumericFields.formatRangeError(numeric) + "')";
         }
         NumericFields fields = NumericFields.splitNumeric(numeric);
         return "struct_pack(value := " + printConstant(DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE, fields.value())

@@ -1,8 +1,8 @@
 package io.wharf.executor.rewrite;
 
+import io.wharf.data.SqlType;
 import io.wharf.executor.bulk.JoinCondition;
 import io.wharf.executor.bulk.KeyJoinPlan;
-import io.wharf.data.SqlType;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -191,7 +191,8 @@ public final class EvaluationBarriers {
             if (defersConjuncts && readsMatchedTarget(conjunct, guards, join)) {
                 exposedSymbols.addAll(fallibility.findExposedSymbols(conjunct));
                 guards.add(conjunct);
-                remaining.add(ConditionOrder.createOrderedConjunction(guards.stream().filter(guard -> isLocalTo(guard, join)).toList()));
+                remaining.add(ConditionOrder.createOrderedConjunction(
+                        guards.stream().filter(guard -> isLocalTo(guard, join)).toList()));
             } else if (filtersLeft && isLocalTo(conjunct, join.left())) {
                 leftConjuncts.add(conjunct);
             } else if (filtersRight && !join.lateral() && isLocalTo(conjunct, join.right())) {

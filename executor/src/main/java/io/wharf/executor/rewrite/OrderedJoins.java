@@ -47,7 +47,8 @@ public final class OrderedJoins {
     private static boolean isSorted(Plan plan) {
         return switch (plan) {
             case Plan.Sort _ -> true;
-            case Plan.Project _, Plan.PassThrough _ -> isSorted(Plans.getInputs(plan).getFirst());
+            case Plan.Project _, Plan.PassThrough _ ->
+                isSorted(Plans.getInputs(plan).getFirst());
             default -> false;
         };
     }
@@ -66,7 +67,11 @@ public final class OrderedJoins {
             }
             case Plan.DistinctOn distinct when keys.containsAll(distinct.keys()) -> true;
             case Plan.Aggregate aggregate -> aggregate.groupingSets().size() == 1 && keys.containsAll(aggregate.keys());
-            case Plan.TableScan scan -> !scan.table().primaryKey().isEmpty() && scan.table().primaryKey().stream().map(scan.columns()::get).allMatch(keys::contains);
+            case Plan.TableScan scan ->
+                !scan.table().primaryKey().isEmpty()
+                        && scan.table().primaryKey().stream()
+                                .map(scan.columns()::get)
+                                .allMatch(keys::contains);
             case Plan.PassThrough node -> hasUniqueKeys(node.input(), keys);
             default -> false;
         };

@@ -1,7 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.Symbol;
-import java.util.HashMap;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -21,8 +19,9 @@ import io.wharf.sql.plan.ConstantRows;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
-import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -210,7 +209,8 @@ final class InsertBinder {
         if (onConflict.where() == null) {
             rows = SelectBinder.createFilter(rows, WriteTarget.selectValue(decisions, Expressions.TRUE));
         } else {
-            // A row that fails WHERE reaches the writer too, because it is an error if an earlier one updated its target.
+            // A row that fails WHERE reaches the writer too, because it is an error if an earlier one updated its
+            // target.
             decisions.add(new Expression.When(condition, Expressions.TRUE));
             Projection projection = Projection.extendInput(context, rows);
             writesRow = new Expression.Column(projection.add(WriteTarget.selectValue(decisions, Expressions.FALSE)));
@@ -219,14 +219,15 @@ final class InsertBinder {
         List<Expression> newRow = new ArrayList<>();
         for (int index = 0; index < oldRow.size(); index++) {
             Expression proposedValue = proposedRow.get(index);
-            newRow.add(target.isExactKeyColumn(index) && updatedRow.get(index).equals(oldRow.get(index))
-                                ? proposedValue
-                                : WriteTarget.selectValue(
-                                        Stream.of(isNew, violations.get(index))
-                                                .filter(Objects::nonNull)
-                                                .map(test -> new Expression.When(test, proposedValue))
-                                                .toList(),
-                                        guardValue(writesRow, updatedRow.get(index))));
+            newRow.add(
+                    target.isExactKeyColumn(index) && updatedRow.get(index).equals(oldRow.get(index))
+                            ? proposedValue
+                            : WriteTarget.selectValue(
+                                    Stream.of(isNew, violations.get(index))
+                                            .filter(Objects::nonNull)
+                                            .map(test -> new Expression.When(test, proposedValue))
+                                            .toList(),
+                                    guardValue(writesRow, updatedRow.get(index))));
         }
         RowChange change = new RowChange(rows, WriteTarget.getAddress(scan), writesRow, oldRow, newRow);
         return new Operation(
@@ -246,18 +247,23 @@ final class InsertBinder {
 
     /** Returns an expression that equals {@code value} where {@code writesRow} holds, and cannot fail on other rows. */
     private static Expression guardValue(Expression writesRow, Expression value) {
-        if (writesRow.equals(Expressions.TRUE) || value instanceof Expression.Column || value instanceof Expression.Constant || value instanceof Expression.Parameter) {
+        if (writesRow.equals(Expressions.TRUE)
+                || value instanceof Expression.Column
+                || value instanceof Expression.Constant
+                || value instanceof Expression.Parameter) {
             return value;
         }
         // DuckDB evaluates a subquery even in a branch that is not taken, so its outer references are NULL there.
         Map<Symbol, Expression> references = new HashMap<>();
         if (Expressions.anyMatch(value, node -> Expressions.getSubquery(node) != null)) {
-            Expressions.getReferencedSymbols(value).forEach(symbol -> references.put(symbol, selectOrNull(writesRow, new Expression.Column(symbol))));
+            Expressions.getReferencedSymbols(value)
+                    .forEach(symbol -> references.put(symbol, selectOrNull(writesRow, new Expression.Column(symbol))));
         }
         return selectOrNull(writesRow, Expressions.replaceColumns(value, references));
     }
 
     private static Expression selectOrNull(Expression condition, Expression value) {
-        return WriteTarget.selectValue(List.of(new Expression.When(condition, value)), Coercions.createNull(value.type()));
+        return WriteTarget.selectValue(
+                List.of(new Expression.When(condition, value)), Coercions.createNull(value.type()));
     }
 }

@@ -98,7 +98,8 @@ public sealed interface Plan {
      * @param lateral whether {@code right} may refer to the outputs of {@code left}
      * @param ordered whether rows with equal join keys keep their order in {@code left}, which an upsert needs
      */
-    record Join(JoinKind kind, Plan left, Plan right, Expression condition, boolean lateral, boolean ordered) implements Plan {
+    record Join(JoinKind kind, Plan left, Plan right, Expression condition, boolean lateral, boolean ordered)
+            implements Plan {
         public Join(JoinKind kind, Plan left, Plan right, Expression condition, boolean lateral) {
             this(kind, left, right, condition, lateral, false);
         }

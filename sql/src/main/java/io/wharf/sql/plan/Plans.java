@@ -53,7 +53,9 @@ public final class Plans {
                         join.kind(),
                         mapper.apply(join.left()),
                         mapper.apply(join.right()),
-                        join.condition(), join.lateral(), join.ordered());
+                        join.condition(),
+                        join.lateral(),
+                        join.ordered());
             case Plan.Aggregate aggregate ->
                 new Plan.Aggregate(
                         mapper.apply(aggregate.input()), aggregate.keys(), aggregate.groupingSets(), aggregate.calls());
@@ -104,7 +106,13 @@ public final class Plans {
                                 assignment -> new Plan.Assignment(
                                         assignment.symbol(), mapper.apply(assignment.expression()))));
             case Plan.Join join ->
-                new Plan.Join(join.kind(), join.left(), join.right(), mapper.apply(join.condition()), join.lateral(), join.ordered());
+                new Plan.Join(
+                        join.kind(),
+                        join.left(),
+                        join.right(),
+                        mapper.apply(join.condition()),
+                        join.lateral(),
+                        join.ordered());
             case Plan.Limit limit ->
                 new Plan.Limit(limit.input(), mapper.apply(limit.count()), mapper.apply(limit.offset()));
             case Plan.Window window ->
