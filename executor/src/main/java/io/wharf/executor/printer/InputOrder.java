@@ -1,5 +1,7 @@
 package io.wharf.executor.printer;
 
+import io.wharf.sql.plan.Symbol;
+import io.wharf.data.SqlType;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
@@ -13,22 +15,27 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the sort keys of a sorted subquery to the order-sensitive node that reads it, as in {@code row_number() OVER ()}
- * or {@code array_agg(v)}. DuckDB loses that order between threads, and drops it in a correlated subquery.
+ * Gives the order of a sorted subquery or a set-returning function to the order-sensitive node that reads it, as in
+ * {@code row_number() OVER ()} or {@code array_agg(v)}. DuckDB loses that order between threads, and drops it in a
+ * correlated subquery.
  */
 final class InputOrder {
     private static final Set<String> POSITIONAL_FUNCTIONS =
             Set.of("row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value");
     private static final Set<String> PEER_FUNCTIONS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
 
-    private InputOrder() {}
+    private final Function<SqlType, Symbol> createSymbol;
 
-    static Plan rewritePlan(Plan plan) {
+    InputOrder(Function<SqlType, Symbol> createSymbol) {
+        this.createSymbol = createSymbol;
+    }
+
+    Plan rewritePlan(Plan plan) {
         return Plans.rewrite(plan, node -> Plans.selectOutputs(rewriteNode(node), node.outputs()));
     }
 
     /** Returns a redundant sort of {@code plan}, extended to output the sort keys, or null if its rows have no order. */
-    static Plan.@Nullable Sort findOrder(Plan plan) {
+    Plan.@Nullable Sort findOrder(Plan plan) {
         return switch (plan) {
             case Plan.Sort sort -> new Plan.Sort(sort, sort.keys());
             case Plan.DistinctOn _ -> null;
@@ -44,16 +51,55 @@ final class InputOrder {
                             .toList()));
                     return new Plan.Project(order.input(), assignments);
                 });
+            case Plan.TableFunction function
+            when !Plans.getFreeSymbols(function).isEmpty() -> orderByOrdinality(function);
+            case Plan.Join join when join.lateral() -> findLateralOrder(join);
             default -> null;
         };
     }
 
-    private static Plan.@Nullable Sort mapOrder(Plan input, Function<Plan.Sort, Plan> createParent) {
+    private Plan.Sort orderByOrdinality(Plan.TableFunction function) {
+        List<Symbol> outputs = new ArrayList<>(function.outputs());
+        if (!function.withOrdinality()) {
+            outputs.add(createSymbol.apply(SqlType.BIGINT));
+        }
+        return new Plan.Sort(
+                new Plan.TableFunction(function.name(), function.arguments(), true, outputs),
+                List.of(new SortKey(outputs.getLast(), false, false)));
+    }
+
+    /**
+     * Orders by the left row, then by the order of its right rows. The rows of an unsorted table get no numbers, because
+     * DuckDB pushes no filter below them.
+     */
+    private Plan.@Nullable Sort findLateralOrder(Plan.Join join) {
+        Plan.Sort leftOrder = findOrder(join.left());
+        Plan.Sort rightOrder = join.right() instanceof Plan.TableFunction function
+                ? orderByOrdinality(function)
+                : findOrder(join.right());
+        if (leftOrder == null && (rightOrder == null || PlanPrinter.expandsRows(join))) {
+            return null;
+        }
+        Plan left = leftOrder == null ? join.left() : leftOrder.input();
+        List<SortKey> keys = new ArrayList<>();
+        if (leftOrder != null || !Plans.containsNode(left, Plan.TableScan.class::isInstance)) {
+            Symbol rowNumber = createSymbol.apply(SqlType.BIGINT);
+            left = new Plan.Window(
+                    left,
+                    List.of(WindowCall.createRowNumber(rowNumber, leftOrder == null ? List.of() : leftOrder.keys())));
+            keys.add(new SortKey(rowNumber, false, false));
+        }
+        keys.addAll(rightOrder == null ? List.of() : rightOrder.keys());
+        Plan right = rightOrder == null ? join.right() : rightOrder.input();
+        return new Plan.Sort(new Plan.Join(join.kind(), left, right, join.condition(), true), keys);
+    }
+
+    private Plan.@Nullable Sort mapOrder(Plan input, Function<Plan.Sort, Plan> createParent) {
         Plan.Sort order = findOrder(input);
         return order == null ? null : new Plan.Sort(createParent.apply(order), order.keys());
     }
 
-    private static Plan rewriteNode(Plan node) {
+    private Plan rewriteNode(Plan node) {
         return switch (node) {
             case Plan.Aggregate aggregate
             when aggregate.calls().stream().anyMatch(InputOrder::readsOrder)

@@ -28,6 +28,9 @@ public final class PlanPrinter {
     /** DuckDB parses a row of VALUES about a thousand times slower than it scans one. */
     private static final int MAX_PRINTED_CONSTANT_ROWS = 4;
 
+    /** A longer constant series is streamed into a join, not built as one list. */
+    private static final long MAX_EXPANDED_SERIES_LENGTH = 1 << 20;
+
     private final PrintTarget target;
     private final ExpressionPrinter expressions;
     private final AggregatePrinter aggregates;
@@ -159,7 +162,7 @@ public final class PlanPrinter {
 
     private SelectBlock printTableFunction(Plan.TableFunction function) {
         if (IntegerSeries.countRows(function).isEmpty()) {
-            return expandRows(createBlock("(SELECT 1)", List.of()), function);
+            return expandRows(createBlock("(SELECT 1)", List.of()), function, false);
         }
         String value =
                 ConstantPrinter.printCast("v", function.outputs().getFirst().type());
@@ -174,8 +177,23 @@ public final class PlanPrinter {
                 function.outputs());
     }
 
-    /** Repeats each row of {@code input} for each row of {@code function}. Unlike a lateral join, this keeps the order. */
-    private SelectBlock expandRows(SelectBlock input, Plan.TableFunction function) {
+    /** Returns whether {@code join} is printed by {@link #expandRows}. */
+    static boolean expandsRows(Plan.Join join) {
+        return join.lateral()
+                && join.right() instanceof Plan.TableFunction function
+                && IntegerSeries.countRows(function).orElse(0L) <= MAX_EXPANDED_SERIES_LENGTH
+                && (join.condition().equals(Expressions.TRUE) || (join.kind() == Plan.JoinKind.INNER && readsLeftInput(join)));
+    }
+
+    private static boolean readsLeftInput(Plan.Join join) {
+        return !Collections.disjoint(Plans.getFreeSymbols(join.right()), join.left().outputs());
+    }
+
+    /**
+     * Repeats each row of {@code input} for each row of {@code function}, and at least once if {@code isOuter}. Unlike a
+     * lateral join, this keeps the order.
+     */
+    private SelectBlock expandRows(SelectBlock input, Plan.TableFunction function, boolean isOuter) {
         List<Expression> columns = function.listColumnArrays();
         List<String> arrays = new ArrayList<>(List.of("*"));
         List<String> items = new ArrayList<>(List.of("*"));
@@ -191,20 +209,20 @@ public final class PlanPrinter {
             }
             items.add("unnest(" + array + ") AS " + ExpressionPrinter.printSymbol(output));
         }
+        if (isOuter) {
+            items.add("unnest([1]) AS " + createAlias());
+        }
         return input.addClause(Clause.SELECT, joinItems(arrays)).addClause(Clause.SELECT, joinItems(items));
     }
 
     private SelectBlock printJoin(Plan.Join join) {
         SelectBlock left = printBlock(join.left());
         boolean isUnconditional = join.condition().equals(Expressions.TRUE);
-        if (join.lateral()
-                && !Collections.disjoint(
-                        Plans.getFreeSymbols(join.right()), join.left().outputs())) {
-            if (join.kind() == Plan.JoinKind.INNER
-                    && isUnconditional
-                    && join.right() instanceof Plan.TableFunction function) {
-                return expandRows(left, function);
-            }
+        if (expandsRows(join)) {
+            SelectBlock rows = expandRows(left, (Plan.TableFunction) join.right(), join.kind() == Plan.JoinKind.LEFT);
+            return isUnconditional ? rows : rows.addClause(Clause.WHERE, expressions.printCondition(join.condition()));
+        }
+        if (join.lateral() && readsLeftInput(join)) {
             // DuckDB accepts only simple conditions on an outer lateral join.
             Plan right = isUnconditional ? join.right() : new Plan.Filter(join.right(), join.condition());
             return left.addJoin(join.kind() + " JOIN LATERAL", printBlock(right), " ON TRUE");

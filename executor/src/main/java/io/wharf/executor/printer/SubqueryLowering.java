@@ -25,6 +25,7 @@ final class SubqueryLowering {
     private static final int FIRST_SYMBOL_ID = 1 << 28;
 
     private final Set<Integer> correlatedTableIds = new HashSet<>();
+    private final InputOrder inputOrder = new InputOrder(this::createSymbol);
     private int nextSymbolId = FIRST_SYMBOL_ID;
 
     private SubqueryLowering() {}
@@ -45,7 +46,7 @@ final class SubqueryLowering {
                 node -> node instanceof Plan.Join join ? JoinLowering.lowerJoin(join, lowering::createSymbol) : node);
         QuantifierLowering quantifiers = new QuantifierLowering(lowering::isCorrelated, lowering::createSymbol);
         Plan aggregated = Plans.rewriteExpressions(Plans.rewrite(joined, quantifiers::lowerNode), lowering::lowerArray);
-        return Plans.rewrite(InputOrder.rewritePlan(aggregated), lowering::lowerNode);
+        return Plans.rewrite(lowering.inputOrder.rewritePlan(aggregated), lowering::lowerNode);
     }
 
     private Symbol createSymbol(SqlType type) {
@@ -115,7 +116,7 @@ final class SubqueryLowering {
 
     /** In a correlated subquery, DuckDB needs constant row counts, and sees only a sort directly below the limit. */
     private Plan lowerLimit(Plan.Limit limit) {
-        Plan.Sort order = limit.input() instanceof Plan.Sort sort ? sort : InputOrder.findOrder(limit.input());
+        Plan.Sort order = limit.input() instanceof Plan.Sort sort ? sort : inputOrder.findOrder(limit.input());
         if (limit.count() instanceof Expression.Constant && limit.offset() instanceof Expression.Constant) {
             return order == null ? limit : new Plan.Limit(order, limit.count(), limit.offset());
         }

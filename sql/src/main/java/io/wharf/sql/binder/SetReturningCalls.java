@@ -90,13 +90,20 @@ final class SetReturningCalls {
             return used.isEmpty() ? input : zipCalls(input, used, ordinality);
         }
         Call call = used.keySet().iterator().next();
-        return FromBinder.createCrossJoin(
+        return joinEachRow(
                 input,
                 createNumberedFunction(
                         call.function().name(),
                         call.arguments(),
                         used.values().iterator().next(),
                         ordinality));
+    }
+
+    /** The join is lateral even if {@code function} reads no column, so that the results of an input row stay adjacent. */
+    private static Plan joinEachRow(Plan input, Plan function) {
+        return input.equals(FromBinder.SINGLE_ROW)
+                ? function
+                : new Plan.Join(Plan.JoinKind.INNER, input, function, Expressions.TRUE, true);
     }
 
     private static Plan createNumberedFunction(
@@ -114,6 +121,6 @@ final class SetReturningCalls {
                 .toList();
         List<Symbol> outputs = Stream.concat(used.values().stream(), Stream.ofNullable(ordinality))
                 .toList();
-        return FromBinder.createCrossJoin(input, new Plan.TableFunction("unnest", arrays, ordinality != null, outputs));
+        return joinEachRow(input, new Plan.TableFunction("unnest", arrays, ordinality != null, outputs));
     }
 }
