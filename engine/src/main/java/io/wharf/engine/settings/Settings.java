@@ -3,6 +3,8 @@ package io.wharf.engine.settings;
 import static io.wharf.engine.settings.Normalizers.acceptOneOf;
 import static io.wharf.engine.settings.Normalizers.restrictValues;
 
+import com.google.common.base.Splitter;
+import java.util.regex.Pattern;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TimeZones;
@@ -38,6 +40,7 @@ public final class Settings {
     static final List<String> MESSAGE_LEVELS =
             List.of("debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error");
 
+    private static final Pattern NAME_PART = Pattern.compile("[a-z_\\P{ASCII}][\\w$\\P{ASCII}]*");
     private static final Map<String, Setting> SETTINGS_BY_KEY = new TreeMap<>();
 
     static {
@@ -136,9 +139,17 @@ public final class Settings {
             return setting;
         }
         if (key.contains(".")) {
-            return new Setting(key, "", false, Normalizers::acceptText, "");
+            return new Setting(key, "", false, Settings::checkCustomName, "");
         }
         throw createUnrecognized(name);
+    }
+
+    private static String checkCustomName(String name, String value) {
+        if (!Splitter.on('.').splitToStream(name).allMatch(NAME_PART.asMatchPredicate())) {
+            throw new WharfException(SqlState.INVALID_NAME, "invalid configuration parameter name \"%s\"".formatted(name))
+                    .withDetail("The name of a custom parameter consists of simple identifiers, separated by dots.");
+        }
+        return value;
     }
 
     public static WharfException createUnrecognized(String name) {

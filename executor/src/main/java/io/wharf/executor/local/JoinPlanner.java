@@ -99,8 +99,8 @@ final class JoinPlanner {
 
     private static boolean isCorrelated(Plan.Join join) {
         return join.lateral()
-                && !Collections.disjoint(
-                        Plans.getFreeSymbols(join.right()), join.left().outputs());
+                && (join.right() instanceof Plan.TableFunction || !Collections.disjoint(
+                        Plans.getFreeSymbols(join.right()), join.left().outputs()));
     }
 
     private Operator compileLateralJoin(Plan.Join join) {

@@ -73,9 +73,14 @@ final class CallPrinter {
         boolean hasResultType = call.type().kind() == TypeKind.BOOLEAN
                 || (template.equals("{0}") && call.arguments().getFirst().type().equals(call.type()));
         String typedSql = hasResultType ? "(" + sql + ")" : ConstantPrinter.printCast(sql, call.type());
+        return bindVariables(variables, typedSql);
+    }
+
+    /** Returns {@code body} in a scope in which each key of {@code variables} is its value, evaluated once. */
+    static String bindVariables(Map<String, String> variables, String body) {
         return variables.isEmpty()
-                ? typedSql
-                : "invoke(lambda " + String.join(", ", variables.keySet()) + ": " + typedSql + ", "
+                ? body
+                : "invoke(lambda " + String.join(", ", variables.keySet()) + ": " + body + ", "
                         + String.join(", ", variables.values()) + ")";
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.executor.printer;
 
+import java.util.LinkedHashMap;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
@@ -49,6 +50,7 @@ final class ExpressionPrinter {
     private boolean isInBranch;
 
     private int volatileConditionCount;
+    private int letDepth;
 
     ExpressionPrinter(PlanPrinter plans, PrintTarget target, ZoneId timeZone) {
         this.plans = plans;
@@ -113,6 +115,8 @@ final class ExpressionPrinter {
             case Expression.Column column -> fragments.getOrDefault(column.symbol(), printSymbol(column.symbol()));
             case Expression.Call _, Expression.Cast _ -> calls.printCall(expression);
             case Expression.Case conditional -> printCase(conditional);
+            case Expression.Let let -> printLet(let);
+            case Expression.LetValue _ -> "let" + letDepth;
             case Expression.Coalesce coalesce -> printCoalesce(coalesce.operands());
             case Expression.ArrayConstructor array ->
                 ConstantPrinter.printCast("list_value" + printList(array.elements()), array.type());
@@ -204,10 +208,12 @@ final class ExpressionPrinter {
     private String printScalarSubquery(Plan query) {
         boolean defersCheck = !Plans.hasAtMostOneRow(query) && (isInBranch || !isEqualityLookup(query));
         String sql = "(" + plans.printQuery(query) + ")";
-        return defersCheck
-                ? "invoke(lambda l: CASE WHEN len(l) > 1 THEN error('21000:more than one row returned by a subquery "
-                        + "used as an expression') ELSE l[1] END, ARRAY" + sql + ")"
-                : sql;
+        return defersCheck ? printOnlyElement("ARRAY" + sql) : sql;
+    }
+
+    private static String printOnlyElement(String list) {
+        return "invoke(lambda l: CASE WHEN len(l) > 1 THEN error('21000:more than one row returned by a subquery "
+                + "used as an expression') ELSE l[1] END, " + list + ")";
     }
 
     /** Returns whether {@code query} is correlated only by equalities in its WHERE. Otherwise DuckDB may miss a second row. */
@@ -241,6 +247,29 @@ final class ExpressionPrinter {
             return sql;
         }
         return "(CASE WHEN %1$s IS NULL THEN %2$s ELSE %1$s END)".formatted(firstSql, sql);
+    }
+
+    private String printLet(Expression.Let let) {
+        Map<String, String> variables = new LinkedHashMap<>();
+        variables.put("let" + (letDepth + 1), printExpression(let.value()));
+        letDepth++;
+        String body = printExpression(extractSubqueries(let.body(), variables));
+        letDepth--;
+        return CallPrinter.bindVariables(variables, body);
+    }
+
+    /** DuckDB allows no subquery in a lambda, so each one in {@code body} becomes one of the {@code variables}. */
+    private Expression extractSubqueries(Expression body, Map<String, String> variables) {
+        if (Expressions.getSubquery(body) == null) {
+            return Expressions.mapOperands(body, operand -> extractSubqueries(operand, variables));
+        }
+        String name = "let" + letDepth + "_" + variables.size();
+        if (body instanceof Expression.ScalarSubquery subquery && !Plans.hasAtMostOneRow(subquery.query())) {
+            variables.put(name, "ARRAY(" + plans.printQuery(subquery.query()) + ")");
+            return wrapFragment(printOnlyElement(name), body.type());
+        }
+        variables.put(name, printExpression(body));
+        return wrapFragment(name, body.type());
     }
 
     private String printCase(Expression.Case conditional) {

@@ -32,6 +32,7 @@ public final class ColumnNames {
                         .getCatalogName();
             case ExpressionSyntax.ObjectIdentifierCast cast -> cast.typeName();
             case ExpressionSyntax.Collate collate -> deriveName(collate.operand(), subqueryNames);
+            case ExpressionSyntax.NationalLiteral _ -> "bpchar";
             case ExpressionSyntax.Conditional _ -> "case";
             default -> UNNAMED;
         };

@@ -15,6 +15,9 @@ public sealed interface ExpressionSyntax {
     /** A quoted literal, or NULL if {@code value} is null. */
     record UntypedLiteral(@Nullable String value, int offset) implements ExpressionSyntax {}
 
+    /** {@code N'value'}. */
+    record NationalLiteral(String value, int offset) implements ExpressionSyntax {}
+
     record IntegerLiteral(long value, int offset) implements ExpressionSyntax {}
 
     /** A number with a fraction or an exponent, or one that does not fit a bigint. */

@@ -131,7 +131,7 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     /** RESTART of an identity column, at its start value if {@code value} is null. */
     record RestartIdentity(String columnName, @Nullable Long value) implements Alteration {}
 
-    record DropConstraint(String constraintName, boolean ifExists) implements Alteration {}
+    record DropConstraint(String constraintName, boolean ifExists, boolean cascade) implements Alteration {}
 
     record RenameConstraint(String constraintName, String newName) implements Alteration {}
 }

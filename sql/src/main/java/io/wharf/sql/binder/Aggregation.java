@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.function.AggregateFunction;
@@ -29,6 +30,13 @@ final class Aggregation {
             boolean distinct,
             @Nullable Expression filter,
             List<SortExpression> orderBy) {
+        /** Omits the direct arguments of an ordered-set aggregate, whose other arguments are its sort keys. */
+        Set<Symbol> getAggregatedSymbols() {
+            return FunctionCatalog.isOrderedSetAggregate(function.name())
+                    ? new Call(function, List.of(), distinct, filter, orderBy).getReferencedSymbols()
+                    : getReferencedSymbols();
+        }
+
         Set<Symbol> getReferencedSymbols() {
             Set<Symbol> symbols = new HashSet<>();
             Stream.of(
@@ -111,6 +119,7 @@ final class Aggregation {
                     if (!relation.primaryKey().isEmpty()
                             && groupingSets.stream().allMatch(set -> set.containsAll(relation.primaryKey()))) {
                         dependentKeys.add(symbol);
+                        context.recordKeyDependency(symbol);
                         return;
                     }
                     name = relation.name() + "." + field.name();

@@ -208,6 +208,16 @@ final class AlterBinder {
             return;
         }
         if (builder.hasPrimaryKey() && drop.constraintName().equals(table.getPrimaryKeyName())) {
+            List<RelationDefinition> views = catalog.getRelations().stream()
+                    .filter(relation -> relation instanceof ViewDefinition view
+                            && view.dependencyIds().contains(table.id())
+                            && context.dependsOnPrimaryKey(view, table.id()))
+                    .toList();
+            changes.addAll(DropBinder.dropDependents(
+                    "constraint " + drop.constraintName() + " on " + DropBinder.describeRelation(table),
+                    DropBinder.addDependentViews(catalog, views),
+                    drop.cascade(),
+                    notices));
             builder.dropPrimaryKey();
             return;
         }

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import java.util.HashSet;
+import io.wharf.data.ViewDefinition;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -33,6 +35,10 @@ final class BindContext {
     private final Coercions coercions = new Coercions(this);
     private final TextForms textForms = new TextForms();
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
+    private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
+    private final Set<Symbol> keyDependentSymbols = new HashSet<>();
+    private final List<Plan.TableScan> scans = new ArrayList<>();
+    private final SchemaHistory history;
     private final List<Long> scannedTableIds = new ArrayList<>();
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
     private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();
@@ -40,6 +46,8 @@ final class BindContext {
     private @Nullable String source;
     private long remainingNodeCount;
     private int depth;
+    private int nationalLiteralCount;
+    private boolean areNationalLiteralsTyped = true;
     private int nextSymbolId;
     private int nextCommonTableId;
 
@@ -47,6 +55,7 @@ final class BindContext {
         this.environment = environment;
         this.zonedLiterals = new ZonedLiterals(environment.literalTimeZone());
         this.pastTables = new PastTables(this, history);
+        this.history = history;
         this.source = source;
         this.parameters = new ParameterTypes(parameterTypes);
         this.relations = new RelationResolver(this, environment);
@@ -101,8 +110,30 @@ final class BindContext {
     Plan.TableScan createScan(TableDefinition table, boolean withRowAddress) {
         chargeNodes(table.columns().size());
         scannedTableIds.add(table.id());
-        return new Plan.TableScan(
-                table, createSymbols(table.getColumnTypes()), withRowAddress ? createSymbol(SqlType.BIGINT) : null);
+        scans.add(new Plan.TableScan(
+                table, createSymbols(table.getColumnTypes()), withRowAddress ? createSymbol(SqlType.BIGINT) : null));
+        return scans.getLast();
+    }
+
+    /** Records that a query reads the ungrouped column {@code symbol} because it groups by the table's primary key. */
+    void recordKeyDependency(Symbol symbol) {
+        keyDependentSymbols.add(symbol);
+    }
+
+    /** Returns whether {@code view} is valid only while the table {@code tableId} has its primary key. */
+    boolean dependsOnPrimaryKey(ViewDefinition view, long tableId) {
+        BindContext viewContext = new BindContext(environment, "", List.of(), history);
+        try {
+            viewContext.relations.expandView(view);
+        } catch (WharfException error) {
+            // An earlier version may have dropped a key that the view needs.
+            if (error.getSqlState() != SqlState.GROUPING_ERROR) {
+                throw error;
+            }
+        }
+        return viewContext.scans.stream()
+                .anyMatch(scan -> scan.table().id() == tableId
+                        && scan.columns().stream().anyMatch(viewContext.keyDependentSymbols::contains));
     }
 
     /** Returns the table id of each scan so far, with repeats. */
@@ -128,19 +159,52 @@ final class BindContext {
         return expression;
     }
 
+    /** Remembers that this instance of {@code expression} was written as the construct {@code formName}. */
+    Expression recordLowering(Expression expression, String formName) {
+        loweredForms.put(expression, formName);
+        return expression;
+    }
+
+    /** Returns, for each node of {@code expression}, the name from {@link #recordLowering} or the empty string. */
+    List<String> listWrittenForms(Expression expression) {
+        List<String> formNames = new ArrayList<>();
+        Expressions.forEachNode(expression, node -> formNames.add(loweredForms.getOrDefault(node, "")));
+        return formNames;
+    }
+
     int findOffset(Expression expression) {
         return sourceOffsets.getOrDefault(expression, NO_OFFSET);
     }
 
-    /** Runs {@code binder} on syntax that is not part of the statement's text, so that errors have no position. */
+    /**
+     * Runs {@code binder} on syntax that is not part of the statement's text, so that errors have no position. An earlier
+     * version read {@code N'1'} as an untyped literal, so stored text that is valid only in that way keeps that meaning.
+     */
     <T> T bindStoredText(Supplier<T> binder) {
         String statementSource = source;
+        int initialDepth = depth;
+        int initialLiteralCount = nationalLiteralCount;
+        boolean wereTyped = areNationalLiteralsTyped;
         source = null;
         try {
             return binder.get();
+        } catch (WharfException error) {
+            if (!wereTyped || nationalLiteralCount == initialLiteralCount) {
+                throw error;
+            }
+            depth = initialDepth;
+            areNationalLiteralsTyped = false;
+            return binder.get();
         } finally {
             source = statementSource;
+            areNationalLiteralsTyped = wereTyped;
         }
+    }
+
+    /** Counts a literal with the prefix N, and returns whether it has the type bpchar. */
+    boolean recordNationalLiteral() {
+        nationalLiteralCount++;
+        return areNationalLiteralsTyped;
     }
 
     boolean isInStoredText() {

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.plan.Symbol;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -233,9 +234,15 @@ final class CallBinder {
                 SortExpression.mapAll(orderBy, key -> guardArgument(key, filter))));
     }
 
-    /** A call belongs to the innermost query whose columns it reads. */
+    /** A call belongs to the innermost query whose columns it reads, not counting the direct arguments of WITHIN GROUP. */
     private Expression addAggregateCall(Aggregation.Call call) {
-        Aggregation aggregation = binder.findAggregation(call.getReferencedSymbols());
+        Set<Symbol> aggregatedSymbols = call.getAggregatedSymbols();
+        Aggregation aggregation = binder.findAggregation(aggregatedSymbols);
+        if (!aggregatedSymbols.isEmpty() && !Objects.equals(aggregation, binder.findAggregation(call.getReferencedSymbols()))) {
+            throw new WharfException(
+                    SqlState.GROUPING_ERROR,
+                    "outer-level aggregate cannot contain a lower-level variable in its direct arguments");
+        }
         if (aggregation == null) {
             throw new WharfException(
                     SqlState.GROUPING_ERROR,

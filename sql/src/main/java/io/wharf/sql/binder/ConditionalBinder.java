@@ -1,5 +1,9 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Plan;
+import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -46,42 +50,31 @@ final class ConditionalBinder {
                 syntax.otherwise() == null ? Coercions.createNull(SqlType.UNKNOWN) : binder.bind(syntax.otherwise()));
         SqlType type = coercions.selectCommonType(results, "CASE");
         List<Expression> typedResults = coercions.coerceAll(results, type, CastContext.IMPLICIT);
-        if (operand != null && tests.size() > 1 && Expressions.getVolatility(operand) == Volatility.VOLATILE) {
-            return selectByPosition(operand, tests, typedResults);
+        if (operand == null) {
+            return createCase(tests, typedResults, type);
         }
-        List<Expression.When> whens = new ArrayList<>();
-        for (int index = 0; index < tests.size(); index++) {
-            Expression condition = operand == null
-                    ? tests.get(index)
-                    : comparisons.compareValues("=", context.repeatExpression(operand), tests.get(index));
-            whens.add(new Expression.When(condition, typedResults.get(index + 1)));
-        }
-        return new Expression.Case(type, whens, typedResults.getFirst());
+        Expression choice = evaluateOnce(operand, value -> createCase(
+                tests.stream().map(test -> comparisons.compareValues("=", context.repeatExpression(value), test)).toList(),
+                typedResults, type));
+        return context.recordLowering(choice, "simple CASE");
     }
 
-    /** Evaluates a volatile {@code operand} once, by looking it up among the {@code tests}. The first result is ELSE. */
-    private Expression selectByPosition(Expression operand, List<Expression> tests, List<Expression> results) {
-        SqlType resultType = results.getFirst().type();
-        if (resultType.elementType() != null
-                || !tests.stream()
-                        .allMatch(test -> test instanceof Expression.Constant constant && constant.value() != null)) {
-            throw WharfException.createUnsupported("CASE that compares a volatile operand with anything but constants");
-        }
-        CallBinder calls = new CallBinder(binder);
-        SqlType testType = coercions.selectCommonType(
-                Stream.concat(Stream.of(operand), tests.stream()).toList(), "CASE/WHEN");
-        Expression testArray = new Expression.ArrayConstructor(
-                SqlType.createArray(testType), coercions.coerceAll(tests, testType, CastContext.IMPLICIT));
-        Expression position = calls.createFunctionCall(
-                "array_position", List.of(testArray, coercions.coerce(operand, testType, CastContext.IMPLICIT)));
-        Expression matchNumber = new Expression.Coalesce(
-                SqlType.INTEGER, List.of(position, new Expression.Constant(SqlType.INTEGER, 0L)));
-        return calls.createFunctionCall(
-                "array_subscript",
-                List.of(
-                        new Expression.ArrayConstructor(SqlType.createArray(resultType), results),
-                        calls.createOperatorCall(
-                                "+", List.of(matchNumber, new Expression.Constant(SqlType.INTEGER, 1L)))));
+    /** The first of {@code results} is that of ELSE. */
+    private static Expression createCase(List<Expression> conditions, List<Expression> results, SqlType type) {
+        return new Expression.Case(
+                type,
+                IntStream.range(0, conditions.size())
+                        .mapToObj(index -> new Expression.When(conditions.get(index), results.get(index + 1)))
+                        .toList(),
+                results.getFirst());
+    }
+
+    private static Expression evaluateOnce(Expression value, UnaryOperator<Expression> createBody) {
+        boolean isVolatile = Expressions.getVolatility(value) == Volatility.VOLATILE
+                || Expressions.anyMatch(value, node -> Expressions.getSubquery(node) instanceof Plan query && Plans.isVolatile(query));
+        return isVolatile
+                ? new Expression.Let(value, createBody.apply(new Expression.LetValue(value.type())))
+                : createBody.apply(value);
     }
 
     Expression bindCoalesce(List<ExpressionSyntax> arguments) {
@@ -97,28 +90,22 @@ final class ConditionalBinder {
         if (arguments.size() != 2) {
             throw new WharfException(SqlState.SYNTAX_ERROR, "NULLIF requires two arguments");
         }
+        return context.recordLowering(
+                evaluateOnce(arguments.getFirst(), left -> lowerNullIf(left, arguments.getLast())), "NULLIF");
+    }
+
+    private Expression lowerNullIf(Expression left, Expression right) {
         Expression.Comparison equality =
-                (Expression.Comparison) comparisons.compareValues("=", arguments.getFirst(), arguments.getLast());
+                (Expression.Comparison) comparisons.compareValues("=", left, right);
         // The result has the type of the left parameter of the equality operator that PostgreSQL picks.
         Expression value = context.repeatExpression(
-                switch (arguments.getFirst().type().kind()) {
-                    case REAL, DATE, TIMESTAMP -> arguments.getFirst();
+                switch (left.type().kind()) {
+                    case REAL, DATE, TIMESTAMP -> left;
                     case VARCHAR -> coercions.coerce(equality.left(), SqlType.TEXT, CastContext.IMPLICIT);
                     case CHAR ->
-                        equality.left().type().kind() == TypeKind.CHAR ? arguments.getFirst() : equality.left();
+                        equality.left().type().kind() == TypeKind.CHAR ? left : equality.left();
                     default -> equality.left();
                 });
-        if (Expressions.getVolatility(value) == Volatility.VOLATILE) {
-            Expression others = new CallBinder(binder)
-                    .createFunctionCall(
-                            "array_remove",
-                            List.of(
-                                    new Expression.ArrayConstructor(SqlType.createArray(value.type()), List.of(value)),
-                                    equality.right()));
-            return new CallBinder(binder)
-                    .createFunctionCall(
-                            "array_subscript", List.of(others, new Expression.Constant(SqlType.INTEGER, 1L)));
-        }
         return new Expression.Case(
                 value.type(), List.of(new Expression.When(equality, Coercions.createNull(value.type()))), value);
     }

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.TypeKind;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -150,6 +151,10 @@ final class ExpressionBinder {
             case ExpressionSyntax.TypeCast cast -> bindCast(cast);
             case ExpressionSyntax.UntypedLiteral literal ->
                 context.recordOffset(new Expression.Constant(SqlType.UNKNOWN, literal.value()), literal.offset());
+            case ExpressionSyntax.NationalLiteral(String value, int offset) -> {
+                ExpressionSyntax untyped = new ExpressionSyntax.UntypedLiteral(value, offset);
+                yield bind(context.recordNationalLiteral() ? new ExpressionSyntax.TypeCast(untyped, SqlType.of(TypeKind.CHAR), offset) : untyped);
+            }
             case ExpressionSyntax.ColumnReference column ->
                 referenceField(scope.resolveColumn(column.name()), column.offset());
             case ExpressionSyntax.Operator operator -> bindOperator(operator);
@@ -157,7 +162,7 @@ final class ExpressionBinder {
             case ExpressionSyntax.Logical logical -> bindLogical(logical);
             case ExpressionSyntax.Negation negation -> new Expression.Not(bindCondition(negation.operand(), "NOT"));
             case ExpressionSyntax.NullTest test -> bindNullTest(test);
-            case ExpressionSyntax.BooleanTest test -> bindBooleanTest(test);
+            case ExpressionSyntax.BooleanTest test -> context.recordLowering(bindBooleanTest(test), "boolean test");
             case ExpressionSyntax.In in -> bindIn(in);
             case ExpressionSyntax.Quantified quantified -> bindQuantified(quantified);
             case ExpressionSyntax.Subquery subquery -> bindSubquery(subquery);

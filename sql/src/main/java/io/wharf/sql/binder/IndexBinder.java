@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.TypeKind;
+import java.util.Collections;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -115,10 +117,20 @@ final class IndexBinder {
 
     private static void checkExpression(Expression expression) {
         Checks.rejectSubqueries(expression, "index expression");
-        if (Expressions.getVolatility(expression) != Volatility.IMMUTABLE) {
+        if (Expressions.getVolatility(expression) != Volatility.IMMUTABLE || Expressions.anyMatch(expression, IndexBinder::isStyleDependentCast)) {
             throw new WharfException(
                     SqlState.INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
         }
+    }
+
+    /** In PostgreSQL, the text of these types depends on {@code DateStyle} or {@code IntervalStyle}. */
+    private static boolean isStyleDependentCast(Expression expression) {
+        if (!(expression instanceof Expression.Cast cast)) {
+            return false;
+        }
+        List<TypeKind> kinds = List.of(cast.type().kind(), cast.operand().type().kind());
+        return !Collections.disjoint(kinds, List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.INTERVAL, TypeKind.ARRAY))
+                && !Collections.disjoint(kinds, List.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR));
     }
 
     Command bindRename(SchemaSyntax.RenameIndex rename) {

@@ -152,9 +152,10 @@ final class RelationResolver {
 
     BoundQuery expandView(ViewDefinition view) {
         ViewDefinition enclosingView = expandedView;
-        expandedView = view;
-        BoundQuery query = context.bindStoredText(
-                () -> QueryBinder.bindQuery(context, Parser.parseQuery(view.querySql()), Scope.EMPTY));
+        BoundQuery query = context.bindStoredText(() -> {
+            expandedView = view;
+            return QueryBinder.bindQuery(context, Parser.parseQuery(view.querySql()), Scope.EMPTY);
+        });
         expandedView = enclosingView;
         Plan plan = query.toPlan(context);
         // The executors keep a fallible condition above a Project, so that it never reads a row that the view hides.

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import java.util.Collection;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -119,8 +120,20 @@ final class SelectBinder {
         }
         if (select.groupingSets() != null && select.groupingSets().size() > 1) {
             checkKeyAliases(select.groupingSets(), keys, selectList);
+            checkKeyForms(keys.values());
         }
         return sets;
+    }
+
+    /** To PostgreSQL, a simple CASE and the searched CASE that it is lowered to are two keys. */
+    private void checkKeyForms(Collection<Expression> keys) {
+        Map<Expression, List<String>> formsByKey = new HashMap<>();
+        for (Expression key : keys) {
+            List<String> forms = context.listWrittenForms(key);
+            if (!formsByKey.computeIfAbsent(key, _ -> forms).equals(forms)) {
+                throw WharfException.createUnsupported("one expression written in two forms in grouping sets");
+            }
+        }
     }
 
     /** To PostgreSQL, two outputs with one expression are two keys, of which a grouping set can make only one NULL. */

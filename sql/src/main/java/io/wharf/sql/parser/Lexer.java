@@ -177,7 +177,7 @@ final class Lexer {
         char first = Character.toLowerCase(peekCharacter(0));
         if (peekCharacter(1) == '\'' && (first == 'e' || first == 'n')) {
             index++;
-            return createToken(TokenKind.STRING, readString(first == 'e'));
+            return createToken(first == 'e' ? TokenKind.STRING : TokenKind.NATIONAL_STRING, readString(first == 'e'));
         }
         if (peekCharacter(1) == '\'' && (first == 'b' || first == 'x')) {
             throw WharfException.createUnsupported("a bit string literal");

@@ -67,7 +67,12 @@ final class SchemaParser {
             throw createUnknownObjectError("CREATE");
         }
         boolean ifNotExists = tokens.accept("if", "not", "exists");
-        return parseTable(new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, ifNotExists));
+        SchemaSyntax.NewRelation table = new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, ifNotExists);
+        if (unlogged && table.isInTemporarySchema()) {
+            throw new WharfException(
+                    SqlState.INVALID_TABLE_DEFINITION, "only temporary relations may be created in temporary schemas");
+        }
+        return parseTable(table);
     }
 
     /** Accepts the options that describe every database, and so have no effect. */
@@ -145,19 +150,7 @@ final class SchemaParser {
         tokens.accept("using", "heap");
         tokens.accept("without", "oids");
         if (tokens.accept("with")) {
-            tokens.parseParenthesizedList(() -> {
-                String name = tokens.parseQualifiedName().getLastPart();
-                if (!name.equals("fillfactor") && !name.startsWith("autovacuum_")) {
-                    throw tokens.createUnsupported("storage parameter \"" + name + "\"");
-                }
-                String value = tokens.accept("=") ? tokens.parseOptionValue() : "true";
-                if (name.equals("fillfactor") && !value.matches("[1-9]\\d(\\.\\d*)?|100")) {
-                    throw new WharfException(
-                            SqlState.INVALID_PARAMETER_VALUE,
-                            "fillfactor must be between 10 and 100, but was " + value);
-                }
-                return value;
-            });
+            IgnoredOptions.parseStorageParameters(tokens);
         }
         boolean dropOnCommit =
                 !tokens.accept("on", "commit", "preserve", "rows") && tokens.accept("on", "commit", "drop");

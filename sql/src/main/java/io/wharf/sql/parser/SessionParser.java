@@ -54,8 +54,8 @@ final class SessionParser {
             case "close" -> new Command.CloseCursor(parseNameOrAll());
             case "fetch", "move" -> parseFetch(keyword.equals("move"));
             case "checkpoint" -> new Command.Housekeeping("CHECKPOINT", List.of());
-            case "vacuum" -> new Command.Housekeeping("VACUUM", parseHousekeepingTargets());
-            case "analyze", "analyse" -> new Command.Housekeeping("ANALYZE", parseHousekeepingTargets());
+            case "vacuum" -> new Command.Housekeeping("VACUUM", parseHousekeepingTargets("VACUUM"));
+            case "analyze", "analyse" -> new Command.Housekeeping("ANALYZE", parseHousekeepingTargets("ANALYZE"));
             default -> {
                 tokens.rewindTo(startIndex);
                 yield null;
@@ -64,12 +64,9 @@ final class SessionParser {
     }
 
     /** Skips the options of VACUUM or ANALYZE. Returns, for each table, a query that binds only if it and its columns exist. */
-    private List<String> parseHousekeepingTargets() {
-        if (tokens.accept("(")) {
-            while (!tokens.isAt(")") && !tokens.isAtStatementEnd()) {
-                tokens.next();
-            }
-            tokens.expect(")");
+    private List<String> parseHousekeepingTargets(String commandName) {
+        if (tokens.isAt("(")) {
+            IgnoredOptions.parseHousekeepingOptions(tokens, commandName);
         }
         for (String option : List.of("full", "freeze", "verbose", "analyze", "analyse")) {
             tokens.accept(option);

@@ -204,7 +204,7 @@ final class TableElementParser {
             String name = tokens.parseName();
             boolean cascade = parseCascade();
             return isConstraint
-                    ? new SchemaSyntax.DropConstraint(name, ifExists)
+                    ? new SchemaSyntax.DropConstraint(name, ifExists, cascade)
                     : new SchemaSyntax.DropColumn(name, ifExists, cascade);
         }
         if (tokens.isAt("alter", "constraint") || !tokens.accept("alter")) {

@@ -5,6 +5,8 @@ enum TokenKind {
     WORD,
     QUOTED_IDENTIFIER,
     STRING,
+    /** A string with the prefix N. */
+    NATIONAL_STRING,
     /** A number that fits a long. */
     INTEGER,
     DECIMAL,

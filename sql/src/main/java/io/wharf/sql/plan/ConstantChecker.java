@@ -119,6 +119,7 @@ public final class ConstantChecker {
                 usedSymbols.add(symbol);
                 yield constantSymbols.contains(symbol) ? Unknown.POSSIBLY_CONSTANT : Unknown.VARIABLE;
             }
+            case Expression.LetValue _ -> Unknown.VARIABLE;
             case Expression.Case choice -> evaluateCase(choice);
             case Expression.Coalesce coalesce -> evaluateUntilDecided(coalesce.operands(), NULL, null);
             case Expression.And and -> evaluateUntilDecided(and.operands(), TRUE, NULL);

@@ -48,6 +48,17 @@ public sealed interface Expression {
     /** Only the chosen result is evaluated. Every result has exactly {@code type}. */
     record Case(SqlType type, List<When> whens, Expression otherwise) implements Expression {}
 
+    /** Evaluates the volatile {@code value} once for each row, however often {@code body} refers to it. */
+    record Let(Expression value, Expression body) implements Expression {
+        @Override
+        public SqlType type() {
+            return body.type();
+        }
+    }
+
+    /** The value of the innermost enclosing {@link Let}. It counts as volatile, and is never inside a subquery of the body. */
+    record LetValue(SqlType type) implements Expression {}
+
     record Coalesce(SqlType type, List<Expression> operands) implements Expression {}
 
     record ArrayConstructor(SqlType type, List<Expression> elements) implements Expression {}

@@ -70,6 +70,7 @@ public final class Expressions {
             case Expression.Constant _,
                     Expression.Parameter _,
                     Expression.Column _,
+                    Expression.LetValue _,
                     Expression.ScalarSubquery _,
                     Expression.ArraySubquery _,
                     Expression.Exists _ -> expression;
@@ -83,6 +84,7 @@ public final class Expressions {
                                 when -> new Expression.When(
                                         mapper.apply(when.condition()), mapper.apply(when.result()))),
                         mapper.apply(choice.otherwise()));
+            case Expression.Let let -> new Expression.Let(mapper.apply(let.value()), mapper.apply(let.body()));
             case Expression.Coalesce coalesce ->
                 new Expression.Coalesce(coalesce.type(), mapAll(coalesce.operands(), mapper));
             case Expression.ArrayConstructor array ->
@@ -204,8 +206,11 @@ public final class Expressions {
 
     /** Returns the highest volatility of the functions that {@code expression} calls outside subqueries. */
     public static Volatility getVolatility(Expression expression) {
-        Volatility highest =
-                expression instanceof Expression.Call call ? call.function().volatility() : Volatility.IMMUTABLE;
+        Volatility highest = switch (expression) {
+            case Expression.Call call -> call.function().volatility();
+            case Expression.LetValue _ -> Volatility.VOLATILE;
+            default -> Volatility.IMMUTABLE;
+        };
         for (Expression operand : getOperands(expression)) {
             Volatility volatility = getVolatility(operand);
             highest = volatility.compareTo(highest) > 0 ? volatility : highest;

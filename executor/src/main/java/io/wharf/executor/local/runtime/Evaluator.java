@@ -115,6 +115,11 @@ public final class Evaluator {
             case Expression.Not not -> Booleans.negateVector(evaluate(not.operand(), rows, execution));
             case Expression.IsNull isNull -> Booleans.testNulls(evaluate(isNull.operand(), rows, execution));
             case Expression.Case caseExpression -> Conditionals.evaluateCase(caseExpression, rows, execution);
+            case Expression.Let(Expression value, Expression body) -> {
+                Rows values = Rows.of(List.of(createLetSymbol(value.type())), evaluateVectors(List.of(value), rows, execution));
+                yield evaluate(body, Rows.combineColumns(values, rows), execution);
+            }
+            case Expression.LetValue(SqlType type) -> rows.getColumn(createLetSymbol(type));
             case Expression.Coalesce coalesce -> Conditionals.evaluateCoalesce(coalesce, rows, execution);
             case Expression.ArrayConstructor array ->
                 BoxedCalls.applyFunction(
@@ -132,6 +137,10 @@ public final class Evaluator {
             case Expression.ArraySubquery subquery ->
                 Subqueries.evaluateSubquery(subquery, subquery.query(), rows, execution);
         };
+    }
+
+    private static Symbol createLetSymbol(SqlType type) {
+        return new Symbol(Integer.MIN_VALUE, type);
     }
 
     static ColumnVector getColumn(Symbol symbol, Rows rows, Execution execution) {
