@@ -4,7 +4,6 @@ import static io.wharf.engine.settings.Normalizers.acceptOneOf;
 import static io.wharf.engine.settings.Normalizers.restrictValues;
 
 import com.google.common.base.Splitter;
-import java.util.regex.Pattern;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TimeZones;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** The run-time parameters that Wharf knows. The constants are lower-case keys. */
 public final class Settings {
@@ -146,7 +146,8 @@ public final class Settings {
 
     private static String checkCustomName(String name, String value) {
         if (!Splitter.on('.').splitToStream(name).allMatch(NAME_PART.asMatchPredicate())) {
-            throw new WharfException(SqlState.INVALID_NAME, "invalid configuration parameter name \"%s\"".formatted(name))
+            throw new WharfException(
+                            SqlState.INVALID_NAME, "invalid configuration parameter name \"%s\"".formatted(name))
                     .withDetail("The name of a custom parameter consists of simple identifiers, separated by dots.");
         }
         return value;

@@ -61,7 +61,8 @@ public final class SymbolNames {
                                 + formatExpression(when.result()))
                         .collect(Collectors.joining(
                                 " ", "CASE ", " ELSE " + formatExpression(conditional.otherwise()) + " END"));
-            case Expression.Let let -> "(LET value = " + formatExpression(let.value()) + " IN " + formatExpression(let.body()) + ")";
+            case Expression.Let let ->
+                "(LET value = " + formatExpression(let.value()) + " IN " + formatExpression(let.body()) + ")";
             case Expression.LetValue _ -> "value";
             case Expression.Coalesce coalesce -> "COALESCE" + formatList(coalesce.operands(), ", ");
             case Expression.ArrayConstructor array -> "ARRAY" + formatList(array.elements(), ", ");

@@ -99,8 +99,9 @@ final class JoinPlanner {
 
     private static boolean isCorrelated(Plan.Join join) {
         return join.lateral()
-                && (join.right() instanceof Plan.TableFunction || !Collections.disjoint(
-                        Plans.getFreeSymbols(join.right()), join.left().outputs()));
+                && (join.right() instanceof Plan.TableFunction
+                        || !Collections.disjoint(
+                                Plans.getFreeSymbols(join.right()), join.left().outputs()));
     }
 
     private Operator compileLateralJoin(Plan.Join join) {

@@ -1,6 +1,5 @@
 package io.wharf.executor.printer;
 
-import java.util.LinkedHashMap;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
@@ -19,6 +18,7 @@ import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package io.wharf.executor.printer;
 
-import io.wharf.sql.plan.Symbol;
 import io.wharf.data.SqlType;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.List;

@@ -182,11 +182,13 @@ public final class PlanPrinter {
         return join.lateral()
                 && join.right() instanceof Plan.TableFunction function
                 && IntegerSeries.countRows(function).orElse(0L) <= MAX_EXPANDED_SERIES_LENGTH
-                && (join.condition().equals(Expressions.TRUE) || (join.kind() == Plan.JoinKind.INNER && readsLeftInput(join)));
+                && (join.condition().equals(Expressions.TRUE)
+                        || (join.kind() == Plan.JoinKind.INNER && readsLeftInput(join)));
     }
 
     private static boolean readsLeftInput(Plan.Join join) {
-        return !Collections.disjoint(Plans.getFreeSymbols(join.right()), join.left().outputs());
+        return !Collections.disjoint(
+                Plans.getFreeSymbols(join.right()), join.left().outputs());
     }
 
     /**

@@ -1,9 +1,9 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;

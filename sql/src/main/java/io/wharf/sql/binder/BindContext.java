@@ -1,12 +1,11 @@
 package io.wharf.sql.binder;
 
-import java.util.HashSet;
-import io.wharf.data.ViewDefinition;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.parser.SourcePositions;
 import io.wharf.sql.plan.Expression;
@@ -14,6 +13,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.Symbol;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -14,6 +13,7 @@ import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
@@ -238,7 +238,8 @@ final class CallBinder {
     private Expression addAggregateCall(Aggregation.Call call) {
         Set<Symbol> aggregatedSymbols = call.getAggregatedSymbols();
         Aggregation aggregation = binder.findAggregation(aggregatedSymbols);
-        if (!aggregatedSymbols.isEmpty() && !Objects.equals(aggregation, binder.findAggregation(call.getReferencedSymbols()))) {
+        if (!aggregatedSymbols.isEmpty()
+                && !Objects.equals(aggregation, binder.findAggregation(call.getReferencedSymbols()))) {
             throw new WharfException(
                     SqlState.GROUPING_ERROR,
                     "outer-level aggregate cannot contain a lower-level variable in its direct arguments");

@@ -1,9 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.Plans;
-import io.wharf.sql.plan.Plan;
-import java.util.stream.IntStream;
-import java.util.function.UnaryOperator;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -13,9 +9,12 @@ import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Binds CASE, COALESCE and NULLIF. */
 final class ConditionalBinder {
@@ -53,9 +52,14 @@ final class ConditionalBinder {
         if (operand == null) {
             return createCase(tests, typedResults, type);
         }
-        Expression choice = evaluateOnce(operand, value -> createCase(
-                tests.stream().map(test -> comparisons.compareValues("=", context.repeatExpression(value), test)).toList(),
-                typedResults, type));
+        Expression choice = evaluateOnce(
+                operand,
+                value -> createCase(
+                        tests.stream()
+                                .map(test -> comparisons.compareValues("=", context.repeatExpression(value), test))
+                                .toList(),
+                        typedResults,
+                        type));
         return context.recordLowering(choice, "simple CASE");
     }
 
@@ -70,9 +74,11 @@ final class ConditionalBinder {
     }
 
     private static Expression evaluateOnce(Expression value, UnaryOperator<Expression> createBody) {
-        boolean isVolatile = Expressions.getVolatility(value) == Volatility.VOLATILE
-                || Expressions.anyMatch(value, node -> Expressions.getSubquery(node) instanceof Plan query && Plans.isVolatile(query));
-        return isVolatile
+        boolean hasVolatileSubquery = Expressions.anyMatch(value, node -> {
+            Plan query = Expressions.getSubquery(node);
+            return query != null && Plans.isVolatile(query);
+        });
+        return hasVolatileSubquery || Expressions.getVolatility(value) == Volatility.VOLATILE
                 ? new Expression.Let(value, createBody.apply(new Expression.LetValue(value.type())))
                 : createBody.apply(value);
     }
@@ -95,15 +101,13 @@ final class ConditionalBinder {
     }
 
     private Expression lowerNullIf(Expression left, Expression right) {
-        Expression.Comparison equality =
-                (Expression.Comparison) comparisons.compareValues("=", left, right);
+        Expression.Comparison equality = (Expression.Comparison) comparisons.compareValues("=", left, right);
         // The result has the type of the left parameter of the equality operator that PostgreSQL picks.
         Expression value = context.repeatExpression(
                 switch (left.type().kind()) {
                     case REAL, DATE, TIMESTAMP -> left;
                     case VARCHAR -> coercions.coerce(equality.left(), SqlType.TEXT, CastContext.IMPLICIT);
-                    case CHAR ->
-                        equality.left().type().kind() == TypeKind.CHAR ? left : equality.left();
+                    case CHAR -> equality.left().type().kind() == TypeKind.CHAR ? left : equality.left();
                     default -> equality.left();
                 });
         return new Expression.Case(

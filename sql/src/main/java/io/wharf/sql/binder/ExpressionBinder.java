@@ -1,11 +1,11 @@
 package io.wharf.sql.binder;
 
-import io.wharf.data.TypeKind;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ExpressionSyntax.SubqueryKind;
@@ -153,7 +153,10 @@ final class ExpressionBinder {
                 context.recordOffset(new Expression.Constant(SqlType.UNKNOWN, literal.value()), literal.offset());
             case ExpressionSyntax.NationalLiteral(String value, int offset) -> {
                 ExpressionSyntax untyped = new ExpressionSyntax.UntypedLiteral(value, offset);
-                yield bind(context.recordNationalLiteral() ? new ExpressionSyntax.TypeCast(untyped, SqlType.of(TypeKind.CHAR), offset) : untyped);
+                yield bind(
+                        context.recordNationalLiteral()
+                                ? new ExpressionSyntax.TypeCast(untyped, SqlType.of(TypeKind.CHAR), offset)
+                                : untyped);
             }
             case ExpressionSyntax.ColumnReference column ->
                 referenceField(scope.resolveColumn(column.name()), column.offset());

@@ -1,7 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.data.TypeKind;
-import java.util.Collections;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -10,6 +8,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.command.Command;
@@ -20,6 +19,7 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.IndexColumns;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +117,8 @@ final class IndexBinder {
 
     private static void checkExpression(Expression expression) {
         Checks.rejectSubqueries(expression, "index expression");
-        if (Expressions.getVolatility(expression) != Volatility.IMMUTABLE || Expressions.anyMatch(expression, IndexBinder::isStyleDependentCast)) {
+        if (Expressions.getVolatility(expression) != Volatility.IMMUTABLE
+                || Expressions.anyMatch(expression, IndexBinder::isStyleDependentCast)) {
             throw new WharfException(
                     SqlState.INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
         }
@@ -129,7 +130,8 @@ final class IndexBinder {
             return false;
         }
         List<TypeKind> kinds = List.of(cast.type().kind(), cast.operand().type().kind());
-        return !Collections.disjoint(kinds, List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.INTERVAL, TypeKind.ARRAY))
+        return !Collections.disjoint(
+                        kinds, List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.INTERVAL, TypeKind.ARRAY))
                 && !Collections.disjoint(kinds, List.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR));
     }
 

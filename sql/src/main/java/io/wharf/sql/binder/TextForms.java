@@ -45,7 +45,10 @@ final class TextForms {
     void recordExplicitCast(ExpressionSyntax operand, SqlType target) {
         hasLostPadding |= isUnboundedChar(target)
                 && !(operand instanceof ExpressionSyntax.UntypedLiteral literal
-                        && (literal.value() == null || !(target.elementType() == null ? literal.value().endsWith(" ") : literal.value().contains(" "))));
+                        && (literal.value() == null
+                                || !(target.elementType() == null
+                                        ? literal.value().endsWith(" ")
+                                        : literal.value().contains(" "))));
     }
 
     static boolean isUnboundedChar(SqlType type) {

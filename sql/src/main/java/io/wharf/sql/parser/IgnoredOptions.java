@@ -1,17 +1,17 @@
 package io.wharf.sql.parser;
 
-import io.wharf.sql.ast.QualifiedName;
-import com.google.common.primitives.Doubles;
 import com.google.common.collect.Range;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.Objects;
-import java.util.List;
+import com.google.common.primitives.Doubles;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.StatementSyntax.Option;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Parses the options that only tune PostgreSQL's heap storage. They have no effect, but a misspelled one is an error. */
 final class IgnoredOptions {
@@ -28,9 +28,12 @@ final class IgnoredOptions {
     static void parseHousekeepingOptions(TokenStream tokens, String commandName) {
         for (Option option : CopyParser.parseOptions(tokens)) {
             String name = option.name();
-            if (!ANALYZE_OPTIONS.contains(name) && !(commandName.equals("VACUUM") && VACUUM_ONLY_OPTIONS.contains(name))) {
+            if (!ANALYZE_OPTIONS.contains(name)
+                    && !(commandName.equals("VACUUM") && VACUUM_ONLY_OPTIONS.contains(name))) {
                 throw tokens.createError(
-                        SqlState.SYNTAX_ERROR, "unrecognized " + commandName + " option \"" + name + "\"", option.offset());
+                        SqlState.SYNTAX_ERROR,
+                        "unrecognized " + commandName + " option \"" + name + "\"",
+                        option.offset());
             }
             String value = String.join(",", option.values());
             if (name.equals("buffer_usage_limit") && !isBufferLimit(value)) {
@@ -82,6 +85,7 @@ final class IgnoredOptions {
 
     private static WharfException createInvalidValue(String name, String value) {
         return new WharfException(
-                SqlState.INVALID_PARAMETER_VALUE, "value \"" + value + "\" is invalid or out of bounds for option \"" + name + "\"");
+                SqlState.INVALID_PARAMETER_VALUE,
+                "value \"" + value + "\" is invalid or out of bounds for option \"" + name + "\"");
     }
 }

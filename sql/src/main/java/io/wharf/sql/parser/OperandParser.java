@@ -62,7 +62,8 @@ final class OperandParser {
         int offset = tokens.getOffset();
         return switch (tokens.peek().kind()) {
             case STRING -> new ExpressionSyntax.UntypedLiteral(tokens.next().text(), offset);
-            case NATIONAL_STRING -> new ExpressionSyntax.NationalLiteral(tokens.next().text(), offset);
+            case NATIONAL_STRING ->
+                new ExpressionSyntax.NationalLiteral(tokens.next().text(), offset);
             case INTEGER -> new ExpressionSyntax.IntegerLiteral(tokens.next().number(), offset);
             case DECIMAL -> new ExpressionSyntax.DecimalLiteral(parseDecimal(tokens.next()), offset);
             case PARAMETER ->

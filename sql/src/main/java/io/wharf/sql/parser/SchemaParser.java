@@ -67,7 +67,8 @@ final class SchemaParser {
             throw createUnknownObjectError("CREATE");
         }
         boolean ifNotExists = tokens.accept("if", "not", "exists");
-        SchemaSyntax.NewRelation table = new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, ifNotExists);
+        SchemaSyntax.NewRelation table =
+                new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, ifNotExists);
         if (unlogged && table.isInTemporarySchema()) {
             throw new WharfException(
                     SqlState.INVALID_TABLE_DEFINITION, "only temporary relations may be created in temporary schemas");

@@ -39,6 +39,15 @@ class BinderTest {
         return command instanceof Write write ? write.changes() : ((Command.Query) command).plan();
     }
 
+    @Test
+    void storedViewKeepsUntypedNationalLiteralOnlyIfItNeedsOne() {
+        catalog.storeView("untyped", "SELECT N'1' + 1");
+        catalog.storeView("typed", "SELECT N'a'");
+        assertThat(bindPlan("SELECT *, N'b' FROM public.untyped, public.typed").getOutputTypes())
+                .extracting(type -> type.kind().getCatalogName())
+                .containsExactly("int4", "bpchar", "bpchar");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT * FROM t | TableScan

@@ -6,6 +6,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
+import io.wharf.data.ViewDefinition;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.ParsedStatement;
 import io.wharf.sql.parser.Parser;
@@ -29,6 +30,12 @@ final class TestCatalog implements SchemaCatalog {
                 relations.put(relation.id(), relation);
             }
         }
+    }
+
+    /** Stores a view without binding {@code querySql}, as an earlier version may have stored it. */
+    void storeView(String name, String querySql) {
+        long id = relations.size();
+        relations.put(id, new ViewDefinition(id, "public", name, List.of(), querySql, List.of(), Map.of()));
     }
 
     BoundStatement bindStatement(String sql, SqlType... parameterTypes) {

@@ -116,7 +116,8 @@ public final class Evaluator {
             case Expression.IsNull isNull -> Booleans.testNulls(evaluate(isNull.operand(), rows, execution));
             case Expression.Case caseExpression -> Conditionals.evaluateCase(caseExpression, rows, execution);
             case Expression.Let(Expression value, Expression body) -> {
-                Rows values = Rows.of(List.of(createLetSymbol(value.type())), evaluateVectors(List.of(value), rows, execution));
+                Rows values = Rows.of(
+                        List.of(createLetSymbol(value.type())), evaluateVectors(List.of(value), rows, execution));
                 yield evaluate(body, Rows.combineColumns(values, rows), execution);
             }
             case Expression.LetValue(SqlType type) -> rows.getColumn(createLetSymbol(type));
