@@ -63,6 +63,27 @@ SELECT var_samp(x), stddev_pop(x), var_pop(DISTINCT x)::numeric(20, 12) FROM sam
 SELECT corr(y, x)::numeric(20, 12), covar_samp(y, x)::numeric(20, 12), regr_slope(y, x)::numeric(20, 12), regr_r2(y, x)::numeric(20, 12), regr_intercept(y, x)::numeric(20), regr_count(y, x), regr_avgy(y, x) FROM samples;
 SELECT regr_slope(y, 1), regr_intercept(y, 1), regr_r2(1, y), corr(1, y), regr_sxy(y, NULL) FROM samples;
 SELECT y, (stddev(x) OVER (ORDER BY y ROWS 2 PRECEDING))::numeric(20, 12) FROM samples;
+CREATE TABLE pairs (id int, x float8, y float8);
+INSERT INTO pairs VALUES (1, 7.8, 11), (2, 99.097, 22.3), (3, 0.09561, NULL), (4, 324.78, 35.1), (5, NULL, 4), (6, 27, 0.7), (7, 10, 1), (8, 1, 0.1);
+SELECT var_pop(x)::text, variance(x)::text, stddev(x::real)::text, stddev_pop(x ORDER BY y DESC)::text FROM pairs;
+SELECT id % 2, concat_ws(' ', corr(y, x), covar_pop(y, x), covar_samp(y, x), regr_slope(y, x), regr_intercept(y, x), regr_r2(y, x), regr_sxx(y, x), regr_syy(y, x), regr_sxy(y, x), regr_avgx(y, x), regr_avgy(y, x)) FROM pairs GROUP BY 1;
+SELECT id, (covar_samp(y, x) OVER (ORDER BY id))::text, (variance(x) OVER ())::text, (sum(x::real) OVER (ORDER BY id ROWS 2 PRECEDING))::text FROM pairs;
+SELECT id % 2, corr(y, x)::numeric(20, 9), var_pop(x)::numeric(20, 6), sum(id::real), stddev(CASE WHEN id = 1 THEN 'infinity' ELSE x END) FROM pairs GROUP BY ROLLUP (1);
+SELECT i, (regr_slope(i * i, i) OVER w)::numeric(20, 6), sum(i::real) OVER w FROM generate_series(1, 100) i WINDOW w AS (ORDER BY i ROWS 40 PRECEDING);
+SELECT var_pop(x * 1e200) FROM pairs;
+SELECT sum(x ORDER BY x DESC)::text, sum(x ORDER BY x)::text FROM (VALUES (16777216::real), (1), (1)) v (x);
+SELECT sum(0.1::real)::text FROM pairs;
+SELECT sum(x ORDER BY x DESC) FROM (VALUES (3e38::real), (3e38), (-3e38)) v (x);
+-- Functions of the C library.
+SELECT id, concat_ws(' ', cbrt(x), cosh(x), sinh(x), tanh(y), exp(x), ln(x), log(x), sin(x), tan(x), cot(x), asinh(x), acosh(x + 1), atanh(1 / (x + 1)), atan2(x, y), x ^ y), cbrt(x) = cbrt(10.0) FROM pairs;
+SELECT cot('infinity');
+SELECT acosh(0.5);
+SELECT radians(5e-324);
+SELECT width_bucket(0.7::float8, 1e308, -1e308, 10);
+-- DISTINCT applies to the values, not to their squares or fields.
+SELECT var_pop(DISTINCT i), stddev(DISTINCT i::int8), variance(DISTINCT i * 1.5), stddev_pop(DISTINCT i / 7.0), var_samp(DISTINCT i) FILTER (WHERE i > 3) FROM (VALUES (-3), (3), (3), (1), (NULL)) v (i);
+SELECT sum(DISTINCT i), avg(DISTINCT i), avg(DISTINCT i) FILTER (WHERE i IS NULL) FROM (VALUES (interval '1 day 1 hour'), ('1 day 2 hours'), ('1 day 2 hours'), (NULL)) v (i);
+SELECT sum(interval '9000000000000000000 microseconds') FROM pairs;
 -- Bigints of 19 digits.
 CREATE TABLE wide (k int, x int8, n numeric);
 INSERT INTO wide VALUES (1, 2000000000000000000, 1), (1, 2000000000000000003, 1.5), (2, -9000000000000000000, 2), (3, 7, 7.0), (4, NULL, 1);

@@ -11,6 +11,7 @@ import static io.wharf.duckdb.NativeFunction.isError;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.FloatAggregate;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -70,6 +71,15 @@ public final class DuckDbInstance implements AutoCloseable {
             // Concurrent catalog changes would conflict.
             synchronized (functionContexts) {
                 ScalarFunctions.registerFunction(connection.getHandle(), name, definition, isVolatile);
+            }
+        }
+    }
+
+    /** Makes {@code aggregate} callable as {@code name} on all connections. Its callbacks stay allocated until the process exits. */
+    public void registerAggregate(String name, FloatAggregate aggregate) {
+        try (DuckDbConnection connection = connect()) {
+            synchronized (functionContexts) {
+                new AggregateCallbacks(aggregate).registerFunction(connection.getHandle(), name);
             }
         }
     }

@@ -13,7 +13,6 @@ import java.lang.foreign.SymbolLookup;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -25,6 +24,12 @@ final class NativeLibrary {
     @FunctionalInterface
     interface Callback {
         long call(long first, long second, long third);
+    }
+
+    /** A {@link Callback} with up to five arguments. */
+    @FunctionalInterface
+    interface WideCallback {
+        long call(long first, long second, long third, long fourth, long fifth);
     }
 
     /** The whole address space: an offset into this segment is a pointer. */
@@ -47,13 +52,21 @@ final class NativeLibrary {
 
     /** Returns a C function pointer that stays valid until the process exits. */
     static long exportCallback(Callback callback) {
+        return createUpcall(Callback.class, callback, 3);
+    }
+
+    static long exportWideCallback(WideCallback callback) {
+        return createUpcall(WideCallback.class, callback, 5);
+    }
+
+    private static <T> long createUpcall(Class<T> callbackType, T callback, int argumentCount) {
         try {
-            MethodType type = MethodType.methodType(long.class, long.class, long.class, long.class);
+            FunctionDescriptor descriptor = describeIntegerFunction(argumentCount);
             MethodHandle target = MethodHandles.lookup()
-                    .findVirtual(Callback.class, "call", type)
+                    .findVirtual(callbackType, "call", descriptor.toMethodType())
                     .bindTo(callback);
             return Linker.nativeLinker()
-                    .upcallStub(target, describeIntegerFunction(3), Arena.global())
+                    .upcallStub(target, descriptor, Arena.global())
                     .address();
         } catch (ReflectiveOperationException exception) {
             throw new IllegalStateException(exception);

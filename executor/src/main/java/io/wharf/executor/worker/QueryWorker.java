@@ -7,6 +7,7 @@ import io.wharf.data.SqlType;
 import io.wharf.duckdb.DuckDbConnection;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.sql.function.FloatAggregates;
 import io.wharf.sql.function.FunctionCatalog;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -49,6 +50,7 @@ public final class QueryWorker {
                 Path.of(settings.name() + "-spill"),
                 List.of(Path.of(settings.fileDirectory())),
                 settings.idlePriority()));
+        FloatAggregates.registerAll(instance::registerAggregate);
     }
 
     public static void main(String[] arguments) throws IOException {

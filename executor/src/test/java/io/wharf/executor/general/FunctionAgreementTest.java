@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,10 +47,6 @@ class FunctionAgreementTest {
     private static final int MAX_FAILING_ROW_COUNT = 6;
     private static final List<SqlType> STATIC_NUMERICS =
             List.of(SqlType.createNumeric(4, 2), SqlType.createNumeric(17, 2), SqlType.createNumeric(30, 3));
-    /** The C library and the JDK may round these differently in the last bit. */
-    private static final Set<String> INEXACT_FUNCTIONS = Set.of(
-            "cbrt", "||/", "exp", "ln", "log", "log10", "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "sinh",
-            "cosh", "tanh");
 
     private static GeneralExecutor executor;
 
@@ -205,16 +200,10 @@ class FunctionAgreementTest {
             actual = _ -> rows.size() == 1 ? failure.getSqlState() : failure;
         }
         for (int index = 0; index < rows.size(); index++) {
-            assertThat(normalizeResult(call, actual.apply(index)))
+            assertThat(actual.apply(index))
                     .as("%s%s of %s", call.function().name(), call.function().argumentTypes(), rows.get(index))
-                    .isEqualTo(normalizeResult(call, evaluateInJava(call, rows.get(index))));
+                    .isEqualTo(evaluateInJava(call, rows.get(index)));
         }
-    }
-
-    private static Object normalizeResult(Expression.Call call, Object result) {
-        return INEXACT_FUNCTIONS.contains(call.function().name()) && result instanceof Double value
-                ? "%.13e".formatted(value)
-                : result;
     }
 
     private static Object evaluateInJava(Expression.Call call, List<Object> row) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class AggregateFunctions {
     static final Part COUNT = new Part("count({key0})", SqlType.BIGINT);
 
+    /** Marks the variant of an aggregate that {@link #defineDistinct} defines. */
+    static final String DISTINCT_SUFFIX = " distinct";
+
     private static final Part MAX_MAGNITUDE = new Part("max(abs({0}))", SqlType.DOUBLE);
     private static final String ORDERED_TYPES =
             "int2, int4, int8, oid, float4, float8, numeric, text, bpchar, bytea, date, time, timestamp, timestamptz, interval";
@@ -43,6 +46,7 @@ final class AggregateFunctions {
                 .withParts(site -> List.of(collectValues(site, 0)))
                 .withSql("{0}");
         defineSums(registry);
+        FloatAggregates.defineAll(registry);
         NumericSums.defineAll(registry);
         defineIntervalSums(registry);
         defineOrderedSets(registry);
@@ -61,6 +65,11 @@ final class AggregateFunctions {
                 .withSql("{0}");
     }
 
+    /** Defines the DISTINCT variant of an aggregate whose parts map different values to equal ones. It collects the values. */
+    static Definition defineDistinct(Registry registry, String name, String signature) {
+        return registry.define(name + DISTINCT_SUFFIX + signature).withParts(site -> List.of(collectValues(site, 0)));
+    }
+
     /** Returns the part that collects all values of an argument, NULLs included. */
     static Part collectValues(CallSite site, int index) {
         return new Part("list({" + index + "})", SqlType.createArray(site.getType(index)));
@@ -71,7 +80,7 @@ final class AggregateFunctions {
 
         // DuckDB starts a sum at 0, so it loses the sign of a sum of -0.
         Part isAllNegative = new Part("bool_and(signbit({0}))", SqlType.BOOLEAN);
-        registry.define("sum(T) -> T for T in float4, float8")
+        registry.define("sum(float8) -> float8")
                 .withParts(_ -> List.of(new Part("sum({0})", SqlType.DOUBLE), MAX_MAGNITUDE, isAllNegative))
                 .withSql("{0}", "NOT isfinite({0}) OR ({0} = 0 AND {2})")
                 .withJava(call -> call.getDouble(0) == 0 && call.getBoolean(2) ? -0.0 : checkFloatResult(call));
@@ -95,13 +104,34 @@ final class AggregateFunctions {
                 COUNT,
                 new Part("sum(year({0}) * 12 + month({0}))", SqlType.BIGINT),
                 new Part("sum(day({0}))", SqlType.BIGINT),
-                new Part("sum((hour({0}) * 60 + minute({0})) * 60000000 + microsecond({0}))", SqlType.BIGINT));
-        Function<Arguments, Interval> getSum =
-                call -> Intervals.createInterval(call.getLong(1), call.getLong(2), call.getLong(3));
+                new Part(
+                        "sum((hour({0}) * 60 + minute({0})) * 60000000 + microsecond({0}))",
+                        SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, 0)));
+        Function<Arguments, Interval> getSum = call -> Intervals.createInterval(
+                call.getLong(1), call.getLong(2), call.getDecimal(3).longValueExact());
         registry.define("sum(interval) -> interval").withParts(_ -> parts).withJava(getSum::apply);
         registry.define("avg(interval) -> interval")
                 .withParts(_ -> parts)
                 .withJava(call -> Intervals.scaleInterval(getSum.apply(call), field -> field / call.getLong(0)));
+        defineDistinct(registry, "sum", "(interval) -> interval")
+                .withJava(call -> listIntervals(call.getList(0)).stream()
+                        .reduce(Intervals::addIntervals)
+                        .orElse(null));
+        defineDistinct(registry, "avg", "(interval) -> interval").withJava(call -> {
+            List<Interval> values = listIntervals(call.getList(0));
+            return values.stream()
+                    .reduce(Intervals::addIntervals)
+                    .map(sum -> Intervals.scaleInterval(sum, field -> field / values.size()))
+                    .orElse(null);
+        });
+    }
+
+    /** Returns the elements of {@code values} that are not NULL. */
+    private static List<Interval> listIntervals(List<?> values) {
+        return values.stream()
+                .filter(Objects::nonNull)
+                .map(Interval.class::cast)
+                .toList();
     }
 
     private static void defineOrderedSets(Registry registry) {
@@ -143,10 +173,7 @@ final class AggregateFunctions {
 
     private static @Nullable Interval interpolateIntervals(List<?> sortedValues, double fraction) {
         checkFraction(fraction);
-        List<Interval> values = sortedValues.stream()
-                .filter(Objects::nonNull)
-                .map(Interval.class::cast)
-                .toList();
+        List<Interval> values = listIntervals(sortedValues);
         if (values.isEmpty()) {
             return null;
         }

@@ -3,6 +3,7 @@ package io.wharf.sql.function;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.sql.plan.Expression;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -132,11 +133,14 @@ public final class FunctionCatalog {
 
     /** Returns the form of {@code function} whose parts each accept DISTINCT. */
     public static AggregateForm getDistinctAggregateForm(AggregateFunction function) {
-        String name = function.name() + NumericSums.DISTINCT_SUFFIX;
+        String name = function.name() + AggregateFunctions.DISTINCT_SUFFIX;
+        SqlType type = function.argumentTypes().getFirst();
+        boolean collectsValues = switch (function.name()) {
+            case "sum", "avg" -> NumericTypes.isUnconstrained(type) || type.kind() == TypeKind.INTERVAL;
+            default -> isAggregate(name) && function.resultType().kind() == TypeKind.NUMERIC;
+        };
         return getAggregateForm(
-                isAggregate(name)
-                                && NumericTypes.isUnconstrained(
-                                        function.argumentTypes().getFirst())
+                collectsValues
                         ? new AggregateFunction(name, function.argumentTypes(), function.resultType())
                         : function);
     }

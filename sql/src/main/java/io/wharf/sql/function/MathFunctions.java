@@ -9,16 +9,20 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 
 /** The mathematical functions. {@link NumericMath} computes the transcendental ones on numerics. */
 final class MathFunctions {
     private static final int MAX_ROUNDING_SCALE = 16_383;
     private static final int MAX_FACTORIAL_ARGUMENT = 32_177;
+    private static final DoubleUnaryOperator LOG = CMathLibrary.linkUnaryFunction("log");
+    private static final DoubleUnaryOperator LOG10 = CMathLibrary.linkUnaryFunction("log10");
+    private static final DoubleUnaryOperator EXP = CMathLibrary.linkUnaryFunction("exp");
+    private static final DoubleBinaryOperator POW = CMathLibrary.linkBinaryFunction("pow");
 
     private MathFunctions() {}
 
@@ -110,16 +114,17 @@ final class MathFunctions {
     private static void definePowers(Registry registry) {
         defineFloat(registry, "sqrt, |/", value -> Math.sqrt(NumericMath.checkRadicand(value)))
                 .withSql("sqrt({0})");
-        defineFloat(registry, "cbrt, ||/", Math::cbrt).withSql("cbrt({0})");
-        defineFloat(registry, "ln", value -> Math.log(NumericMath.checkLogarithmArgument(value)))
+        defineFloat(registry, "cbrt, ||/", CMathLibrary.linkUnaryFunction("cbrt"))
+                .withSql("cbrt({0})");
+        defineFloat(registry, "ln", value -> LOG.applyAsDouble(NumericMath.checkLogarithmArgument(value)))
                 .withSql("ln({0})");
-        defineFloat(registry, "log, log10", value -> Math.log10(NumericMath.checkLogarithmArgument(value)))
+        defineFloat(registry, "log, log10", value -> LOG10.applyAsDouble(NumericMath.checkLogarithmArgument(value)))
                 .withSql("log10({0})");
         defineFloat(
                         registry,
                         "exp",
                         value -> ArithmeticOperators.checkFloat(
-                                Math.exp(value), Double.isInfinite(value), Double.isInfinite(value)))
+                                EXP.applyAsDouble(value), Double.isInfinite(value), Double.isInfinite(value)))
                 .withSql("exp({0})", "abs({0}) > 700");
         registry.define("power, pow, ^(float8, float8) -> float8")
                 .withJava(call -> computePower(call.getDouble(0), call.getDouble(1)));
@@ -141,38 +146,36 @@ final class MathFunctions {
                 registry,
                 "degrees",
                 value -> ArithmeticOperators.checkFloat(value / (Math.PI / 180), Double.isInfinite(value), true));
-        defineFloat(registry, "radians", value -> value * (Math.PI / 180));
-        Map<String, DoubleUnaryOperator> functions = Map.of(
-                "sin",
-                Math::sin,
-                "cos",
-                Math::cos,
-                "tan",
-                Math::tan,
-                "asin",
-                Math::asin,
-                "acos",
-                Math::acos,
-                "atan",
-                Math::atan,
-                "sinh",
-                Math::sinh,
-                "cosh",
-                Math::cosh,
-                "tanh",
-                Math::tanh);
-        functions.forEach((name, function) -> defineFloat(registry, name, value -> {
-                    double result = function.applyAsDouble(value);
-                    if (Double.isNaN(result) && !Double.isNaN(value)) {
-                        throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range");
-                    }
-                    return result;
-                })
-                .withSql(name + "({0})", name.equals("asin") || name.equals("acos") ? "abs({0}) > 1" : "isinf({0})"));
-        defineFloat(registry, "cot", value -> 1 / Math.tan(value));
+        defineFloat(
+                registry,
+                "radians",
+                value -> ArithmeticOperators.checkFloat(value * (Math.PI / 180), true, value == 0));
+        for (String name : List.of("sin", "cos", "tan", "asin", "acos", "atan", "sinh", "cosh", "tanh")) {
+            defineFloat(registry, name, linkWithDomainCheck(name))
+                    .withSql(
+                            name + "({0})", name.equals("asin") || name.equals("acos") ? "abs({0}) > 1" : "isinf({0})");
+        }
+        for (String name : List.of("asinh", "acosh", "atanh")) {
+            defineFloat(registry, name, linkWithDomainCheck(name));
+        }
+        DoubleUnaryOperator tangent = linkWithDomainCheck("tan");
+        defineFloat(registry, "cot", value -> 1 / tangent.applyAsDouble(value));
+        DoubleBinaryOperator arcTangent = CMathLibrary.linkBinaryFunction("atan2");
         registry.define("atan2(float8, float8) -> float8")
                 .withSql("atan2({0}, {1})")
-                .withJava(call -> Math.atan2(call.getDouble(0), call.getDouble(1)));
+                .withJava(call -> arcTangent.applyAsDouble(call.getDouble(0), call.getDouble(1)));
+    }
+
+    /** Returns the libm function {@code name}, changed to throw 22003 for an argument outside its domain. */
+    private static DoubleUnaryOperator linkWithDomainCheck(String name) {
+        DoubleUnaryOperator function = CMathLibrary.linkUnaryFunction(name);
+        return value -> {
+            double result = function.applyAsDouble(value);
+            if (Double.isNaN(result) && !Double.isNaN(value)) {
+                throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range");
+            }
+            return result;
+        };
     }
 
     private static Definition defineFloat(Registry registry, String names, DoubleUnaryOperator function) {
@@ -186,7 +189,7 @@ final class MathFunctions {
         }
         NumericMath.checkPowerArguments(base, exponent, Double.isNaN(exponent) || exponent == Math.rint(exponent));
         boolean hasInfinity = Double.isInfinite(base) || Double.isInfinite(exponent);
-        return ArithmeticOperators.checkFloat(Math.pow(base, exponent), hasInfinity, hasInfinity || base == 0);
+        return ArithmeticOperators.checkFloat(POW.applyAsDouble(base, exponent), hasInfinity, hasInfinity || base == 0);
     }
 
     private static long computeGcd(long first, long second) {
@@ -220,7 +223,9 @@ final class MathFunctions {
         if (count <= 0
                 || direction == 0
                 || (value instanceof Double number
-                        && (number.isNaN() || !Double.isFinite(call.getDouble(2) - call.getDouble(1))))) {
+                        && (number.isNaN()
+                                || !Double.isFinite(call.getDouble(1))
+                                || !Double.isFinite(call.getDouble(2))))) {
             throw new WharfException(
                     SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
                     "count must be greater than zero, and the bounds must be finite and different");
@@ -232,9 +237,11 @@ final class MathFunctions {
             return count + 1;
         }
         if (value instanceof Double number) {
+            // Halving the operands keeps the differences finite.
+            double factor = Double.isFinite(call.getDouble(2) - call.getDouble(1)) ? 1 : 0.5;
+            double start = call.getDouble(1) * factor;
             return Math.min(
-                    count,
-                    (long) (count * ((number - call.getDouble(1)) / (call.getDouble(2) - call.getDouble(1)))) + 1);
+                    count, (long) (count * ((number * factor - start) / (call.getDouble(2) * factor - start))) + 1);
         }
         BigDecimal scaledOffset =
                 call.getDecimal(0).subtract(call.getDecimal(1)).multiply(BigDecimal.valueOf(count));

@@ -13,9 +13,6 @@ import java.util.stream.Stream;
 
 /** Sums and averages whose result is a numeric. Unconstrained numerics are summed field by field, without rounding. */
 final class NumericSums {
-    /** Marks the variant of an aggregate that collects its values, because DISTINCT cannot apply to separate fields. */
-    static final String DISTINCT_SUFFIX = " distinct";
-
     /** The field {@code excess} is summed in two limbs of this many digits, which leaves room for 10^10 rows. */
     private static final int LIMB_DIGITS = 28;
 
@@ -43,19 +40,14 @@ final class NumericSums {
                                 Stream.of(AggregateFunctions.COUNT), createSumParts(site.getType(0)).stream())
                         .toList())
                 .withJava(call -> Numerics.divide(getSum(call, 1), BigDecimal.valueOf(call.getLong(0))));
-        defineCollecting(registry, "sum")
+        AggregateFunctions.defineDistinct(registry, "sum", "(numeric) -> numeric")
                 .withJava(call -> streamValues(call).reduce(BigDecimal::add).orElse(null));
-        defineCollecting(registry, "avg")
+        AggregateFunctions.defineDistinct(registry, "avg", "(numeric) -> numeric")
                 .withJava(call -> streamValues(call)
                         .reduce(BigDecimal::add)
                         .map(sum -> Numerics.divide(
                                 sum, BigDecimal.valueOf(streamValues(call).count())))
                         .orElse(null));
-    }
-
-    private static Definition defineCollecting(Registry registry, String name) {
-        return registry.define(name + DISTINCT_SUFFIX + "(numeric) -> numeric")
-                .withParts(site -> List.of(AggregateFunctions.collectValues(site, 0)));
     }
 
     private static Stream<BigDecimal> streamValues(Arguments call) {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Variance, standard deviation and regression. */
+/** The statistical aggregates with exact results. {@link FloatAggregates} defines those of floating-point values. */
 final class StatisticalAggregates {
     /** The square of a value with this many digits, and the sum of 10^10 such squares, fit 38 digits. */
     private static final int MAX_SQUARED_PRECISION = 14;
@@ -16,28 +16,32 @@ final class StatisticalAggregates {
     private StatisticalAggregates() {}
 
     static void defineAll(Registry registry) {
-        defineDispersion(registry, "var_samp, variance", true, false);
+        defineDispersion(registry, "var_samp", true, false);
+        defineDispersion(registry, "variance", true, false);
         defineDispersion(registry, "var_pop", false, false);
-        defineDispersion(registry, "stddev_samp, stddev", true, true);
+        defineDispersion(registry, "stddev_samp", true, true);
+        defineDispersion(registry, "stddev", true, true);
         defineDispersion(registry, "stddev_pop", false, true);
-        FloatMoments.defineRegression(registry);
+        AggregateFunctions.defineNative(
+                registry.define("regr_count(float8, float8) -> int8"),
+                "count(CASE WHEN {0} IS NOT NULL THEN {1} END)",
+                SqlType.BIGINT);
     }
 
-    private static void defineDispersion(Registry registry, String names, boolean isSample, boolean takesRoot) {
-        registry.define(names + "(T) -> float8 for T in float4, float8")
-                .withParts(_ -> FloatMoments.createVarianceParts())
-                .withNullArguments()
-                .withJava(call -> FloatMoments.computeVariance(call, isSample, takesRoot));
-        registry.define(names + "(T) -> numeric for T in int2, int4, int8, numeric")
+    private static void defineDispersion(Registry registry, String name, boolean isSample, boolean takesRoot) {
+        String signature = "(T) -> numeric for T in int2, int4, int8, numeric";
+        Definition.JavaForm finisher = call -> computeDispersion(call, isSample, takesRoot);
+        registry.define(name + signature)
                 .withParts(StatisticalAggregates::createMomentParts)
-                .withJava(call -> computeDispersion(call, isSample, takesRoot));
+                .withJava(finisher);
+        AggregateFunctions.defineDistinct(registry, name, signature).withJava(finisher);
     }
 
-    /** Returns the count, then either the sum and the sum of squares, or all values if DuckDB cannot square them. */
+    /** Returns the count, the sum and the sum of squares, or all values if DuckDB cannot square them. */
     private static List<Part> createMomentParts(CallSite site) {
         SqlType type = NumericTypes.findExactType(site.getType(0));
         if (NumericTypes.isUnconstrained(type) || (type.precision() > MAX_SQUARED_PRECISION && type.scale() > 4)) {
-            return List.of(AggregateFunctions.COUNT, AggregateFunctions.collectValues(site, 0));
+            return List.of(AggregateFunctions.collectValues(site, 0));
         }
         SqlType sumType = NumericTypes.deriveSumType(type);
         return List.of(
@@ -49,12 +53,12 @@ final class StatisticalAggregates {
     }
 
     private static @Nullable BigDecimal computeDispersion(Arguments call, boolean isSample, boolean takesRoot) {
-        if (call.getLong(0) <= (isSample ? 1 : 0)) {
+        BigDecimal count = sumPowers(call, 0);
+        if (count.longValue() <= (isSample ? 1 : 0)) {
             return null;
         }
-        BigDecimal count = BigDecimal.valueOf(call.getLong(0));
-        BigDecimal sum = call.size() > 2 ? call.getDecimal(1) : sumPowers(call.getList(1), 1);
-        BigDecimal sumOfSquares = call.size() > 2 ? call.getDecimal(2) : sumPowers(call.getList(1), 2);
+        BigDecimal sum = sumPowers(call, 1);
+        BigDecimal sumOfSquares = sumPowers(call, 2);
         BigDecimal numerator = count.multiply(sumOfSquares).subtract(sum.multiply(sum));
         if (numerator.signum() <= 0) {
             return BigDecimal.ZERO;
@@ -64,10 +68,18 @@ final class StatisticalAggregates {
         return takesRoot ? NumericMath.computeSquareRoot(variance, variance.scale()) : variance;
     }
 
-    private static BigDecimal sumPowers(List<?> values, int exponent) {
-        return values.stream()
+    /** Returns the sum of the values raised to {@code exponent}, from the results of {@link #createMomentParts}. */
+    private static BigDecimal sumPowers(Arguments parts, int exponent) {
+        if (parts.size() > 1) {
+            return convertToDecimal(parts.getValue(exponent));
+        }
+        return parts.getList(0).stream()
                 .filter(Objects::nonNull)
-                .map(value -> ((BigDecimal) value).pow(exponent))
+                .map(value -> convertToDecimal(value).pow(exponent))
                 .reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    private static BigDecimal convertToDecimal(Object value) {
+        return value instanceof BigDecimal decimal ? decimal : BigDecimal.valueOf(((Number) value).longValue());
     }
 }

@@ -2,6 +2,7 @@ package io.wharf.executor.local.operator;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.FloatAggregate;
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
@@ -13,6 +14,7 @@ import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.FloatAggregates;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -44,9 +46,11 @@ abstract class Accumulator {
                 }
                 yield resultType.kind() == TypeKind.DOUBLE ? () -> new DoubleSum(average) : null;
             }
-            case "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop" ->
-                resultType.kind() == TypeKind.DOUBLE ? () -> new VarianceAccumulator(function.name()) : null;
-            default -> null;
+            default ->
+                FloatAggregates.findAggregate(function) instanceof FloatAggregate aggregate
+                                && aggregate.getArgumentCount() == 1
+                        ? () -> new FloatAccumulator(aggregate)
+                        : null;
         };
     }
 
@@ -86,7 +90,7 @@ abstract class Accumulator {
 
     abstract void addValue(int groupId, ColumnVector values, int index);
 
-    abstract Object computeResult(int groupId);
+    abstract @Nullable Object computeResult(int groupId);
 
     static final class Count extends Accumulator {
         @Override
