@@ -65,7 +65,8 @@ SELECT regr_slope(y, 1), regr_intercept(y, 1), regr_r2(1, y), corr(1, y), regr_s
 SELECT y, (stddev(x) OVER (ORDER BY y ROWS 2 PRECEDING))::numeric(20, 12) FROM samples;
 CREATE TABLE pairs (id int, x float8, y float8);
 INSERT INTO pairs VALUES (1, 7.8, 11), (2, 99.097, 22.3), (3, 0.09561, NULL), (4, 324.78, 35.1), (5, NULL, 4), (6, 27, 0.7), (7, 10, 1), (8, 1, 0.1);
-SELECT var_pop(x)::text, variance(x)::text, stddev(x::real)::text, stddev_pop(x ORDER BY y DESC)::text FROM pairs;
+SELECT var_pop(x)::text, variance(x)::text, stddev(x::real)::text FROM pairs;
+SELECT stddev_pop(x ORDER BY y DESC)::text FROM pairs;
 SELECT id % 2, concat_ws(' ', corr(y, x), covar_pop(y, x), covar_samp(y, x), regr_slope(y, x), regr_intercept(y, x), regr_r2(y, x), regr_sxx(y, x), regr_syy(y, x), regr_sxy(y, x), regr_avgx(y, x), regr_avgy(y, x)) FROM pairs GROUP BY 1;
 SELECT id, (covar_samp(y, x) OVER (ORDER BY id))::text, (variance(x) OVER ())::text, (sum(x::real) OVER (ORDER BY id ROWS 2 PRECEDING))::text FROM pairs;
 SELECT id % 2, corr(y, x)::numeric(20, 9), var_pop(x)::numeric(20, 6), sum(id::real), stddev(CASE WHEN id = 1 THEN 'infinity' ELSE x END) FROM pairs GROUP BY ROLLUP (1);
@@ -74,6 +75,11 @@ SELECT var_pop(x * 1e200) FROM pairs;
 SELECT sum(x ORDER BY x DESC)::text, sum(x ORDER BY x)::text FROM (VALUES (16777216::real), (1), (1)) v (x);
 SELECT sum(0.1::real)::text FROM pairs;
 SELECT sum(x ORDER BY x DESC) FROM (VALUES (3e38::real), (3e38), (-3e38)) v (x);
+SELECT id % 2, (percentile_cont(0.37) WITHIN GROUP (ORDER BY x))::text, (percentile_cont(0.9) WITHIN GROUP (ORDER BY y DESC) FILTER (WHERE id > 1))::text FROM pairs GROUP BY 1;
+SELECT f, (percentile_cont(f) WITHIN GROUP (ORDER BY x))::text, (percentile_cont(f) WITHIN GROUP (ORDER BY 7 + 0 * x))::text FROM pairs, (SELECT i / 100::float8 FROM generate_series(0, 100) i) s (f) GROUP BY f;
+SELECT (percentile_cont(ARRAY[0.99, 0, 0.333, NULL, 0.5, 1]) WITHIN GROUP (ORDER BY CASE i % 500 WHEN 0 THEN NULL WHEN 1 THEN 'NaN' ELSE sin(i % 700) END))::text FROM generate_series(1, 5000) i;
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY x), percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY x), percentile_cont(0.5) WITHIN GROUP (ORDER BY y) FILTER (WHERE y < 0) FROM pairs WHERE id = 5;
+SELECT id, greatest(-(0 * x)::real, -1::real)::text, least(x::real, y::real)::text FROM pairs;
 -- Functions of the C library.
 SELECT id, concat_ws(' ', cbrt(x), cosh(x), sinh(x), tanh(y), exp(x), ln(x), log(x), sin(x), tan(x), cot(x), asinh(x), acosh(x + 1), atanh(1 / (x + 1)), atan2(x, y), x ^ y), cbrt(x) = cbrt(10.0) FROM pairs;
 SELECT cot('infinity');

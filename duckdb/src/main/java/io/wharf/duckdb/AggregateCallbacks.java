@@ -14,6 +14,7 @@ import static io.wharf.duckdb.NativeFunction.VECTOR_GET_DATA;
 import static io.wharf.duckdb.NativeFunction.VECTOR_GET_VALIDITY;
 import static io.wharf.duckdb.NativeFunction.isError;
 import static io.wharf.duckdb.NativeLibrary.MEMORY;
+import static io.wharf.duckdb.VectorReader.isValid;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -135,10 +136,6 @@ final class AggregateCallbacks {
                 MEMORY.set(JAVA_DOUBLE_UNALIGNED, data + row * Double.BYTES, result);
             }
         }
-    }
-
-    private static boolean isValid(long validity, int row) {
-        return validity == 0 || (readLong(validity, row / Long.SIZE) & (1L << row)) != 0;
     }
 
     private static void readState(long address, double[] state) {

@@ -32,7 +32,7 @@ final class DuckDbErrors {
             new Rule(
                     "^Binder Error: .* must (be a constant|not be NULL)",
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "a separator or percentile that is not a non-NULL constant is not supported"),
+                    "a separator that is not a non-NULL constant is not supported"),
             new Rule(
                     "^INTERNAL Error: Failed to bind column reference",
                     SqlState.FEATURE_NOT_SUPPORTED,

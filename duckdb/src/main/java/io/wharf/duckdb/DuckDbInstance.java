@@ -42,6 +42,7 @@ public final class DuckDbInstance implements AutoCloseable {
             OptimizerRules.restrictRules(connection);
             connection.execute(settings.formatSetupSql());
             DuckDbRelation.registerTableFunction(connection.getHandle());
+            PercentileFunction.registerFunction(connection.getHandle());
         } catch (RuntimeException exception) {
             instance.close();
             throw exception;
@@ -65,8 +66,12 @@ public final class DuckDbInstance implements AutoCloseable {
      */
     public void registerFunction(
             String name, List<SqlType> argumentTypes, SqlType resultType, boolean isVolatile, VectorFunction function) {
-        ScalarFunctions.Definition definition =
-                new ScalarFunctions.Definition(List.copyOf(argumentTypes), resultType, function, functionContexts::get);
+        List<SqlType> types = List.copyOf(argumentTypes);
+        ScalarFunctions.Definition definition = new ScalarFunctions.Definition(
+                types,
+                resultType,
+                (chunk, context) -> function.apply(VectorReader.readChunk(chunk, types), context),
+                functionContexts::get);
         try (DuckDbConnection connection = connect()) {
             // Concurrent catalog changes would conflict.
             synchronized (functionContexts) {

@@ -2,6 +2,7 @@ package io.wharf.duckdb;
 
 import static io.wharf.duckdb.NativeFunction.CLIENT_CONTEXT_GET_CONNECTION_ID;
 import static io.wharf.duckdb.NativeFunction.CREATE_SCALAR_FUNCTION;
+import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_GET_SIZE;
 import static io.wharf.duckdb.NativeFunction.DESTROY_CLIENT_CONTEXT;
 import static io.wharf.duckdb.NativeFunction.DESTROY_SCALAR_FUNCTION;
 import static io.wharf.duckdb.NativeFunction.REGISTER_SCALAR_FUNCTION;
@@ -24,7 +25,7 @@ import static io.wharf.duckdb.NativeFunction.isError;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
-import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.ColumnVector;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -34,11 +35,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Registers Java functions in DuckDB, and serves their calls. A call's bind data is its connection id plus one. */
 final class ScalarFunctions {
+    /** A {@link VectorFunction} that reads its arguments from the data chunk itself. */
+    @FunctionalInterface
+    interface ChunkFunction {
+        ColumnVector apply(long chunk, @Nullable Object context);
+    }
+
     /** @param findContext returns the function context of a connection id */
     record Definition(
             List<SqlType> argumentTypes,
             SqlType resultType,
-            VectorFunction function,
+            ChunkFunction function,
             LongFunction<@Nullable Object> findContext) {}
 
     private static final HandleTable<Definition> DEFINITIONS = new HandleTable<>();
@@ -94,12 +101,8 @@ final class ScalarFunctions {
     private static void executeCall(long info, long input, long output) {
         Definition definition = DEFINITIONS.getEntry(SCALAR_FUNCTION_GET_EXTRA_INFO.call(info));
         Object context = definition.findContext().apply(SCALAR_FUNCTION_GET_BIND_DATA.call(info) - 1);
-        RowBatch arguments = VectorReader.readChunk(input, definition.argumentTypes());
         VectorWriter.writeVector(
-                output,
-                definition.resultType(),
-                definition.function().apply(arguments, context),
-                0,
-                arguments.rowCount());
+                output, definition.resultType(), definition.function().apply(input, context), 0, (int)
+                        DATA_CHUNK_GET_SIZE.call(input));
     }
 }

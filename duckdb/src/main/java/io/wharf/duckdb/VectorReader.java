@@ -52,7 +52,13 @@ final class VectorReader {
         return new RowBatch(columns, rowCount);
     }
 
-    private static ColumnVector readVector(long vector, SqlType type, int count) {
+    /** Returns whether the value at {@code index} is not NULL. {@code validity} is the address of a mask, or 0. */
+    static boolean isValid(long validity, long index) {
+        return validity == 0
+                || (MEMORY.get(JAVA_LONG_UNALIGNED, validity + index / Long.SIZE * Long.BYTES) & (1L << index)) != 0;
+    }
+
+    static ColumnVector readVector(long vector, SqlType type, int count) {
         boolean[] nulls = readNulls(vector, count);
         return switch (type.getVectorKind()) {
             case LONG -> readLongs(VECTOR_GET_DATA.call(vector), type, count, nulls);

@@ -44,15 +44,20 @@ final class AggregatePrinter {
         for (Plan.AggregateCall call : aggregate.calls()) {
 
             checkDistinctCall(call);
+            AggregateForm form = call.distinct()
+                    ? FunctionCatalog.getDistinctAggregateForm(call.function())
+                    : FunctionCatalog.getAggregateForm(call.function());
+            boolean finisherSorts =
+                    form.parts().stream().anyMatch(part -> part.sqlTemplate().contains("{descending}"));
             items.add(printCall(
                     call.symbol(),
                     call.function(),
-                    call.distinct()
-                            ? FunctionCatalog.getDistinctAggregateForm(call.function())
-                            : FunctionCatalog.getAggregateForm(call.function()),
+                    form,
                     printArguments(call.arguments(), aggregate.input(), call.distinct()),
-                    template ->
-                            removeEqualElements(insertModifiers(template, call) + printFilter(call.filter()), call)));
+                    call.orderBy(),
+                    template -> removeEqualElements(
+                            (finisherSorts ? template : insertModifiers(template, call)) + printFilter(call.filter()),
+                            call)));
         }
         String groupBy =
                 aggregate.groupingSets().size() <= 1 && !aggregate.keys().isEmpty()
@@ -71,6 +76,7 @@ final class AggregatePrinter {
                     call.function(),
                     FunctionCatalog.getAggregateForm(call.function()),
                     printArguments(call.arguments(), window.input(), false),
+                    call.orderBy(),
                     // Without ORDER BY the two are equal, and DuckDB's dense_rank can crash the process.
                     template -> (call.orderBy().isEmpty() && template.equals("dense_rank()") ? "rank()" : template)
                             + suffix));
@@ -101,6 +107,7 @@ final class AggregatePrinter {
             AggregateFunction function,
             AggregateForm form,
             List<String> arguments,
+            List<SortKey> orderBy,
             UnaryOperator<String> addClauses) {
         List<String> keys = IntStream.range(0, arguments.size())
                 .mapToObj(index -> ExpressionPrinter.printKey(
@@ -111,8 +118,10 @@ final class AggregatePrinter {
         for (AggregateForm.Part part : form.parts()) {
             String sql = SqlTemplates.expandTemplate(
                     part.sqlTemplate(),
-                    placeholder -> SqlTemplates.selectArguments(
-                            placeholder, placeholder.startsWith("key") ? keys : arguments));
+                    placeholder -> placeholder.equals("descending")
+                            ? String.valueOf(orderBy.getFirst().descending())
+                            : SqlTemplates.selectArguments(
+                                    placeholder, placeholder.startsWith("key") ? keys : arguments));
             parts.add(expressions.wrapFragment(
                     ConstantPrinter.printCast(addClauses.apply(sql), part.type()), part.type()));
         }

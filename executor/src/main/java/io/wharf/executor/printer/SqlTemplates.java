@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 
 /** Expands the placeholders of the SQL templates in the function catalog. */
 final class SqlTemplates {
-    private static final Pattern PLACEHOLDER = Pattern.compile("\\{(java|(?:key)?(?:\\d|\\*))}");
+    private static final Pattern PLACEHOLDER = Pattern.compile("\\{(java|descending|(?:key)?(?:\\d|\\*))}");
 
     private SqlTemplates() {}
 

@@ -9,7 +9,6 @@ import io.wharf.sql.function.AggregateForm.Part;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The general-purpose and ordered-set aggregates. */
@@ -135,23 +134,16 @@ final class AggregateFunctions {
     }
 
     private static void defineOrderedSets(Registry registry) {
-        // DuckDB rejects a NULL fraction and an empty array of them.
+        Function<CallSite, List<Part>> createParts = site -> List.of(
+                new Part("any_value({0})", site.getType(0)),
+                collectValues(site, 1),
+                new Part("any_value({descending})", SqlType.BOOLEAN));
         registry.define("percentile_cont(float8, float8) -> float8")
-                .withParts(_ -> List.of(
-                        new Part("min({0})", SqlType.DOUBLE),
-                        new Part("percentile_cont(coalesce({0}, 0)) WITHIN GROUP ()", SqlType.DOUBLE)))
-                .withSql("CASE WHEN {0} IS NOT NULL THEN {1} END");
+                .withParts(createParts)
+                .withSql("wharf_percentiles({1}, [{0}], {2})[1]");
         registry.define("percentile_cont(float8[], float8) -> float8[]")
-                .withParts(site -> List.of(
-                        new Part("min({0})", site.getType(0)),
-                        new Part(
-                                "percentile_cont(list_transform(list_append({0}, 0), lambda f: coalesce(f, 0))) WITHIN GROUP ()",
-                                site.getType(0))))
-                .withJava(call -> IntStream.range(0, call.getList(0).size())
-                        .mapToObj(index -> call.getList(0).get(index) == null
-                                ? null
-                                : call.getList(1).get(index))
-                        .toList());
+                .withParts(createParts)
+                .withSql("wharf_percentiles({1}, {0}, {2})");
         registry.define("percentile_cont(float8, interval) -> interval")
                 .withParts(site -> List.of(new Part("any_value({0})", SqlType.DOUBLE), collectValues(site, 1)))
                 .withJava(call -> interpolateIntervals(call.getList(1), call.getDouble(0)));

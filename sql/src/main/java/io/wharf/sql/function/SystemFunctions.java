@@ -86,6 +86,11 @@ final class SystemFunctions {
                 });
     }
 
+    /** DuckDB's {@code greatest} and {@code least} lose the sign of a {@code real} -0, but not that of a double. */
+    private static String printExtremeArguments(CallSite site) {
+        return site.getType(0).kind() == TypeKind.REAL ? "{*}, CAST(NULL AS DOUBLE)" : "{*}";
+    }
+
     private static void defineExtreme(Registry registry, String name, int direction) {
         registry.define(name + "(anyelement...) -> anyelement")
                 .withNullArguments()
@@ -94,7 +99,7 @@ final class SystemFunctions {
                                         .kind()
                                 == TypeKind.INTERVAL
                         ? null
-                        : name + "({*})")
+                        : name + "(" + printExtremeArguments(site) + ")")
                 .withJava(call -> {
                     Object extreme = null;
                     for (int index = 0; index < call.size(); index++) {

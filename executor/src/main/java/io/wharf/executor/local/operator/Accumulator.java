@@ -46,11 +46,12 @@ abstract class Accumulator {
                 }
                 yield resultType.kind() == TypeKind.DOUBLE ? () -> new DoubleSum(average) : null;
             }
-            default ->
-                FloatAggregates.findAggregate(function) instanceof FloatAggregate aggregate
-                                && aggregate.getArgumentCount() == 1
+            default -> {
+                FloatAggregate aggregate = FloatAggregates.findAggregate(function);
+                yield aggregate != null && aggregate.getArgumentCount() == 1
                         ? () -> new FloatAccumulator(aggregate)
                         : null;
+            }
         };
     }
 
