@@ -47,3 +47,32 @@ Live data still grows under load, and each new page is committed by a thread tha
 the ingest node, three alternating runs had dashboard p99s of 336, 100 and 93 ms with an initial heap of 256 MB, and 22, 15 and
 42 ms with 5 GB. The first of each was disturbed by the host. The cluster started in 7 to 9 s either way, so the low-pause nodes of
 a local cluster now start with a third of their heap.
+
+## Preallocation
+
+Nodes on separate machines still stalled without any fault. The suspects were idle-priority threads, first-touch memory and CPU steal.
+The safepoint log showed waits of 140 to 460 ms to *reach* a safepoint. ZGC commits a page with
+`fallocate` on the thread that needs it, inside the VM, and a medium page of 32 MB takes 160 ms at 5 s a gigabyte. A pre-touched initial heap of
+2 GB only moved the waits to when the heap passed 2 GB.
+
+The baseline profile at 5x without scans, on four 8-core virtual machines, with heaps of 14 GB; one or two runs of 70 s each, on different machines.
+The figures are the dashboards node's.
+
+| Option | Longest pause, ms | All pauses, s | CPU, s | Of which JIT | Resident, GB |
+|---|---|---|---|---|---|
+| ZGC | 459; 359 | 3.9; 3.3 | 275; 303 | 37; 37 | 4.4 |
+| G1, with a goal of 20 ms | 148 | 5.3 | 320 | 42 | 11.4 |
+| G1 with huge pages | 319 | 5.4 | 276 | 36 | 10.3 |
+| The same with the default trap limits | 262; 212 | 5.6; 4.2 | 283; 269 | 50; 46 | 10.7 |
+| Generational Shenandoah, with huge pages; with the default trap limits | 66; 35 | 0.3; 0.3 | 465; 428 | 84; 84 | 14 |
+| **ZGC, with a thread that extends its heap file ahead of it** | 32; 31 | 0.4; 0.6 | 290; 299 | 39; 35 | 4.3; 4.0 |
+| The same with less inlining | 17 | 0.3 | 303 | 23 | 4.4 |
+| The same with compact headers and the default trap limits | 33 | 0.6 | 342 | 57 | 4.2 |
+
+The ingest node's longest pause fell from 165 and 369 ms to 8 and 13 ms. The thread calls `fallocate` through the foreign function interface, in which
+state it delays no safepoint. It replaces the large initial heap, which delayed every start.
+
+A wrong guess: the trap limits do not cause the long compilations. Without them the compiler works more, because it compiles again. Less inlining saves
+a third of its time and spends as much in the compiled code, so it loses in a long run.
+
+G1's `G1ConcRefinementThreads=0` went too: the idle-priority threads that needed it are now in the query workers.

@@ -3,6 +3,7 @@ package io.wharf.server.cli;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -18,15 +19,17 @@ final class HeapTarget {
 
     private HeapTarget() {}
 
-    /** Does nothing under another collector. */
-    static void startUpdates() {
+    /** Returns nothing under another collector. */
+    static Optional<MemoryPoolMXBean> findZgcOldGeneration() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().equals("ZGC Old Generation"))
+                .findFirst();
+    }
+
+    static void startUpdates(MemoryPoolMXBean oldGeneration) {
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("heap-target").daemon().factory());
-        for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
-            if (pool.getName().equals("ZGC Old Generation")) {
-                var _ = timer.scheduleWithFixedDelay(() -> updateLimit(pool), 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
-            }
-        }
+        var _ = timer.scheduleWithFixedDelay(() -> updateLimit(oldGeneration), 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** The margin above the live size lets garbage collect in the old generation between major collections. */

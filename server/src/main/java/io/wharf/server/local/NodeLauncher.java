@@ -29,14 +29,10 @@ final class NodeLauncher {
     private static final String MAIN_CLASS = "io.wharf.server.cli.WharfCommand";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final int QUOTED_LOG_LINE_COUNT = 15;
-    private static final long INITIAL_HEAP_MB = 256;
+
     private static final long WITNESS_HEAP_MB = 256;
 
-    /** A refinement thread spins on the heap lock, and so starves a holder of idle priority. See journal/isolation.md. */
-    private static final List<String> THROUGHPUT_OPTIONS = List.of("-XX:+UseG1GC", "-XX:G1ConcRefinementThreads=0");
-
-    private static final long INITIAL_HEAP_DIVISOR = 3;
-    private static final long MAX_INITIAL_HEAP_MB = 5 << 10;
+    private static final List<String> THROUGHPUT_OPTIONS = List.of("-XX:-UseZGC", "-XX:+UseG1GC");
 
     private final ClusterDirectory directory;
     private final ClusterLayout layout;
@@ -119,23 +115,10 @@ final class NodeLauncher {
         long heapMb = node.isWitness() ? WITNESS_HEAP_MB : resources.computeHeapMb(node.group());
         List<String> arguments = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx" + heapMb + "m",
-                // ZGC commits its initial heap at about 1 s for each GiB before the program starts, and not under load.
-                "-Xms"
-                        + Math.clamp(
-                                group.lowPause() ? heapMb / INITIAL_HEAP_DIVISOR : 0,
-                                Math.min(INITIAL_HEAP_MB, heapMb),
-                                MAX_INITIAL_HEAP_MB)
-                        + "m",
-                // The memory-mapped statistics file can stall a safepoint while the disk is busy.
-                "-XX:+PerfDisableSharedMem",
                 "-XX:ErrorFile=" + directory.getLogFile(node) + ".crash",
                 "-Djava.io.tmpdir=" + temporaryDirectory));
-        readNodeOptions().stream()
-                .filter(option -> group.lowPause() || !option.startsWith("-XX:"))
-                .forEach(arguments::add);
+        arguments.addAll(readNodeOptions());
         arguments.addAll(group.lowPause() ? List.of() : THROUGHPUT_OPTIONS);
         arguments.addAll(group.javaOptions());
         arguments.add(MAIN_CLASS);
