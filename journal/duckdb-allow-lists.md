@@ -83,4 +83,4 @@ That left 1 error in 15,749 queries, and no wrong rows. The remaining error is n
 
 `var_pop` of four integers near 1e8 gave 2.4999999999999893 for 2.5. For integers, n² times a variance or covariance is an integer,
 so `FloatMoments` rounds that product, at the cost of one more aggregate for each argument. Fractions can still differ from
-PostgreSQL in the last digits.
+PostgreSQL in the last digits. [Aggregates in Java](floating-point.md) replaced this.
