@@ -42,8 +42,7 @@ public record SqlType(
     public static final SqlType JSONB = of(TypeKind.JSONB);
     public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
 
-    /** The name of a type in a query result: text whose modifier is the OID of {@code regtype}, as which clients see it. */
-    public static final SqlType REGTYPE_NAME = of(TypeKind.TEXT, 2206);
+    
 
     public static SqlType of(TypeKind kind) {
         return of(kind, UNSPECIFIED);
@@ -79,6 +78,13 @@ public record SqlType(
 
     public int getOid() {
         return elementType == null ? kind.getOid() : elementType.kind.getArrayOid();
+    }
+
+    /** Returns the OID by which clients know the type, which differs from {@link #getOid} for a {@link CatalogType}. */
+    public int getClientOid() {
+        return CatalogType.findByType(this).map(CatalogType::getOid)
+                .or(() -> Optional.ofNullable(elementType).flatMap(CatalogType::findByType).map(CatalogType::getArrayOid))
+                .orElseGet(this::getOid);
     }
 
     /** Returns the type without modifiers that has {@code oid}. */

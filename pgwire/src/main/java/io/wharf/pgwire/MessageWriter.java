@@ -1,6 +1,7 @@
 package io.wharf.pgwire;
 
 import io.wharf.common.WharfException;
+import io.wharf.data.CatalogType;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.BinaryFormat;
@@ -122,9 +123,8 @@ final class MessageWriter {
             writeString(columns.get(index).name());
             buffer.writeInt(0); // source table
             buffer.writeShort(0); // source column
-            boolean isRegtype = type.equals(SqlType.REGTYPE_NAME);
-            buffer.writeInt(isRegtype ? type.precision() : type.getOid());
-            buffer.writeShort((isRegtype ? TypeKind.OID : type.kind()).getStorageLength());
+            buffer.writeInt(type.getClientOid());
+            buffer.writeShort((CatalogType.isAliasResult(type) ? TypeKind.OID : type.kind()).getStorageLength());
             buffer.writeInt(type.encodeModifiers());
             buffer.writeShort(formats.isBinary(index) ? 1 : 0);
         }

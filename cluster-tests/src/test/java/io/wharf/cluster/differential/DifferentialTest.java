@@ -31,7 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DifferentialTest {
     private static final String NODE = "ingest-0";
     private static final String SCRIPTS =
-            "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
+            "system_catalog,"
+ + "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
                     + "row_order,strictness,time_zones,conversions,"
                     + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";
     private static final int GENERATED_STATEMENT_COUNT = 300;

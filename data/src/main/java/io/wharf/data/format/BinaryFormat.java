@@ -3,6 +3,7 @@ package io.wharf.data.format;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
+import io.wharf.data.CatalogType;
 import io.wharf.data.DateTimes;
 import io.wharf.data.Interval;
 import io.wharf.data.Numerics;
@@ -75,8 +76,8 @@ public final class BinaryFormat {
             } else {
                 output.writeLong(Double.doubleToLongBits(doubles.getDouble(index)));
             }
-        } else if (type.equals(SqlType.REGTYPE_NAME)) {
-            output.writeInt(getTypeOid((String) Objects.requireNonNull(vector.getValue(index))));
+        } else if (CatalogType.isAliasResult(type)) {
+            output.writeInt((int) CatalogType.extractOid((String) Objects.requireNonNull(vector.getValue(index))));
         } else if (type.kind() == TypeKind.CHAR) {
             TextFormat.writeValue(vector, index, ZoneOffset.UTC, output);
         } else if (vector instanceof BytesVector strings) {
@@ -223,30 +224,22 @@ public final class BinaryFormat {
                 output.writeInt(interval.days());
                 output.writeInt(interval.months());
             }
-            default -> writeArray(ColumnVector.of(Objects.requireNonNull(type.elementType()), (List<?>) value), output);
+            default -> writeArray(ColumnVector.of(Objects.requireNonNull(type.elementType()), (List<?>) value), CatalogType.findByType(type).isPresent(), output);
         }
     }
 
-    private static void writeArray(ColumnVector elements, OutputBuffer output) {
-        output.writeInt(elements.size() == 0 ? 0 : 1);
+    /** An {@code int2vector} or {@code oidvector} starts at subscript 0, and has a dimension even if it is empty. */
+private static void writeArray(ColumnVector elements, boolean isVector, OutputBuffer output) {
+boolean hasDimension = isVector || elements.size() > 0;
+output.writeInt(hasDimension ? 1 : 0);
         output.writeInt(elements.getNulls() == null ? 0 : 1);
         output.writeInt(elements.getType().getOid());
-        if (elements.size() > 0) {
-            output.writeInt(elements.size());
-            output.writeInt(1);
+        if (hasDimension) { output.writeInt(elements.size()); output.writeInt(isVector ? 0 : 1);
         }
         for (int index = 0; index < elements.size(); index++) {
             writeField(elements, index, output);
         }
     }
 
-    private static int getTypeOid(String typeName) {
-        for (TypeKind kind : TypeKind.values()) {
-            if (kind.getDisplayName().equals(typeName.replace("[]", ""))) {
-                return typeName.endsWith("[]") ? kind.getArrayOid() : kind.getOid();
-            }
-        }
-        throw WharfException.createUnsupported("the binary format of the regtype value \"" + typeName + "\"")
-                .withHint("Cast the value to text or to oid.");
-    }
+    
 }

@@ -3,6 +3,7 @@ package io.wharf.data.format;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
+import io.wharf.data.CatalogType;
 import io.wharf.data.Interval;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
@@ -20,6 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's text format of non-null values. Parsing enforces the type's modifiers as an assignment does. */
@@ -102,7 +104,8 @@ public final class TextFormat {
 
     public static String formatValue(Object value, SqlType type, ZoneId timeZone) {
         return switch (value) {
-            case String text ->
+            case String text when CatalogType.isAliasResult(type) -> CatalogType.extractName(text);
+case String text ->
                 type.kind() == TypeKind.CHAR
                         ? text + " ".repeat(Math.max(0, type.precision() - text.codePointCount(0, text.length())))
                         : text;
@@ -112,6 +115,7 @@ public final class TextFormat {
                 (type.scale() > decimal.scale() ? decimal.setScale(type.scale(), RoundingMode.UNNECESSARY) : decimal)
                         .toPlainString();
             case UUID uuid -> uuid.toString();
+case List<?> elements when CatalogType.findByType(type).isPresent() -> elements.stream().map(String::valueOf).collect(Collectors.joining(" "));
             case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
             default -> {
                 OutputBuffer output = new OutputBuffer(32);
@@ -132,7 +136,7 @@ public final class TextFormat {
         if (vector instanceof LongVector longs) {
             writeLong(longs.getLong(index), type, timeZone, output);
         } else if (vector instanceof BytesVector strings
-                && type.kind() != TypeKind.CHAR
+                && type.kind() != TypeKind.CHAR && !CatalogType.isAliasResult(type)
                 && type.kind() != TypeKind.UUID
                 && type.kind() != TypeKind.BYTEA) {
             output.writeBytes(strings.getBytes(), strings.getOffsets()[index], strings.getLength(index));

@@ -15,6 +15,7 @@ import io.wharf.sql.ast.SchemaSyntax.ObjectKind;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.system.ObjectNames;
 import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

@@ -41,6 +41,7 @@ final class BindContext {
     private final SchemaHistory history;
     private final List<Long> scannedTableIds = new ArrayList<>();
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
+private final Set<String> roleNames = new LinkedHashSet<>();
     private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();
     private final ZonedLiterals zonedLiterals;
     private @Nullable String source;
@@ -150,6 +151,9 @@ final class BindContext {
     Set<String> getInputRelationNames() {
         return inputRelationNames;
     }
+
+/** Returns the mutable set of the roles that {@code regrole} literals name. */
+Set<String> getRoleNames() { return roleNames; }
 
     /** Remembers where this instance of {@code expression} was written, for errors that are found later. */
     Expression recordOffset(Expression expression, int offset) {

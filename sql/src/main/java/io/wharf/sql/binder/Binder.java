@@ -34,7 +34,7 @@ public final class Binder {
                         && context.getPastTables().listTables().isEmpty(),
                 Set.copyOf(context.getScannedTableIds()),
                 context.getRelations().getScannedRelations(),
-                Set.copyOf(context.getInputRelationNames()),
+                Set.copyOf(context.getInputRelationNames()), Set.copyOf(context.getRoleNames()),
                 context.getPastTables().listTables());
     }
 
@@ -73,10 +73,7 @@ public final class Binder {
     static Command.Query bindQuery(BindContext context, QuerySyntax query) {
         BoundQuery bound = QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY);
         CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));
-        // A name lookup is a subquery, which would not preserve the order.
-        List<Expression> outputs = query.orderBy().isEmpty()
-                ? calls.convertToNames(bound.outputs())
-                : bound.outputs().stream().map(calls::formatVector).toList();
+        List<Expression> outputs = bound.outputs().stream().map(output -> calls.convertToResult(output, !query.orderBy().isEmpty())).toList();
         return new BoundQuery(bound.input(), bound.names(), outputs).toCommand(context);
     }
 }

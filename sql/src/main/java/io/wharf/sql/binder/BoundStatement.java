@@ -16,6 +16,7 @@ import java.util.Set;
  * @param readTableIds the tables that the command's plans scan, through views too
  * @param scannedRelations the tables and views whose values the text itself reads; not those inside views
  * @param inputRelationNames the system relations that the command's plans read
+ * @param roleNames the roles that {@code regrole} literals name, which must exist at each execution
  */
 public record BoundStatement(
         Command command,
@@ -23,5 +24,5 @@ public record BoundStatement(
         boolean cacheable,
         Set<Long> readTableIds,
         List<RelationDefinition> scannedRelations,
-        Set<String> inputRelationNames,
+        Set<String> inputRelationNames, Set<String> roleNames,
         List<PastTable> pastTables) {}

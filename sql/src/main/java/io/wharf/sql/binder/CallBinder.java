@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ExpressionSyntax.CallModifiers;
 import io.wharf.sql.ast.ExpressionSyntax.FunctionCall;
@@ -115,7 +116,8 @@ final class CallBinder {
             case "nullif" -> new ConditionalBinder(binder).createNullIf(binder.bindAll(call.arguments()));
             case "make_interval" -> createFunctionCall(name, bindIntervalArguments(call.arguments()));
             case "pg_typeof" -> bindTypeOf(binder.bindAll(call.arguments()));
-            case "merge_action" ->
+            case ColumnNames.ALIAS_RESULT_FUNCTION -> new CatalogCalls(binder).bindResultCall(call);
+case "merge_action" ->
                 Optional.ofNullable(clause.mergeAction())
                         .orElseThrow(() -> new WharfException(
                                 SqlState.SYNTAX_ERROR,
@@ -151,12 +153,9 @@ final class CallBinder {
     /** The result depends on the type before coercion, which may be unknown or an OID alias type. */
     private Expression bindTypeOf(List<Expression> arguments) {
         Expression oid = createFunctionCall("pg_typeof", arguments);
-        SqlType type = arguments.getFirst().type();
-        if (type.kind() == TypeKind.UNKNOWN) {
-            oid = new Expression.Constant(SqlType.OID, (long) type.getOid());
-        } else {
-            context.getTextForms().checkAliasType(type);
-        }
+SqlType type = arguments.getFirst().type();
+if (type.kind() == TypeKind.UNKNOWN || type.getClientOid() != type.getOid()) {
+oid = new Expression.Constant(SqlType.OID, (long) type.getClientOid()); }
         return new CatalogCalls(binder).applyAliasType(oid, "regtype");
     }
 

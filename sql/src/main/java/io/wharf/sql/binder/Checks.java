@@ -13,6 +13,7 @@ import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.system.ObjectNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -13,6 +13,7 @@ import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
+import io.wharf.sql.system.ObjectNames;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;

@@ -18,6 +18,7 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.CatalogVectors;
+import io.wharf.sql.system.ObjectNames;
 import io.wharf.sql.system.SystemCatalog;
 import java.security.SecureRandom;
 import java.util.ArrayList;

@@ -17,6 +17,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.IndexColumns;
+import io.wharf.sql.system.ObjectNames;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -13,6 +13,7 @@ import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.parser.ColumnRenaming;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.system.ObjectNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -94,12 +94,9 @@ final class TextForms {
     }
 
     /** Throws 0A000 if {@code type} is an OID alias type or an array of one. */
-    void checkAliasType(SqlType type) {
-        String aliasName = CatalogCalls.findAliasName(getScalarType(type));
-        if (aliasName != null) {
-            throw WharfException.createUnsupported("this use of a " + aliasName + " value")
-                    .withHint("Cast the value to text or to oid.");
-        }
+    private static void checkAliasType(SqlType type) {
+CatalogCalls.findAliasType(getScalarType(type)).ifPresent(alias -> {
+throw WharfException.createUnsupported("this use of a " + alias.getCatalogName() + " value").withHint("Cast the value to text or to oid.");});
     }
 
     private static SqlType getScalarType(SqlType type) {

@@ -60,7 +60,9 @@ record ParameterType(Category category, @Nullable SqlType concreteType) {
         return concreteType != null && concreteType.getOid() == type.getOid();
     }
 
-    TypeCategory getTypeCategory() {
+    long getOid() { return concreteType != null ? concreteType.getOid() : PseudoType.valueOf(category.name()).getOid(); }
+
+TypeCategory getTypeCategory() {
         return concreteType == null ? TypeCategory.PSEUDO : TypeCategory.of(concreteType);
     }
 

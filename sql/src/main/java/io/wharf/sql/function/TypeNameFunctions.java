@@ -1,7 +1,9 @@
 package io.wharf.sql.function;
 
+import com.google.common.collect.ImmutableBiMap;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.CatalogType;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.TextFormat;
@@ -10,24 +12,47 @@ import io.wharf.sql.parser.Parser;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog functions that need no catalog: they convert between names, type OIDs and sizes and their text. */
-final class TypeNameFunctions {
+public final class TypeNameFunctions {
     private static final List<String> SIZE_UNITS = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
     private static final BigDecimal MAX_SIZE_IN_UNITS = BigDecimal.valueOf(10 * 1024);
 
-    private TypeNameFunctions() {}
+    /** The names of the catalog types, their arrays and the pseudo-types, by OID. */
+private static final ImmutableBiMap<Long, String> SYSTEM_TYPE_NAMES = indexSystemTypeNames();
+
+private TypeNameFunctions() {}
+
+private static ImmutableBiMap<Long, String> indexSystemTypeNames() {
+ImmutableBiMap.Builder<Long, String> names = ImmutableBiMap.builder();
+for (CatalogType type : CatalogType.values()) { names.put((long) type.getOid(), type.getCatalogName()); names.put((long) type.getArrayOid(), type.getCatalogName() + "[]"); }
+for (PseudoType type : PseudoType.values()) { names.put(type.getOid(), Keywords.quoteIdentifier(type.getCatalogName())); }
+return names.buildOrThrow();
+}
+
+/** Parses the input of {@code regtype}. */
+public static long parseTypeOid(String text) {
+Long oid = SYSTEM_TYPE_NAMES.inverse().get(text.strip().toLowerCase(Locale.ROOT).replaceFirst("^pg_catalog\\.", ""));
+return oid != null ? oid : Parser.parseType(text).getOid();
+}
 
     static void defineAll(Registry registry) {
         registry.define("format_type(oid, int4) -> text")
                 .withNullArguments()
                 .withJava(call ->
                         call.findValue(0) instanceof Long oid ? formatType(oid, (Long) call.findValue(1)) : null);
-        registry.define("to_regtype(text) -> oid").withJava(call -> findTypeOid(call.getText(0)));
-        registry.define("pg_input_is_valid(text, text) -> bool")
+        registry.define("wharf_format_types(oid[]) -> text").withJava(call -> ((List<?>) call.getValue(0)).stream().map(oid -> oid instanceof Long number ? formatType(number, null) : "-").collect(Collectors.joining(", ")));
+registry.define("to_regtype(text) -> oid").withJava(call -> findTypeOid(call.getText(0)));
+        registry.define("regtypeout(oid) -> text").withJava(call -> formatType(call.getLong(0), null).replace("???", Long.toString(call.getLong(0))));
+registry.define("regprocout(oid) -> text").withJava(call -> Procedures.formatName(call.getLong(0)));
+registry.define("wharf_get_function(text) -> oid").withJava(call -> Procedures.parseName(call.getText(0)));
+registry.define("to_regproc(text) -> oid").withJava(call -> { List<Long> oids = Procedures.findOids(call.getText(0)); return oids.size() == 1 ? oids.getFirst() : null; });
+registry.define("wharf_append_oid(text, oid) -> text").withJava(call -> CatalogType.createAliasResult(call.getText(0), call.getLong(1)));
+registry.define("pg_input_is_valid(text, text) -> bool")
                 .withSession()
                 .withJava(TypeNameFunctions::isValidInput);
         registry.define("wharf_compute_database_size(text) -> int8")
@@ -39,7 +64,8 @@ final class TypeNameFunctions {
                 .withJava(call -> {
                     SqlState sqlState = switch (call.getText(0)) {
                         case "relation" -> SqlState.UNDEFINED_TABLE;
-                        case "schema" -> SqlState.INVALID_SCHEMA_NAME;
+                        case "column" -> SqlState.UNDEFINED_COLUMN;
+case "schema" -> SqlState.INVALID_SCHEMA_NAME;
                         case "database" -> SqlState.INVALID_CATALOG_NAME;
                         default -> SqlState.UNDEFINED_OBJECT;
                     };
@@ -72,7 +98,7 @@ final class TypeNameFunctions {
                             modifiers == null ? kind.getDisplayName() : formatModifiedType(kind, modifiers.intValue());
                     return type.elementType() == null ? name : name + "[]";
                 })
-                .orElse(oid == 0 ? "-" : "???");
+                .orElse(oid == 0 ? "-" : SYSTEM_TYPE_NAMES.getOrDefault(oid, "???"));
     }
 
     private static String formatModifiedType(TypeKind kind, int modifiers) {
@@ -91,7 +117,7 @@ final class TypeNameFunctions {
 
     private static @Nullable Long findTypeOid(String typeName) {
         try {
-            return (long) Parser.parseType(typeName).getOid();
+            return parseTypeOid(typeName);
         } catch (WharfException error) {
             if (error.getSqlState() == SqlState.SYNTAX_ERROR) {
                 throw error;

@@ -24,9 +24,7 @@ public final class CatalogVectors {
 
     private CatalogVectors() {}
 
-    static SqlType createVector(SqlType arrayType) {
-        return new SqlType(TypeKind.ARRAY, 0, 0, arrayType.elementType());
-    }
+    
 
     public static boolean isVector(SqlType type) {
         return type.kind() == TypeKind.ARRAY && type.scale() == 0;

@@ -37,10 +37,9 @@ public record IndexColumns(TableDefinition table, IndexDefinition index) {
 
     /** Returns the column number of each of {@link #listColumns}, or 0 for an expression. */
     List<Long> listColumnNumbers() {
-        List<Integer> columnIds =
-                table.columns().stream().map(ColumnDefinition::id).toList();
+        
         return listColumns().stream()
-                .map(column -> columnIds.indexOf(column.id()) + 1L)
+                .map(column -> ObjectIdentifiers.getColumnNumber(table, column.id()))
                 .toList();
     }
 

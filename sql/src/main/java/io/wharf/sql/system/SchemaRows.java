@@ -25,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 /** The rows that describe schemas, relations, columns and constraints. A primary key appears as an index. */
 final class SchemaRows {
     private static final long HEAP_METHOD_OID = 2;
+private static final List<ColumnDefinition> SEQUENCE_COLUMNS = List.of(new ColumnDefinition(1, "last_value", SqlType.BIGINT, true), new ColumnDefinition(2, "log_cnt", SqlType.BIGINT, true), new ColumnDefinition(3, "is_called", SqlType.BOOLEAN, true));
 
     private final SchemaCatalog catalog;
     private final List<String> searchPath;
     private final ClusterInformation cluster;
     private final ObjectIdentifiers oids;
+private final SequenceNames sequenceNames;
     private final Map<String, List<Map<String, Object>>> rowsByTable = new HashMap<>();
 
     SchemaRows(SchemaCatalog catalog, List<String> searchPath, ClusterInformation cluster) {
@@ -37,6 +39,7 @@ final class SchemaRows {
         this.searchPath = searchPath;
         this.cluster = cluster;
         this.oids = new ObjectIdentifiers(catalog);
+this.sequenceNames = new SequenceNames(oids.getRelations());
         Stream.concat(
                         Stream.of(SystemCatalog.CATALOG_SCHEMA, SystemCatalog.INFORMATION_SCHEMA),
                         catalog.getSchemaNames().stream().sorted())
@@ -59,7 +62,11 @@ final class SchemaRows {
     }
 
     List<Map<String, Object>> listRows(String tableName) {
-        return rowsByTable.getOrDefault(tableName, List.of());
+        if (tableName.equals("pg_depend")) {
+DependencyRows dependencies = new DependencyRows(catalog, oids);
+catalog.getRelations().stream().filter(relation -> isListed(relation.schemaName())).forEach(dependencies::addRelation);
+return dependencies.listRows(); }
+return rowsByTable.getOrDefault(tableName, List.of());
     }
 
     private Map<String, Object> addRow(String tableName, Map<String, Object> values) {
@@ -72,16 +79,20 @@ final class SchemaRows {
         return Keywords.quoteIdentifier(relation.schemaName()) + "." + Keywords.quoteIdentifier(name);
     }
 
-    /** Adds {@code relation} itself or its index, and returns the row of {@code pg_class}. */
+    private boolean isVisible(RelationDefinition relation) {
+return SystemCatalog.searchRelation(catalog, searchPath, relation.name()).filter(found -> found.id() == relation.id()).isPresent(); }
+
+/** Returns the text of a {@code regclass} for {@code name}, which is that of {@code relation} or of its index or sequence. */
+private String getDisplayName(RelationDefinition relation, String name) { return isVisible(relation) ? Keywords.quoteIdentifier(name) : qualifyName(relation, name); }
+
+/** Adds {@code relation} itself or its index or sequence, and returns the row of {@code pg_class}. */
     private Map<String, Object> addClass(
             RelationDefinition relation,
             long oid,
             String name,
             List<ColumnDefinition> columns,
             Map<String, Object> objectValues) {
-        boolean visible = SystemCatalog.searchRelation(catalog, searchPath, relation.name())
-                .filter(found -> found.id() == relation.id())
-                .isPresent();
+        
         addRow(
                         "wharf_objects",
                         Map.of(
@@ -89,22 +100,15 @@ final class SchemaRows {
                                 oid,
                                 "qualified_name",
                                 qualifyName(relation, name),
-                                "is_visible",
-                                visible,
-                                "display_name",
-                                visible ? Keywords.quoteIdentifier(name) : qualifyName(relation, name)))
+                                "is_visible", isVisible(relation),
+                                "display_name", getDisplayName(relation, name)))
                 .putAll(objectValues);
-        for (int index = 0; index < columns.size(); index++) {
-            addAttribute(
-                    oid,
-                    index + 1,
-                    columns.get(index),
-                    relation instanceof TableDefinition table && oid == oids.getRelationOid(table)
-                            ? table.findIdentity(columns.get(index))
-                                    .map(Identity::kind)
-                                    .orElse(null)
-                            : null);
-        }
+        int attributeCount = columns.size();
+if (relation instanceof TableDefinition table && oid == oids.getRelationOid(table)) {
+columns.forEach(column -> addAttribute(oid, column.id(), column, table.findIdentity(column).map(Identity::kind).orElse(null)));
+table.listDroppedColumnIds().forEach(id -> addRow("pg_attribute", Map.of("attrelid", oid, "attnum", id, "attname", "........pg.dropped." + id + "........", "attisdropped", true)));
+attributeCount = table.nextColumnId() - 1;
+} else { IntStream.range(0, columns.size()).forEach(index -> addAttribute(oid, index + 1, columns.get(index), null)); }
         Map<String, Object> row = addRow(
                 "pg_class",
                 Map.of(
@@ -114,11 +118,11 @@ final class SchemaRows {
                         name,
                         "relnamespace",
                         ObjectIdentifiers.getSchemaOid(relation.schemaName()),
-                        "relnatts",
-                        columns.size(),
+                        "relnatts", attributeCount,
                         "relpersistence",
                         SystemCatalog.isTemporarySchema(relation.schemaName()) ? "t" : "p"));
-        return cluster.getRelationOwnership(relation).addColumns(row, "relowner", "relacl");
+        ClusterInformation.Ownership ownership = cluster.getRelationOwnership(relation);
+return (oid == oids.getRelationOid(relation) ? ownership : new ClusterInformation.Ownership(ownership.ownerName(), List.of())).addColumns(row, "relowner", "relacl");
     }
 
     private void addAttribute(
@@ -145,8 +149,7 @@ final class SchemaRows {
                                 "atthasmissing",
                                 column.missingValueText() != null))
                 .putAll(Map.of(
-                        "atttypid",
-                        type.getOid(),
+                        "atttypid", type.getClientOid(),
                         "attlen",
                         length,
                         "atttypmod",
@@ -161,8 +164,7 @@ final class SchemaRows {
 
     private void addRelation(RelationDefinition relation) {
         long oid = oids.getRelationOid(relation);
-        List<Integer> columnIds =
-                relation.columns().stream().map(ColumnDefinition::id).toList();
+        
         relation.comments()
                 .forEach((columnId, text) -> addRow(
                         "pg_description",
@@ -170,15 +172,16 @@ final class SchemaRows {
                                 "objoid",
                                 oid,
                                 "classoid",
-                                oids.getRelationOid(SystemCatalog.getTable("pg_catalog.pg_class")),
+                                oids.getSystemTableOid("pg_class"),
                                 "objsubid",
-                                columnIds.indexOf(columnId) + 1,
+                                ObjectIdentifiers.getColumnNumber(relation, columnId),
                                 "description",
                                 text)));
         switch (relation) {
             case ViewDefinition view ->
-                addClass(view, oid, view.name(), view.columns(), Map.of("definition", " " + view.querySql() + ";"))
-                        .put("relkind", "v");
+                { addClass(view, oid, view.name(), view.columns(), Map.of("definition", " " + view.querySql() + ";"))
+                        .putAll(Map.of("relkind", "v", "relhasrules", true));
+addRow("pg_rewrite", Map.of("oid", oids.getRuleOid(view), "ev_class", oid)); }
             case TableDefinition table -> {
                 long sizeBytes =
                         SystemCatalog.isSystemSchema(table.schemaName()) ? 0 : cluster.getTableSizeBytes(table);
@@ -194,12 +197,12 @@ final class SchemaRows {
                                 table.checks().size(),
                                 "relhasindex",
                                 !table.listIndexNames().isEmpty()));
-                IntStream.range(0, table.columns().size()).forEach(index -> addColumnConstraints(table, index));
+                for (ColumnDefinition column : table.columns()) { addColumnConstraints(table, column); table.findIdentity(column).ifPresent(identity -> addSequence(table, column, identity)); }
                 table.checks().forEach(check -> addCheck(table, check));
                 table.indexes()
                         .forEach(index -> addIndex(
                                 new IndexColumns(table, index),
-                                oids.getPartOid(table, "index " + index.name()),
+                                oids.getIndexOid(table, index),
                                 false));
                 if (!table.primaryKey().isEmpty()) {
                     addPrimaryKey(table);
@@ -208,15 +211,21 @@ final class SchemaRows {
         }
     }
 
-    private void addColumnConstraints(TableDefinition table, int columnIndex) {
-        ColumnDefinition column = table.columns().get(columnIndex);
+    private void addSequence(TableDefinition table, ColumnDefinition column, Identity identity) {
+long oid = oids.getSequenceOid(table, column);
+addClass(table, oid, sequenceNames.getName(table, column), SEQUENCE_COLUMNS, Map.of()).put("relkind", "S");
+long maxValue = Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * column.type().kind().getStorageLength());
+addRow("pg_sequence", Map.of("seqrelid", oid, "seqtypid", column.type().getOid(), "seqstart", identity.start(), "seqincrement", identity.increment(), "seqmax", identity.increment() > 0 ? maxValue : Math.max(-1, identity.start()), "seqmin", identity.increment() > 0 ? Math.min(1, identity.start()) : -maxValue - 1));
+}
+
+private void addColumnConstraints(TableDefinition table, ColumnDefinition column) {
         boolean isSerial = table.findIdentity(column)
                 .filter(identity -> identity.kind() == Identity.Kind.SERIAL)
                 .isPresent();
         // Clients recognize a serial column by this spelling of its default.
         String defaultSql = isSerial
                 ? "nextval('"
-                        + Keywords.quoteIdentifier(table.name() + "_" + column.name() + "_seq")
+                        + getDisplayName(table, sequenceNames.getName(table, column))
                                 .replace("'", "''") + "'::regclass)"
                 : column.defaultSql();
         if (defaultSql != null) {
@@ -226,26 +235,26 @@ final class SchemaRows {
                     "pg_attrdef",
                     Map.of(
                             "oid",
-                            oids.getPartOid(table, "default " + column.id()),
+                            oids.getDefaultOid(table, column),
                             "adrelid",
                             oids.getRelationOid(table),
                             "adnum",
-                            columnIndex + 1,
+                            column.id(),
                             "adbin",
                             defaultSql.matches("'(?:[^']++|'')*+'") ? defaultSql + "::" + typeName : defaultSql));
         }
         if (column.notNull()) {
             addConstraint(
                             table,
-                            "not null " + column.id(),
+                            oids.getNotNullOid(table, column),
                             table.name() + "_" + column.name() + "_not_null",
                             "NOT NULL " + Keywords.quoteIdentifier(column.name()))
-                    .putAll(Map.of("contype", "n", "conkey", List.of(columnIndex + 1L)));
+                    .putAll(Map.of("contype", "n", "conkey", List.of((long) column.id())));
         }
     }
 
-    private Map<String, Object> addConstraint(TableDefinition table, String partName, String name, String definition) {
-        long oid = oids.getPartOid(table, partName);
+    private Map<String, Object> addConstraint(TableDefinition table, long oid, String name, String definition) {
+        
         addRow("wharf_objects", Map.of("oid", oid, "definition", definition));
         return addRow(
                 "pg_constraint",
@@ -261,23 +270,22 @@ final class SchemaRows {
     }
 
     private void addCheck(TableDefinition table, CheckConstraint check) {
-        List<Integer> columnIds =
-                table.columns().stream().map(ColumnDefinition::id).toList();
-        addConstraint(table, "check " + check.name(), check.name(), "CHECK (" + check.sql() + ")")
+        
+        addConstraint(table, oids.getCheckOid(table, check), check.name(), "CHECK (" + check.sql() + ")")
                 .putAll(Map.of(
                         "contype",
                         "c",
                         "conkey",
                         check.columnIds().stream()
-                                .map(id -> columnIds.indexOf(id) + 1L)
+                                .map(Integer::longValue)
                                 .toList()));
     }
 
     private void addPrimaryKey(TableDefinition table) {
-        long indexOid = oids.getIndexOid(table);
+        long indexOid = oids.getPrimaryIndexOid(table);
         IndexColumns columns = IndexColumns.describePrimaryKey(table);
         addIndex(columns, indexOid, true);
-        addConstraint(table, "primary key", table.getPrimaryKeyName(), "PRIMARY KEY " + columns.formatKeys())
+        addConstraint(table, oids.getPrimaryKeyOid(table), table.getPrimaryKeyName(), "PRIMARY KEY " + columns.formatKeys())
                 .putAll(Map.of(
                         "contype",
                         "p",

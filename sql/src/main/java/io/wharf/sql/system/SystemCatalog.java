@@ -1,5 +1,6 @@
 package io.wharf.sql.system;
 
+import io.wharf.data.CatalogType;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
@@ -45,7 +46,9 @@ public final class SystemCatalog {
     private static final Set<String> INTERNAL_RELATION_NAMES =
             Set.of("wharf_all_privileges", "wharf_effective_privileges");
 
-    private static final Set<String> VECTOR_COLUMNS = Set.of("indkey", "indcollation", "indclass", "indoption");
+    /** The columns whose types CREATE TABLE cannot declare. */
+private static final Map<String, CatalogType> COLUMN_TYPES = Map.of("indkey", CatalogType.INT2VECTOR, "indoption", CatalogType.INT2VECTOR, "indcollation", CatalogType.OIDVECTOR, "indclass", CatalogType.OIDVECTOR, "proargtypes", CatalogType.OIDVECTOR, "typinput", CatalogType.REGPROC, "typoutput", CatalogType.REGPROC, "typreceive", CatalogType.REGPROC, "typsend", CatalogType.REGPROC);
+
     private static final Map<String, RelationDefinition> RELATIONS = new LinkedHashMap<>();
     private static final Map<String, Macro> MACROS = new HashMap<>();
 
@@ -105,7 +108,7 @@ public final class SystemCatalog {
                         ? literal.value()
                         : clause.sql();
         String name = column.name().name();
-        SqlType type = VECTOR_COLUMNS.contains(name) ? CatalogVectors.createVector(column.type()) : column.type();
+        SqlType type = COLUMN_TYPES.containsKey(name) ? COLUMN_TYPES.get(name).getValueType() : column.type();
         return new ColumnDefinition(id, name, type, false, null, valueText);
     }
 

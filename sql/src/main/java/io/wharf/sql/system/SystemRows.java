@@ -7,6 +7,7 @@ import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.sql.function.Procedures;
 import io.wharf.sql.parser.Keywords;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ public final class SystemRows {
             "pg_attrdef",
             "pg_index",
             "pg_constraint",
-            "pg_description",
+            "pg_description", "pg_depend", "pg_rewrite", "pg_sequence",
             "wharf_objects");
 
     private final SchemaCatalog catalog;
@@ -72,11 +73,16 @@ public final class SystemRows {
         }
         return switch (tableName) {
             case "pg_type" -> TypeRows.listRows();
-            case "pg_get_keywords" ->
+            case "pg_proc" -> Procedures.getProceduresByOid().entrySet().stream().map(entry -> describeProcedure(entry.getKey(), entry.getValue())).toList();
+case "pg_get_keywords" ->
                 Keywords.listRestrictedWords().stream()
                         .map(word -> Map.<String, Object>of("word", word))
                         .toList();
             default -> cluster.listRows(tableName);
         };
     }
+
+private static Map<String, Object> describeProcedure(long oid, Procedures.Procedure procedure) {
+return Map.of("oid", oid, "proname", procedure.name(), "prokind", procedure.kind(), "proretset", procedure.returnsSet(), "pronargs", procedure.parameterTypeOids().size(), "prorettype", procedure.resultTypeOid(), "proargtypes", procedure.parameterTypeOids(), "prosrc", procedure.name());
+}
 }

@@ -1,8 +1,12 @@
 package io.wharf.sql.system;
 
+import io.wharf.data.CatalogType;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.sql.function.Procedures;
+import io.wharf.sql.function.PseudoType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +15,7 @@ import java.util.Objects;
 final class TypeRows {
     private static final long DEFAULT_COLLATION_OID = 100;
     private static final long C_COLLATION_OID = 950;
+private static final Map<String, String> FUNCTION_SUFFIXES = Map.of("typinput", "in", "typoutput", "out", "typreceive", "recv", "typsend", "send");
 
     private TypeRows() {}
 
@@ -25,66 +30,34 @@ final class TypeRows {
     static List<Map<String, Object>> listRows() {
         List<Map<String, Object>> rows = new ArrayList<>();
         for (TypeKind kind : TypeKind.values()) {
-            if (kind.getArrayOid() != 0) {
-                String name = kind.getCatalogName();
-                long collationOid = getCollationOid(SqlType.of(kind));
-                rows.add(Map.of(
-                        "oid",
-                        kind.getOid(),
-                        "typname",
-                        name,
-                        "typlen",
-                        kind.getStorageLength(),
-                        "typcategory",
-                        getCategory(kind),
-                        "typarray",
-                        kind.getArrayOid(),
-                        "typinput",
-                        name + "in",
-                        "typreceive",
-                        name + "recv",
-                        "typcollation",
-                        collationOid));
-                rows.add(Map.of(
-                        "oid",
-                        kind.getArrayOid(),
-                        "typname",
-                        "_" + name,
-                        "typlen",
-                        -1,
-                        "typcategory",
-                        "A",
-                        "typelem",
-                        kind.getOid(),
-                        "typinput",
-                        "array_in",
-                        "typreceive",
-                        "array_recv",
-                        "typcollation",
-                        collationOid));
-            }
-        }
-        rows.add(Map.of(
-                "oid",
-                SqlType.REGTYPE_NAME.precision(),
-                "typname",
-                "regtype",
-                "typlen",
-                TypeKind.OID.getStorageLength(),
-                "typcategory",
-                getCategory(TypeKind.OID),
-                "typinput",
-                "regtypein",
-                "typreceive",
-                "regtyperecv",
-                "typcollation",
-                0L));
-        return rows;
-    }
+            if (kind.getArrayOid() != 0) { addType(rows, kind.getCatalogName(), SqlType.of(kind), kind.getArrayOid()); } }
+for (CatalogType type : CatalogType.values()) { addType(rows, type.getCatalogName(), type.getValueType(), type.getArrayOid()); }
+for (PseudoType type : PseudoType.values()) { rows.add(Map.of("oid", type.getOid(), "typname", type.getCatalogName(), "typlen", type.getStorageLength(), "typtype", "p", "typcategory", "P")); }
+return rows; }
+
+/** Adds the rows of {@code type} and of its array type. */
+private static void addType(List<Map<String, Object>> rows, String name, SqlType type, int arrayOid) {
+Map<String, Object> row = createRow(name, name, type);
+row.put("typarray", arrayOid);
+rows.add(row);
+rows.add(createRow("_" + name, "array", SqlType.createArray(type)));
+}
+
+private static Map<String, Object> createRow(String name, String functionPrefix, SqlType type) {
+Map<String, Object> row = new HashMap<>();
+row.put("oid", type.getClientOid());
+row.put("typname", name);
+row.put("typlen", type.kind().getStorageLength());
+row.put("typcategory", getCategory(type.kind()));
+row.put("typelem", type.elementType() == null ? 0 : type.elementType().getClientOid());
+row.put("typcollation", getCollationOid(type));
+FUNCTION_SUFFIXES.forEach((column, suffix) -> row.put(column, Procedures.getConversionOid(functionPrefix, suffix)));
+return row; }
 
     private static String getCategory(TypeKind kind) {
         return switch (kind) {
-            case BOOLEAN -> "B";
+            case ARRAY -> "A";
+case BOOLEAN -> "B";
             case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, OID -> "N";
             case TEXT, VARCHAR, CHAR, NAME -> "S";
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";

@@ -4,21 +4,35 @@ SELECT coalesce((SELECT rolname FROM pg_roles WHERE oid = $1), ('unknown (OID=' 
 PREPARE pg_table_is_visible (oid) AS SELECT is_visible FROM wharf_objects WHERE oid = $1;
 PREPARE pg_type_is_visible (oid) AS SELECT true FROM pg_type WHERE oid = $1;
 PREPARE pg_collation_is_visible (oid) AS SELECT true FROM pg_collation WHERE oid = $1;
-PREPARE pg_function_is_visible (oid) AS SELECT NULL::bool;
+PREPARE pg_function_is_visible (oid) AS SELECT true FROM pg_proc WHERE oid = $1;
 PREPARE pg_encoding_to_char (int) AS SELECT (CASE WHEN $1 = 6 THEN 'UTF8' ELSE '' END)::name;
 PREPARE pg_my_temp_schema AS SELECT coalesce(max(oid), 0::oid) FROM pg_namespace WHERE nspname = (current_schemas(false))[1] AND nspname ~ '^pg_temp';
+-- pg_namespace lists no temporary schema of another session.
+PREPARE pg_is_other_temp_schema (oid) AS SELECT CASE WHEN $1 IS NOT NULL THEN false END;
 PREPARE pg_is_in_recovery AS SELECT false;
 
 PREPARE pg_get_expr (text, oid) AS SELECT $1;
 PREPARE pg_get_expr (text, oid, bool) AS SELECT $1;
-PREPARE pg_get_viewdef (oid) AS SELECT definition FROM wharf_objects WHERE oid = $1;
+PREPARE pg_get_viewdef (oid) AS SELECT definition FROM wharf_objects o JOIN pg_rewrite ON ev_class = o.oid WHERE o.oid = $1;
 PREPARE pg_get_viewdef (oid, bool) AS SELECT pg_get_viewdef($1);
 PREPARE pg_get_constraintdef (oid) AS SELECT definition FROM wharf_objects WHERE oid = $1;
 PREPARE pg_get_constraintdef (oid, bool) AS SELECT pg_get_constraintdef($1);
-PREPARE pg_get_indexdef (oid) AS SELECT definition FROM wharf_objects WHERE oid = $1;
+PREPARE pg_get_indexdef (oid) AS SELECT definition FROM wharf_objects WHERE oid = $1 AND index_columns IS NOT NULL;
 PREPARE pg_get_indexdef (oid, int, bool) AS
 SELECT CASE WHEN $2 = 0 THEN pg_get_indexdef($1)
             ELSE (SELECT coalesce(index_columns[$2], '') FROM wharf_objects WHERE oid = $1) END;
+
+PREPARE pg_get_function_result (oid) AS
+SELECT CASE WHEN proretset THEN 'SETOF ' ELSE '' END || format_type(prorettype, NULL) FROM pg_proc WHERE oid = $1;
+PREPARE pg_get_function_arguments (oid) AS SELECT wharf_format_types(proargtypes) FROM pg_proc WHERE oid = $1;
+-- A column is given by its name or its number.
+PREPARE wharf_get_column (oid, text) AS
+SELECT coalesce((SELECT min(attnum)::int FROM pg_attribute WHERE attrelid = $1 AND $2 IN (attname, attnum::text) AND NOT attisdropped),
+                CASE WHEN $1 IN (SELECT oid FROM pg_class) AND $2 !~ '^-?\d+$' THEN wharf_reject_name('column', $2)::int END);
+PREPARE pg_get_serial_sequence (oid, text) AS
+SELECT CASE WHEN wharf_get_column($1, $2) > 0 THEN (
+    SELECT qualified_name FROM pg_sequence JOIN wharf_objects ON oid = seqrelid JOIN pg_depend ON objid = seqrelid
+    JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid WHERE attrelid = $1 AND attname = $2) END;
 
 PREPARE col_description (oid, int) AS SELECT description FROM pg_description WHERE objoid = $1 AND objsubid = $2;
 PREPARE obj_description (oid) AS SELECT col_description($1, 0);
@@ -31,31 +45,43 @@ SELECT wharf_compute_database_size(coalesce((SELECT datname::text FROM pg_databa
 
 -- Privileges. A role, schema or database is given by its name or its oid, and privileges as a list with commas.
 PREPARE wharf_get_role (text) AS
-SELECT coalesce((SELECT oid FROM pg_roles WHERE $1 IN (rolname, oid::text)), wharf_reject_name('role', $1));
+SELECT coalesce((SELECT oid FROM pg_roles WHERE rolname = $1), substring($1, '^\d+$')::oid, wharf_reject_name('role', $1));
+PREPARE wharf_get_grantee (text) AS SELECT CASE WHEN $1 = 'public' THEN 0::oid ELSE wharf_get_role(nullif($1, 'public')) END;
+-- An unknown name is an error, and an unknown oid is NULL.
+PREPARE wharf_reject_object (text, text) AS SELECT CASE WHEN $2 !~ '^\d+$' THEN wharf_reject_name($1, $2) END;
 PREPARE wharf_get_schema (text) AS
-SELECT coalesce((SELECT oid FROM pg_namespace WHERE $1 IN (nspname, oid::text)), wharf_reject_name('schema', $1));
+SELECT coalesce((SELECT oid FROM pg_namespace WHERE $1 IN (nspname, oid::text)), wharf_reject_object('schema', $1));
 PREPARE wharf_get_database (text) AS
-SELECT coalesce((SELECT oid FROM pg_database WHERE $1 IN (datname, oid::text)), wharf_reject_name('database', $1));
-PREPARE wharf_has_privilege (oid, text, oid, text) AS
-SELECT EXISTS (
+SELECT coalesce((SELECT oid FROM pg_database WHERE $1 IN (datname, oid::text)), wharf_reject_object('database', $1));
+PREPARE wharf_is_superuser (oid) AS SELECT $1 IN (SELECT oid FROM pg_roles WHERE rolsuper);
+PREPARE wharf_has_privilege (oid, text, oid, text[]) AS
+SELECT CASE WHEN num_nulls($1, $3, $4) = 0 THEN wharf_is_superuser($1) OR EXISTS (
     SELECT 1 FROM wharf_effective_privileges
-    WHERE role_oid = $1 AND object_type = $2 AND object_oid = $3
-      AND privilege_type = ANY (string_to_array(regexp_replace(upper(replace($4, ' ', '')), 'TEMP(,|$)', 'TEMPORARY\1'), ',')));
+    WHERE role_oid IN ($1, 0::oid) AND object_type = $2 AND object_oid = $3 AND (is_owner OR privilege_type = ANY ($4))) END;
+PREPARE wharf_has_class_privilege (text, oid, text, text) AS
+SELECT CASE WHEN $2 IN (SELECT oid FROM pg_class)
+            THEN wharf_has_privilege(wharf_get_grantee($1), 'table', $2, wharf_parse_privileges($3, $4)) END;
 -- Only superusers have the rights of PostgreSQL's predefined roles, and there is no SET ROLE.
+PREPARE wharf_has_role (oid, oid, text[]) AS
+SELECT CASE WHEN num_nulls($1, $2, $3) = 0 THEN wharf_is_superuser($1)
+    OR $3 && ARRAY['MEMBER', 'USAGE'] AND EXISTS (SELECT 1 FROM wharf_effective_roles WHERE member = $1 AND roleid = $2) END;
 PREPARE pg_has_role (text, text, text) AS
-SELECT EXISTS (
-    SELECT 1 FROM pg_roles JOIN wharf_effective_roles ON member = oid
-    WHERE oid = wharf_get_role($1)
-      AND (rolsuper OR upper($3) IN ('MEMBER', 'USAGE') AND roleid = CASE WHEN $2 !~ '^pg_' THEN wharf_get_role($2) END));
+SELECT wharf_has_role(wharf_get_role($1), CASE WHEN $2 ~ '^pg_' THEN 0::oid ELSE wharf_get_role($2) END, wharf_parse_privileges('role', $3));
 PREPARE pg_has_role (text, text) AS SELECT pg_has_role(current_user, $1, $2);
-PREPARE has_table_privilege (text, oid, text) AS
-SELECT CASE WHEN $2 IN (SELECT oid FROM wharf_objects) THEN wharf_has_privilege(wharf_get_role($1), 'table', $2, $3) END;
+PREPARE has_table_privilege (text, oid, text) AS SELECT wharf_has_class_privilege($1, $2, 'table', $3);
 PREPARE has_table_privilege (oid, text) AS SELECT has_table_privilege(current_user, $1, $2);
+PREPARE has_sequence_privilege (text, oid, text) AS SELECT wharf_has_class_privilege($1, $2, 'sequence', $3);
+PREPARE has_sequence_privilege (oid, text) AS SELECT has_sequence_privilege(current_user, $1, $2);
+PREPARE has_any_column_privilege (text, oid, text) AS SELECT wharf_has_class_privilege($1, $2, 'column', $3);
+PREPARE has_any_column_privilege (oid, text) AS SELECT has_any_column_privilege(current_user, $1, $2);
+PREPARE has_column_privilege (text, oid, text, text) AS
+SELECT CASE WHEN wharf_get_column($2, $3) > 0 THEN has_any_column_privilege($1, $2, $4) END;
+PREPARE has_column_privilege (oid, text, text) AS SELECT has_column_privilege(current_user, $1, $2, $3);
 PREPARE has_schema_privilege (text, text, text) AS
-SELECT wharf_has_privilege(wharf_get_role($1), 'schema', wharf_get_schema($2), $3);
+SELECT wharf_has_privilege(wharf_get_grantee($1), 'schema', wharf_get_schema($2), wharf_parse_privileges('schema', $3));
 PREPARE has_schema_privilege (text, text) AS SELECT has_schema_privilege(current_user, $1, $2);
 PREPARE has_database_privilege (text, text, text) AS
-SELECT wharf_has_privilege(wharf_get_role($1), 'database', wharf_get_database($2), $3);
+SELECT wharf_has_privilege(wharf_get_grantee($1), 'database', wharf_get_database($2), wharf_parse_privileges('database', $3));
 PREPARE has_database_privilege (text, text) AS SELECT has_database_privilege(current_user, $1, $2);
 
 -- Conversions of regclass, regtype, regnamespace and regrole from and to text.
@@ -65,7 +91,6 @@ PREPARE to_regrole (text) AS SELECT oid FROM pg_roles WHERE quote_ident(rolname)
 PREPARE regclassout (oid) AS SELECT coalesce((SELECT display_name FROM wharf_objects WHERE oid = $1), wharf_format_oid($1));
 PREPARE regnamespaceout (oid) AS SELECT coalesce((SELECT quote_ident(nspname) FROM pg_namespace WHERE oid = $1), wharf_format_oid($1));
 PREPARE regroleout (oid) AS SELECT coalesce((SELECT quote_ident(rolname) FROM pg_roles WHERE oid = $1), wharf_format_oid($1));
-PREPARE regtypeout (oid) AS SELECT format_type($1, NULL);
 PREPARE wharf_format_oid (oid) AS SELECT CASE WHEN $1 = 0 THEN '-' ELSE $1::text END;
 
 -- The pair (x, n) is an array; the binder maps the two field names to its subscripts.
@@ -73,13 +98,10 @@ PREPARE _pg_expandarray (int[]) AS SELECT ARRAY[unnest($1), generate_subscripts(
 
 -- These describe objects that Wharf does not have.
 PREPARE shobj_description (oid, name) AS SELECT NULL::text;
-PREPARE pg_get_serial_sequence (text, text) AS SELECT NULL::text;
 PREPARE pg_tablespace_location (oid) AS SELECT ''::text;
 PREPARE pg_get_partkeydef (oid) AS SELECT NULL::text;
 PREPARE pg_get_ruledef (oid, bool) AS SELECT NULL::text;
 PREPARE pg_get_triggerdef (oid, bool) AS SELECT NULL::text;
-PREPARE pg_get_function_result (oid) AS SELECT NULL::text;
-PREPARE pg_get_function_arguments (oid) AS SELECT NULL::text;
 PREPARE pg_get_statisticsobjdef_columns (oid) AS SELECT NULL::text;
 PREPARE pg_relation_is_publishable (oid) AS SELECT false;
 PREPARE pg_partition_ancestors (oid) AS SELECT unnest('{}'::oid[]);

@@ -12,8 +12,9 @@ CREATE TABLE pg_class (
     relispopulated bool DEFAULT true, relreplident "char" DEFAULT 'n', relispartition bool DEFAULT false,
     relacl text[], reloptions text[], relpartbound text);
 CREATE TABLE pg_attribute (
-    attrelid oid, attname name, atttypid oid, attlen smallint, attnum smallint, atttypmod int, attndims smallint,
-    attstorage "char", attcompression "char" DEFAULT '', attnotnull bool, atthasdef bool, atthasmissing bool,
+    attrelid oid, attname name, atttypid oid DEFAULT 0, attlen smallint DEFAULT -1, attnum smallint,
+    atttypmod int DEFAULT -1, attndims smallint DEFAULT 0, attstorage "char" DEFAULT 'p', attcompression "char" DEFAULT '',
+    attnotnull bool DEFAULT false, atthasdef bool DEFAULT false, atthasmissing bool DEFAULT false,
     attidentity "char" DEFAULT '', attgenerated "char" DEFAULT '', attisdropped bool DEFAULT false,
     attislocal bool DEFAULT true, attinhcount smallint DEFAULT 0, attcollation oid, attstattarget smallint,
     attacl text[], attoptions text[], attfdwoptions text[]);
@@ -35,9 +36,22 @@ CREATE TABLE pg_constraint (
 CREATE TABLE pg_type (
     oid oid, typname name, typnamespace oid DEFAULT 11, typowner oid DEFAULT 0, typlen smallint,
     typtype "char" DEFAULT 'b', typcategory "char", typisdefined bool DEFAULT true, typdelim "char" DEFAULT ',',
-    typrelid oid DEFAULT 0, typelem oid DEFAULT 0, typarray oid DEFAULT 0, typinput text, typreceive text,
+    typrelid oid DEFAULT 0, typelem oid DEFAULT 0, typarray oid DEFAULT 0,
+    typinput oid DEFAULT 0, typoutput oid DEFAULT 0, typreceive oid DEFAULT 0, typsend oid DEFAULT 0,
     typnotnull bool DEFAULT false, typbasetype oid DEFAULT 0, typtypmod int DEFAULT -1, typndims int DEFAULT 0,
-    typcollation oid, typdefault text, typacl text[]);
+    typcollation oid DEFAULT 0, typdefault text, typacl text[]);
+CREATE TABLE pg_proc (
+    oid oid, proname name, pronamespace oid DEFAULT 11, proowner oid DEFAULT 0, prokind "char", proretset bool,
+    pronargs smallint, prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes "char"[], proargnames text[],
+    prosrc text);
+CREATE TABLE pg_depend (
+    classid oid, objid oid, objsubid int, refclassid oid, refobjid oid, refobjsubid int, deptype "char");
+CREATE TABLE pg_rewrite (
+    oid oid, rulename name DEFAULT '_RETURN', ev_class oid, ev_type "char" DEFAULT '1', ev_enabled "char" DEFAULT 'O',
+    is_instead bool DEFAULT true);
+CREATE TABLE pg_sequence (
+    seqrelid oid, seqtypid oid, seqstart bigint, seqincrement bigint, seqmax bigint, seqmin bigint,
+    seqcache bigint DEFAULT 1, seqcycle bool DEFAULT false);
 CREATE TABLE pg_get_keywords (word text);
 -- What the catalog functions look up about a relation or constraint. display_name is its text as a regclass.
 CREATE TABLE wharf_objects (
@@ -59,6 +73,8 @@ CREATE TABLE pg_cursors (name text, is_holdable bool, is_binary bool DEFAULT fal
 CREATE TABLE pg_auth_members (
     roleid oid, member oid, grantor oid, admin_option bool DEFAULT false, inherit_option bool DEFAULT true,
     set_option bool DEFAULT false);
+CREATE TABLE pg_default_acl (
+    oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char" DEFAULT 'r', defaclacl text[]);
 -- The reflexive and transitive closure of pg_auth_members.
 CREATE TABLE wharf_effective_roles (roleid oid, member oid);
 -- The schemas and relations that the current role does not own. information_schema hides those without a privilege.
@@ -94,9 +110,6 @@ CREATE TABLE wharf_table_storage (
 -- Always empty, because Wharf has no such objects.
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);
 CREATE TABLE pg_available_extensions (name name, default_version text, installed_version text, comment text);
-CREATE TABLE pg_default_acl (oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl text[]);
-CREATE TABLE pg_depend (
-    classid oid, objid oid, objsubid int, refclassid oid, refobjid oid, refobjsubid int, deptype "char");
 CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name);
 CREATE TABLE pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extversion text);
 CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
@@ -106,17 +119,10 @@ CREATE TABLE pg_partitioned_table (partrelid oid, partstrat "char", partnatts sm
 CREATE TABLE pg_policy (
     oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[], polqual text,
     polwithcheck text);
-CREATE TABLE pg_proc (
-    oid oid, proname name, pronamespace oid, proowner oid, prokind "char", proretset bool, pronargs smallint,
-    prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes "char"[], proargnames text[], prosrc text);
 CREATE TABLE pg_publication (oid oid, pubname name, pubowner oid, puballtables bool);
 CREATE TABLE pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
 CREATE TABLE pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs smallint[]);
 CREATE TABLE pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
-CREATE TABLE pg_rewrite (oid oid, rulename name, ev_class oid, ev_type "char", ev_enabled "char", is_instead bool);
-CREATE TABLE pg_sequence (
-    seqrelid oid, seqtypid oid, seqstart bigint, seqincrement bigint, seqmax bigint, seqmin bigint, seqcache bigint,
-    seqcycle bool);
 CREATE TABLE pg_statistic_ext (
     oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxkeys smallint[], stxstattarget smallint,
     stxkind "char"[]);

@@ -37,16 +37,18 @@ SELECT group_name, count(*) AS node_count, sum(session_count) AS session_count,
        sum(cpu_seconds) AS cpu_seconds
 FROM wharf_node_usage JOIN wharf_nodes USING (node_id) GROUP BY group_name;
 
--- A superuser has the privileges of every owner. Every role may read the system relations.
+-- The role_oid 0 stands for PUBLIC. Every role may read the system relations.
 CREATE VIEW wharf_effective_privileges AS
-SELECT member AS role_oid, object_type, object_oid, privilege_type
+SELECT member AS role_oid, object_type, object_oid, privilege_type, grantee = owner_name AS is_owner
 FROM wharf_all_privileges JOIN pg_roles r ON rolname = grantee JOIN wharf_effective_roles ON roleid = r.oid
 UNION ALL
-SELECT oid, object_type, object_oid, privilege_type FROM wharf_all_privileges, pg_roles WHERE rolsuper OR grantee = 'PUBLIC'
+SELECT member, 'table', oid, NULL, true FROM pg_class JOIN wharf_effective_roles ON roleid = relowner WHERE relkind IN ('i', 'S')
 UNION ALL
-SELECT r.oid, 'schema', n.oid, 'USAGE' FROM pg_roles r, pg_namespace n WHERE nspname IN ('pg_catalog', 'information_schema')
+SELECT 0::oid, object_type, object_oid, privilege_type, false FROM wharf_all_privileges WHERE grantee = 'PUBLIC'
 UNION ALL
-SELECT r.oid, 'table', c.oid, 'SELECT' FROM pg_roles r, pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+SELECT 0::oid, 'schema', oid, 'USAGE', false FROM pg_namespace WHERE nspname IN ('pg_catalog', 'information_schema')
+UNION ALL
+SELECT 0::oid, 'table', c.oid, 'SELECT', false FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE nspname IN ('pg_catalog', 'information_schema');
 
 CREATE VIEW information_schema.table_privileges AS

@@ -1,4 +1,4 @@
-package io.wharf.sql.binder;
+package io.wharf.sql.system;
 
 import com.google.common.base.Utf8;
 import io.wharf.data.RelationDefinition;
@@ -8,20 +8,20 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The namespace that the tables, views and indexes of a schema share, and the names that PostgreSQL generates in it. */
-final class ObjectNames {
+public final class ObjectNames {
     private static final int MAX_NAME_BYTES = 63;
 
     private ObjectNames() {}
 
     /** Returns whether {@code relation} or one of its indexes is named {@code name}. */
-    static boolean usesName(RelationDefinition relation, String name) {
+    public static boolean usesName(RelationDefinition relation, String name) {
         return relation.name().equals(name)
                 || (relation instanceof TableDefinition table
                         && table.listIndexNames().contains(name));
     }
 
     /** Returns the relation in {@code schemaName} that {@linkplain #usesName uses} {@code name}. */
-    static Optional<RelationDefinition> findOwner(SchemaCatalog catalog, String schemaName, String name) {
+    public static Optional<RelationDefinition> findOwner(SchemaCatalog catalog, String schemaName, String name) {
         return catalog.findRelation(schemaName, name)
                 .or(() -> catalog.getRelations().stream()
                         .filter(relation -> relation.schemaName().equals(schemaName) && usesName(relation, name))
@@ -29,7 +29,7 @@ final class ObjectNames {
     }
 
     /** Returns whether {@code name} is in use in the schema of {@code table}, which replaces its version in {@code catalog}. */
-    static boolean isUsed(SchemaCatalog catalog, TableDefinition table, String name) {
+    public static boolean isUsed(SchemaCatalog catalog, TableDefinition table, String name) {
         return usesName(table, name)
                 || findOwner(catalog, table.schemaName(), name)
                         .filter(owner -> owner.id() != table.id())
@@ -37,7 +37,7 @@ final class ObjectNames {
     }
 
     /** Joins the parts with underscores, shortens them to fit an identifier, and adds a number if the name is in use. */
-    static String generateName(String tableName, String columnPart, String label, Predicate<String> isUsed) {
+    public static String generateName(String tableName, String columnPart, String label, Predicate<String> isUsed) {
         for (int number = 0; ; number++) {
             String name = joinParts(tableName, columnPart, number == 0 ? label : label + number);
             if (!isUsed.test(name)) {

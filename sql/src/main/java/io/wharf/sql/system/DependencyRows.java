@@ -1,0 +1,135 @@
+package io.wharf.sql.system;
+
+import io.wharf.data.CheckConstraint;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Identity;
+import io.wharf.data.IndexDefinition;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The rows of {@code pg_depend}. As in PostgreSQL, a dependency on a system object is not listed. */
+final class DependencyRows {
+    private static final String NORMAL = "n";
+    private static final String AUTOMATIC = "a";
+    private static final String INTERNAL = "i";
+
+    /** A row of the system table {@code tableName}. {@code columnNumber} is 0 unless the object is a column. */
+    private record ObjectAddress(String tableName, long oid, long columnNumber) {}
+
+    private final SchemaCatalog catalog;
+    private final ObjectIdentifiers oids;
+    private final Set<Map<String, Object>> rows = new LinkedHashSet<>();
+
+    DependencyRows(SchemaCatalog catalog, ObjectIdentifiers oids) {
+        this.catalog = catalog;
+        this.oids = oids;
+    }
+
+    List<Map<String, Object>> listRows() {
+        return List.copyOf(rows);
+    }
+
+    void addRelation(RelationDefinition relation) {
+        addRow(getRelationAddress(relation), getSchemaAddress(relation), NORMAL);
+        switch (relation) {
+            case ViewDefinition view -> addView(view);
+            case TableDefinition table -> {
+                table.columns().forEach(column -> addColumn(table, column));
+                table.checks().forEach(check -> addCheck(table, check));
+                table.indexes().forEach(index -> addIndex(table, index));
+                addPrimaryKey(table);
+            }
+        }
+    }
+
+    private void addView(ViewDefinition view) {
+        ObjectAddress rule = new ObjectAddress("pg_rewrite", oids.getRuleOid(view), 0);
+        addRow(rule, getRelationAddress(view), INTERNAL);
+        for (long sourceId : view.dependencyIds()) {
+            List<Integer> columnIds = view.dependencies().stream()
+                    .filter(dependency -> dependency.relationId() == sourceId)
+                    .flatMap(dependency -> dependency.columns().stream())
+                    .filter(ViewDefinition.DependencyColumn::used)
+                    .map(ViewDefinition.DependencyColumn::id)
+                    .toList();
+            catalog.findRelation(sourceId).ifPresent(source -> {
+                columnIds.forEach(id -> addRow(rule, getColumnAddress(source, id), NORMAL));
+                if (columnIds.isEmpty()) {
+                    addRow(rule, getRelationAddress(source), NORMAL);
+                }
+            });
+        }
+    }
+
+    private void addColumn(TableDefinition table, ColumnDefinition column) {
+        ObjectAddress address = getColumnAddress(table, column.id());
+        Identity identity = table.findIdentity(column).orElse(null);
+        boolean isSerial = identity != null && identity.kind() == Identity.Kind.SERIAL;
+        if (column.notNull()) {
+            addRow(new ObjectAddress("pg_constraint", oids.getNotNullOid(table, column), 0), address, AUTOMATIC);
+        }
+        if (isSerial || column.defaultSql() != null) {
+            addRow(getDefaultAddress(table, column), address, AUTOMATIC);
+        }
+        if (identity != null) {
+            ObjectAddress sequence = new ObjectAddress("pg_class", oids.getSequenceOid(table, column), 0);
+            addRow(sequence, getSchemaAddress(table), NORMAL);
+addRow(sequence, address, isSerial ? AUTOMATIC : INTERNAL);
+            if (isSerial) {
+                addRow(getDefaultAddress(table, column), sequence, NORMAL);
+            }
+        }
+    }
+
+    private void addCheck(TableDefinition table, CheckConstraint check) {
+        ObjectAddress constraint = new ObjectAddress("pg_constraint", oids.getCheckOid(table, check), 0);
+        for (int columnId : check.columnIds()) {
+            addRow(constraint, getColumnAddress(table, columnId), AUTOMATIC);
+            addRow(constraint, getColumnAddress(table, columnId), NORMAL);
+        }
+    }
+
+    private void addIndex(TableDefinition table, IndexDefinition index) {
+        ObjectAddress address = new ObjectAddress("pg_class", oids.getIndexOid(table, index), 0);
+        index.columnIds().forEach(id -> addRow(address, getColumnAddress(table, id), AUTOMATIC));
+    }
+
+    private void addPrimaryKey(TableDefinition table) {
+        if (!table.primaryKey().isEmpty()) {
+            ObjectAddress constraint = new ObjectAddress("pg_constraint", oids.getPrimaryKeyOid(table), 0);
+            addRow(new ObjectAddress("pg_class", oids.getPrimaryIndexOid(table), 0), constraint, INTERNAL);
+            table.primaryKey().forEach(index -> addRow(constraint, getColumnAddress(table, table.columns().get(index).id()), AUTOMATIC));
+        }
+    }
+
+    private static ObjectAddress getSchemaAddress(RelationDefinition relation) { return new ObjectAddress("pg_namespace", ObjectIdentifiers.getSchemaOid(relation.schemaName()), 0); }
+
+private ObjectAddress getRelationAddress(RelationDefinition relation) {
+        return new ObjectAddress("pg_class", oids.getRelationOid(relation), 0);
+    }
+
+    private ObjectAddress getColumnAddress(RelationDefinition relation, int columnId) {
+        return new ObjectAddress("pg_class", oids.getRelationOid(relation), ObjectIdentifiers.getColumnNumber(relation, columnId));
+    }
+
+    private ObjectAddress getDefaultAddress(TableDefinition table, ColumnDefinition column) {
+        return new ObjectAddress("pg_attrdef", oids.getDefaultOid(table, column), 0);
+    }
+
+    private void addRow(ObjectAddress dependent, ObjectAddress referenced, String dependencyType) {
+        rows.add(Map.of(
+                "classid", oids.getSystemTableOid(dependent.tableName()),
+                "objid", dependent.oid(),
+                "objsubid", dependent.columnNumber(),
+                "refclassid", oids.getSystemTableOid(referenced.tableName()),
+                "refobjid", referenced.oid(),
+                "refobjsubid", referenced.columnNumber(),
+                "deptype", dependencyType));
+    }
+}
