@@ -32,15 +32,20 @@ public enum CatalogType {
 
     /** Returns the catalog type whose {@link #getValueType} or {@link #getResultType} is {@code type}. */
     public static Optional<CatalogType> findByType(SqlType type) {
-        return type.precision() == SqlType.UNSPECIFIED || type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.VARCHAR
+        return type.precision() == SqlType.UNSPECIFIED
+                        || type.kind() == TypeKind.NUMERIC
+                        || type.kind() == TypeKind.VARCHAR
                 ? Optional.empty()
                 : ALL_TYPES.stream()
-                        .filter(candidate -> type.equals(candidate.getValueType()) || type.equals(candidate.getResultType()))
+                        .filter(candidate ->
+                                type.equals(candidate.getValueType()) || type.equals(candidate.getResultType()))
                         .findFirst();
     }
 
     public static Optional<CatalogType> findByName(String name) {
-        return ALL_TYPES.stream().filter(type -> type.name().equalsIgnoreCase(name)).findFirst();
+        return ALL_TYPES.stream()
+                .filter(type -> type.name().equalsIgnoreCase(name))
+                .findFirst();
     }
 
     /** Returns whether {@code type} is the {@link #getResultType} of an OID alias type. */
@@ -48,9 +53,11 @@ public enum CatalogType {
         return type.kind() == TypeKind.TEXT && type.precision() != SqlType.UNSPECIFIED;
     }
 
-    public static String createAliasResult(String name, long oid) { return name + " " + oid; }
+    public static String createAliasResult(String name, long oid) {
+        return name + " " + oid;
+    }
 
-public static String extractName(String aliasResult) {
+    public static String extractName(String aliasResult) {
         return aliasResult.substring(0, aliasResult.lastIndexOf(' '));
     }
 

@@ -42,8 +42,6 @@ public record SqlType(
     public static final SqlType JSONB = of(TypeKind.JSONB);
     public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
 
-    
-
     public static SqlType of(TypeKind kind) {
         return of(kind, UNSPECIFIED);
     }
@@ -82,8 +80,11 @@ public record SqlType(
 
     /** Returns the OID by which clients know the type, which differs from {@link #getOid} for a {@link CatalogType}. */
     public int getClientOid() {
-        return CatalogType.findByType(this).map(CatalogType::getOid)
-                .or(() -> Optional.ofNullable(elementType).flatMap(CatalogType::findByType).map(CatalogType::getArrayOid))
+        return CatalogType.findByType(this)
+                .map(CatalogType::getOid)
+                .or(() -> Optional.ofNullable(elementType)
+                        .flatMap(CatalogType::findByType)
+                        .map(CatalogType::getArrayOid))
                 .orElseGet(this::getOid);
     }
 

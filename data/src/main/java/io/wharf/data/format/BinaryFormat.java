@@ -224,22 +224,26 @@ public final class BinaryFormat {
                 output.writeInt(interval.days());
                 output.writeInt(interval.months());
             }
-            default -> writeArray(ColumnVector.of(Objects.requireNonNull(type.elementType()), (List<?>) value), CatalogType.findByType(type).isPresent(), output);
+            default ->
+                writeArray(
+                        ColumnVector.of(Objects.requireNonNull(type.elementType()), (List<?>) value),
+                        CatalogType.findByType(type).isPresent(),
+                        output);
         }
     }
 
     /** An {@code int2vector} or {@code oidvector} starts at subscript 0, and has a dimension even if it is empty. */
-private static void writeArray(ColumnVector elements, boolean isVector, OutputBuffer output) {
-boolean hasDimension = isVector || elements.size() > 0;
-output.writeInt(hasDimension ? 1 : 0);
+    private static void writeArray(ColumnVector elements, boolean isVector, OutputBuffer output) {
+        boolean hasDimension = isVector || elements.size() > 0;
+        output.writeInt(hasDimension ? 1 : 0);
         output.writeInt(elements.getNulls() == null ? 0 : 1);
         output.writeInt(elements.getType().getOid());
-        if (hasDimension) { output.writeInt(elements.size()); output.writeInt(isVector ? 0 : 1);
+        if (hasDimension) {
+            output.writeInt(elements.size());
+            output.writeInt(isVector ? 0 : 1);
         }
         for (int index = 0; index < elements.size(); index++) {
             writeField(elements, index, output);
         }
     }
-
-    
 }

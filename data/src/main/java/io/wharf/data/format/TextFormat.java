@@ -105,7 +105,7 @@ public final class TextFormat {
     public static String formatValue(Object value, SqlType type, ZoneId timeZone) {
         return switch (value) {
             case String text when CatalogType.isAliasResult(type) -> CatalogType.extractName(text);
-case String text ->
+            case String text ->
                 type.kind() == TypeKind.CHAR
                         ? text + " ".repeat(Math.max(0, type.precision() - text.codePointCount(0, text.length())))
                         : text;
@@ -115,7 +115,9 @@ case String text ->
                 (type.scale() > decimal.scale() ? decimal.setScale(type.scale(), RoundingMode.UNNECESSARY) : decimal)
                         .toPlainString();
             case UUID uuid -> uuid.toString();
-case List<?> elements when CatalogType.findByType(type).isPresent() -> elements.stream().map(String::valueOf).collect(Collectors.joining(" "));
+            case List<?> elements
+            when CatalogType.findByType(type).isPresent() ->
+                elements.stream().map(String::valueOf).collect(Collectors.joining(" "));
             case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
             default -> {
                 OutputBuffer output = new OutputBuffer(32);
@@ -136,7 +138,8 @@ case List<?> elements when CatalogType.findByType(type).isPresent() -> elements.
         if (vector instanceof LongVector longs) {
             writeLong(longs.getLong(index), type, timeZone, output);
         } else if (vector instanceof BytesVector strings
-                && type.kind() != TypeKind.CHAR && !CatalogType.isAliasResult(type)
+                && type.kind() != TypeKind.CHAR
+                && !CatalogType.isAliasResult(type)
                 && type.kind() != TypeKind.UUID
                 && type.kind() != TypeKind.BYTEA) {
             output.writeBytes(strings.getBytes(), strings.getOffsets()[index], strings.getLength(index));

@@ -92,10 +92,15 @@ public final class SessionAccess {
      */
     public void checkStatement(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
         Principal user = getPrincipal();
-for (String roleName : statement.roleNames()) {
-if (user.getPolicy().findRole(roleName).or(() -> policies.readCurrentPolicy().findRole(roleName)).isEmpty()) {
-throw GrantEditor.createUndefined(SqlState.UNDEFINED_OBJECT, "role", roleName); } }
-if (user.isSuperuser()) {
+        for (String roleName : statement.roleNames()) {
+            if (user.getPolicy()
+                    .findRole(roleName)
+                    .or(() -> policies.readCurrentPolicy().findRole(roleName))
+                    .isEmpty()) {
+                throw GrantEditor.createUndefined(SqlState.UNDEFINED_OBJECT, "role", roleName);
+            }
+        }
+        if (user.isSuperuser()) {
             return;
         }
         CurrentObjects objects = !transaction.reusesSnapshot() && !predatesMigration

@@ -45,22 +45,42 @@ final class PrivilegeViews {
         if (object.getAccessList(policy).privilegesByGrantee().equals(object.getDefaultPrivileges())) {
             return new Ownership(ownerName, List.of());
         }
-        return new Ownership(ownerName, formatAclItems(listGrants(object), ownerName)); }
+        return new Ownership(ownerName, formatAclItems(listGrants(object), ownerName));
+    }
 
-/** Returns the rows of {@code pg_default_acl}. Only an entry for all schemas includes the owner's own privileges. */
-List<Map<String, Object>> listDefaultPrivileges(SchemaCatalog catalog) {
-List<Map<String, Object>> rows = new ArrayList<>();
-catalog.getAccessLists().forEach((key, list) -> {
-if (key instanceof AccessKey.DefaultPrivileges defaults && roleNamesById.get(defaults.roleId()) instanceof String ownerName) {
-String schemaName = defaults.schemaName();
-Map<String, Set<Privilege>> grants = listGrants(list, schemaName == null ? Map.of(ownerName, Securable.Kind.TABLE.getPrivileges()) : Map.of());
-long schemaOid = schemaName == null ? 0 : ObjectIdentifiers.getSchemaOid(schemaName);
-rows.add(Map.of("oid", ObjectIdentifiers.hashName(defaults.roleId() + "/" + schemaOid), "defaclrole", ObjectIdentifiers.hashName(ownerName), "defaclnamespace", schemaOid, "defaclacl", formatAclItems(grants, ownerName)));
-} });
-return rows; }
+    /** Returns the rows of {@code pg_default_acl}. Only an entry for all schemas includes the owner's own privileges. */
+    List<Map<String, Object>> listDefaultPrivileges(SchemaCatalog catalog) {
+        List<Map<String, Object>> rows = new ArrayList<>();
+        catalog.getAccessLists().forEach((key, list) -> {
+            if (key instanceof AccessKey.DefaultPrivileges defaults
+                    && roleNamesById.get(defaults.roleId()) instanceof String ownerName) {
+                String schemaName = defaults.schemaName();
+                Map<String, Set<Privilege>> grants = listGrants(
+                        list, schemaName == null ? Map.of(ownerName, Securable.Kind.TABLE.getPrivileges()) : Map.of());
+                long schemaOid = schemaName == null ? 0 : ObjectIdentifiers.getSchemaOid(schemaName);
+                rows.add(Map.of(
+                        "oid",
+                        ObjectIdentifiers.hashName(defaults.roleId() + "/" + schemaOid),
+                        "defaclrole",
+                        ObjectIdentifiers.hashName(ownerName),
+                        "defaclnamespace",
+                        schemaOid,
+                        "defaclacl",
+                        formatAclItems(grants, ownerName)));
+            }
+        });
+        return rows;
+    }
 
-private static List<String> formatAclItems(Map<String, Set<Privilege>> grants, String ownerName) {
-return grants.entrySet().stream().map(grant -> "%s=%s/%s".formatted(grant.getKey().equals(AccessList.PUBLIC) ? "" : grant.getKey(), formatLetters(grant.getValue()), ownerName)).toList(); }
+    private static List<String> formatAclItems(Map<String, Set<Privilege>> grants, String ownerName) {
+        return grants.entrySet().stream()
+                .map(grant -> "%s=%s/%s"
+                        .formatted(
+                                grant.getKey().equals(AccessList.PUBLIC) ? "" : grant.getKey(),
+                                formatLetters(grant.getValue()),
+                                ownerName))
+                .toList();
+    }
 
     /** Returns the grants that apply to the user, and those on the objects that the user owns. */
     List<Map<String, Object>> listVisiblePrivileges(SchemaCatalog catalog) {
@@ -165,10 +185,13 @@ return grants.entrySet().stream().map(grant -> "%s=%s/%s".formatted(grant.getKey
 
     /** Returns the privileges by grantee, starting with the owner, who has all. */
     private Map<String, Set<Privilege>> listGrants(Securable object) {
-        return listGrants(object.getAccessList(policy), Map.of(getOwner(object), object.kind().getPrivileges())); }
+        return listGrants(
+                object.getAccessList(policy),
+                Map.of(getOwner(object), object.kind().getPrivileges()));
+    }
 
-private Map<String, Set<Privilege>> listGrants(AccessList list, Map<String, Set<Privilege>> ownerGrant) {
-Map<String, Set<Privilege>> grants = new LinkedHashMap<>(ownerGrant);
+    private Map<String, Set<Privilege>> listGrants(AccessList list, Map<String, Set<Privilege>> ownerGrant) {
+        Map<String, Set<Privilege>> grants = new LinkedHashMap<>(ownerGrant);
         Map<String, Set<Privilege>> grantsByName = new TreeMap<>();
         list.privilegesByGrantee().forEach((granteeId, privileges) -> {
             String granteeName = granteeId.equals(AccessList.PUBLIC) ? granteeId : roleNamesById.get(granteeId);

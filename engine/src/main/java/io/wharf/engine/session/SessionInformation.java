@@ -51,7 +51,7 @@ final class SessionInformation implements ClusterInformation {
             case "wharf_effective_roles" -> privileges.listMemberships(role -> policy.getEffectiveRoles(role.name()));
             case "wharf_unowned_objects" -> privileges.listUnownedObjects(snapshot.getCatalog());
             case "pg_default_acl" -> privileges.listDefaultPrivileges(snapshot.getCatalog());
-case "wharf_all_privileges" -> privileges.listPrivileges(snapshot.getCatalog());
+            case "wharf_all_privileges" -> privileges.listPrivileges(snapshot.getCatalog());
             case "wharf_privileges" -> privileges.listVisiblePrivileges(snapshot.getCatalog());
             default -> OperationalViews.listRows(tableName, session, snapshot);
         };

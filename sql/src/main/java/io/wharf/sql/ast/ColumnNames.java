@@ -15,9 +15,9 @@ public final class ColumnNames {
     public static final String UNNAMED = "?column?";
 
     /** Converts a value of an OID alias type for a query result. */
-public static final String ALIAS_RESULT_FUNCTION = "alias result";
+    public static final String ALIAS_RESULT_FUNCTION = "alias result";
 
-private static final Set<String> NAME_PRESERVING_CALLS =
+    private static final Set<String> NAME_PRESERVING_CALLS =
             Set.of("array_subscript", "array_slice", ALIAS_RESULT_FUNCTION);
 
     private ColumnNames() {}

@@ -41,7 +41,7 @@ final class BindContext {
     private final SchemaHistory history;
     private final List<Long> scannedTableIds = new ArrayList<>();
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
-private final Set<String> roleNames = new LinkedHashSet<>();
+    private final Set<String> roleNames = new LinkedHashSet<>();
     private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();
     private final ZonedLiterals zonedLiterals;
     private @Nullable String source;
@@ -152,8 +152,10 @@ private final Set<String> roleNames = new LinkedHashSet<>();
         return inputRelationNames;
     }
 
-/** Returns the mutable set of the roles that {@code regrole} literals name. */
-Set<String> getRoleNames() { return roleNames; }
+    /** Returns the mutable set of the roles that {@code regrole} literals name. */
+    Set<String> getRoleNames() {
+        return roleNames;
+    }
 
     /** Remembers where this instance of {@code expression} was written, for errors that are found later. */
     Expression recordOffset(Expression expression, int offset) {

@@ -34,7 +34,8 @@ public final class Binder {
                         && context.getPastTables().listTables().isEmpty(),
                 Set.copyOf(context.getScannedTableIds()),
                 context.getRelations().getScannedRelations(),
-                Set.copyOf(context.getInputRelationNames()), Set.copyOf(context.getRoleNames()),
+                Set.copyOf(context.getInputRelationNames()),
+                Set.copyOf(context.getRoleNames()),
                 context.getPastTables().listTables());
     }
 
@@ -73,7 +74,9 @@ public final class Binder {
     static Command.Query bindQuery(BindContext context, QuerySyntax query) {
         BoundQuery bound = QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY);
         CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));
-        List<Expression> outputs = bound.outputs().stream().map(output -> calls.convertToResult(output, !query.orderBy().isEmpty())).toList();
+        List<Expression> outputs = bound.outputs().stream()
+                .map(output -> calls.convertToResult(output, !query.orderBy().isEmpty()))
+                .toList();
         return new BoundQuery(bound.input(), bound.names(), outputs).toCommand(context);
     }
 }

@@ -24,5 +24,6 @@ public record BoundStatement(
         boolean cacheable,
         Set<Long> readTableIds,
         List<RelationDefinition> scannedRelations,
-        Set<String> inputRelationNames, Set<String> roleNames,
+        Set<String> inputRelationNames,
+        Set<String> roleNames,
         List<PastTable> pastTables) {}

@@ -117,7 +117,7 @@ final class CallBinder {
             case "make_interval" -> createFunctionCall(name, bindIntervalArguments(call.arguments()));
             case "pg_typeof" -> bindTypeOf(binder.bindAll(call.arguments()));
             case ColumnNames.ALIAS_RESULT_FUNCTION -> new CatalogCalls(binder).bindResultCall(call);
-case "merge_action" ->
+            case "merge_action" ->
                 Optional.ofNullable(clause.mergeAction())
                         .orElseThrow(() -> new WharfException(
                                 SqlState.SYNTAX_ERROR,
@@ -153,9 +153,10 @@ case "merge_action" ->
     /** The result depends on the type before coercion, which may be unknown or an OID alias type. */
     private Expression bindTypeOf(List<Expression> arguments) {
         Expression oid = createFunctionCall("pg_typeof", arguments);
-SqlType type = arguments.getFirst().type();
-if (type.kind() == TypeKind.UNKNOWN || type.getClientOid() != type.getOid()) {
-oid = new Expression.Constant(SqlType.OID, (long) type.getClientOid()); }
+        SqlType type = arguments.getFirst().type();
+        if (type.kind() == TypeKind.UNKNOWN || type.getClientOid() != type.getOid()) {
+            oid = new Expression.Constant(SqlType.OID, (long) type.getClientOid());
+        }
         return new CatalogCalls(binder).applyAliasType(oid, "regtype");
     }
 

@@ -1,11 +1,9 @@
 package io.wharf.sql.binder;
 
-import com.google.common.collect.ImmutableBiMap;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.CatalogType;
-import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ColumnNames;
@@ -26,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the functions and casts that read the system catalog. A value of an OID alias type (see {@link CatalogType})
@@ -36,7 +33,7 @@ final class CatalogCalls {
     private static final Map<String, String> OBJECT_KINDS =
             Map.of("regclass", "relation", "regtype", "type", "regnamespace", "schema", "regrole", "role");
     /** Begins the names of PostgreSQL's own catalogs, schemas and roles, of which Wharf has only some. */
-private static final String SYSTEM_PREFIX = "pg_";
+    private static final String SYSTEM_PREFIX = "pg_";
 
     private static final List<String> EXPANDED_ARRAY_FIELDS = List.of("x", "n");
 
@@ -49,7 +46,9 @@ private static final String SYSTEM_PREFIX = "pg_";
     }
 
     /** Returns the OID alias type, such as regclass, that {@code type} represents in an expression. */
-static Optional<CatalogType> findAliasType(SqlType type) { return type.kind() == TypeKind.OID ? CatalogType.findByType(type) : Optional.empty(); }
+    static Optional<CatalogType> findAliasType(SqlType type) {
+        return type.kind() == TypeKind.OID ? CatalogType.findByType(type) : Optional.empty();
+    }
 
     /** Returns the OID alias type that the function {@code name} returns, or a text that names no such type. */
     static String getResultAliasName(String name) {
@@ -58,7 +57,9 @@ static Optional<CatalogType> findAliasType(SqlType type) { return type.kind() ==
 
     /** Gives {@code oid} the type {@code aliasName}, or returns it unchanged if there is no such OID alias type. */
     Expression applyAliasType(Expression oid, String aliasName) {
-        return CatalogType.findByName(aliasName).map(type -> context.getCoercions().coerce(oid, type.getValueType(), CastContext.EXPLICIT)).orElse(oid);
+        return CatalogType.findByName(aliasName)
+                .map(type -> context.getCoercions().coerce(oid, type.getValueType(), CastContext.EXPLICIT))
+                .orElse(oid);
     }
 
     /** Returns the text form of {@code value} if it is an {@code int2vector} or {@code oidvector}, otherwise {@code value}. */
@@ -76,29 +77,43 @@ static Optional<CatalogType> findAliasType(SqlType type) { return type.kind() ==
     /** Returns {@code values} with each value of an OID alias type replaced by the name of its object, and each vector by its text. */
     List<Expression> convertToNames(List<Expression> values) {
         return values.stream()
-                .map(value -> findAliasType(value.type()).map(alias -> formatName(value, alias)).orElseGet(() -> formatVector(value))).toList(); }
+                .map(value -> findAliasType(value.type())
+                        .map(alias -> formatName(value, alias))
+                        .orElseGet(() -> formatVector(value)))
+                .toList();
+    }
 
-/** Returns whether the conversion of {@code alias} to a name is a subquery. */
-private static boolean needsLookup(CatalogType alias) { return SystemCatalog.findMacro(alias.getCatalogName() + "out", 1).isPresent(); }
+    /** Returns whether the conversion of {@code alias} to a name is a subquery. */
+    private static boolean needsLookup(CatalogType alias) {
+        return SystemCatalog.findMacro(alias.getCatalogName() + "out", 1).isPresent();
+    }
 
-private Expression formatName(Expression value, CatalogType alias) {
-return new CallBinder(binder).createFunctionCall(alias.getCatalogName() + "out", List.of(value));
-}
+    private Expression formatName(Expression value, CatalogType alias) {
+        return new CallBinder(binder).createFunctionCall(alias.getCatalogName() + "out", List.of(value));
+    }
 
-/** Returns {@code value} in its representation in a query result. If {@code isSorted}, a conversion that needs a subquery is omitted, because it would not preserve the order. */
-Expression convertToResult(Expression value, boolean isSorted) {
-CatalogType alias = findAliasType(value.type()).orElse(null);
-if (!CatalogVectors.isVector(value.type())) { TextForms.checkLowerBound(value.type()); }
-if (alias == null || (isSorted && needsLookup(alias))) { return value; }
-Expression pair = new CallBinder(binder).createFunctionCall("wharf_append_oid", List.of(formatName(value, alias), context.repeatExpression(value)));
-return context.getCoercions().coerce(pair, alias.getResultType(), CastContext.EXPLICIT);
-}
+    /** Returns {@code value} in its representation in a query result. If {@code isSorted}, a conversion that needs a subquery is omitted, because it would not preserve the order. */
+    Expression convertToResult(Expression value, boolean isSorted) {
+        CatalogType alias = findAliasType(value.type()).orElse(null);
+        if (!CatalogVectors.isVector(value.type())) {
+            TextForms.checkLowerBound(value.type());
+        }
+        if (alias == null || (isSorted && needsLookup(alias))) {
+            return value;
+        }
+        Expression pair = new CallBinder(binder)
+                .createFunctionCall(
+                        "wharf_append_oid", List.of(formatName(value, alias), context.repeatExpression(value)));
+        return context.getCoercions().coerce(pair, alias.getResultType(), CastContext.EXPLICIT);
+    }
 
-/** Binds a call that {@link #convertOutputsToNames} has added. */
-Expression bindResultCall(FunctionCall call) {
-if (call.arguments().size() != 1) { throw WharfException.createUnsupported("function " + call.name()); }
-return convertToResult(binder.bind(call.arguments().getFirst()), false);
-}
+    /** Binds a call that {@link #convertOutputsToNames} has added. */
+    Expression bindResultCall(FunctionCall call) {
+        if (call.arguments().size() != 1) {
+            throw WharfException.createUnsupported("function " + call.name());
+        }
+        return convertToResult(binder.bind(call.arguments().getFirst()), false);
+    }
 
     /** Returns the expression for the name of the object if {@code syntax} identifies one, otherwise {@code syntax}. */
     private static ExpressionSyntax convertToName(ExpressionSyntax syntax) {
@@ -107,12 +122,18 @@ return convertToResult(binder.bind(call.arguments().getFirst()), false);
             case FunctionCall call -> getResultAliasName(call.name().getLastPart());
             default -> "";
         };
-        return CatalogType.findByName(typeName).filter(CatalogCalls::needsLookup).isPresent() ? FunctionCall.of(ColumnNames.ALIAS_RESULT_FUNCTION, syntax.offset(), List.of(syntax)) : syntax;
+        return CatalogType.findByName(typeName)
+                        .filter(CatalogCalls::needsLookup)
+                        .isPresent()
+                ? FunctionCall.of(ColumnNames.ALIAS_RESULT_FUNCTION, syntax.offset(), List.of(syntax))
+                : syntax;
     }
 
     /** Returns {@code query} with the object identifiers in its select list converted before its ORDER BY. */
     static QuerySyntax convertOutputsToNames(QuerySyntax query) {
-        if (!(query.body() instanceof QuerySyntax.Select select) || select.distinctOn() != null || query.orderBy().isEmpty()) {
+        if (!(query.body() instanceof QuerySyntax.Select select)
+                || select.distinctOn() != null
+                || query.orderBy().isEmpty()) {
             return query;
         }
         List<QuerySyntax.SelectItem> items = select.items().stream()
@@ -136,48 +157,71 @@ return convertToResult(binder.bind(call.arguments().getFirst()), false);
 
     Expression bindCast(ObjectIdentifierCast cast) {
         if (cast.typeName().endsWith("[]")) {
-            SqlType elementType = CatalogType.findByName(cast.typeName().replace("[]", "")).orElseThrow().getValueType();
+            SqlType elementType = CatalogType.findByName(cast.typeName().replace("[]", ""))
+                    .orElseThrow()
+                    .getValueType();
             return binder.bind(
                     new ExpressionSyntax.TypeCast(cast.operand(), SqlType.createArray(elementType), cast.offset()));
         }
         Expression operand = binder.bind(cast.operand());
-        if (cast.operand() instanceof ExpressionSyntax.UntypedLiteral literal && literal.value() instanceof String text && !isOidText(text) && !context.isInStoredText()) {
-requireObject(cast.typeName(), text);
-}
-return applyAliasType(convertToOid(operand, cast.typeName()), cast.typeName());
-}
+        if (cast.operand() instanceof ExpressionSyntax.UntypedLiteral literal
+                && literal.value() instanceof String text
+                && !isOidText(text)
+                && !context.isInStoredText()) {
+            requireObject(cast.typeName(), text);
+        }
+        return applyAliasType(convertToOid(operand, cast.typeName()), cast.typeName());
+    }
 
-private static boolean isOidText(String text) { return text.matches("\\d+|-"); }
+    private static boolean isOidText(String text) {
+        return text.matches("\\d+|-");
+    }
 
-/** A literal is an error even if no row evaluates it, unless it may name a system object that exists in PostgreSQL. */
-private void requireObject(String typeName, String text) {
-if (typeName.equals("regtype") || typeName.equals("regproc")) { return; }
-QualifiedName name = Parser.parseName(text);
-String objectName = name.getLastPart();
-if (objectName.startsWith(SYSTEM_PREFIX)) { return; }
-if (typeName.equals("regclass")) {
-if (findClassOid(name).isEmpty()) {
+    /** A literal is an error even if no row evaluates it, unless it may name a system object that exists in PostgreSQL. */
+    private void requireObject(String typeName, String text) {
+        if (typeName.equals("regtype") || typeName.equals("regproc")) {
+            return;
+        }
+        QualifiedName name = Parser.parseName(text);
+        String objectName = name.getLastPart();
+        if (objectName.startsWith(SYSTEM_PREFIX)) {
+            return;
+        }
+        if (typeName.equals("regclass")) {
+            if (findClassOid(name).isEmpty()) {
 
-throw new WharfException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"); }
-} else if (name.getQualifier() != null) {
-throw new WharfException(SqlState.INVALID_NAME, "invalid name syntax");
-} else if (typeName.equals("regrole")) { context.getRoleNames().add(objectName); } else { requireSchema(objectName); }
-}
+                throw new WharfException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+            }
+        } else if (name.getQualifier() != null) {
+            throw new WharfException(SqlState.INVALID_NAME, "invalid name syntax");
+        } else if (typeName.equals("regrole")) {
+            context.getRoleNames().add(objectName);
+        } else {
+            requireSchema(objectName);
+        }
+    }
 
-private void requireSchema(String name) {
-if (!SystemCatalog.isSystemSchema(name) && !context.getEnvironment().catalog().getSchemaNames().contains(name)) {
-throw new WharfException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist"); }
-}
+    private void requireSchema(String name) {
+        if (!SystemCatalog.isSystemSchema(name)
+                && !context.getEnvironment().catalog().getSchemaNames().contains(name)) {
+            throw new WharfException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
+        }
+    }
 
-/** Returns the OID of the table, view, index or sequence {@code name}. */
-private Optional<Long> findClassOid(QualifiedName name) {
-ObjectIdentifiers oids = new ObjectIdentifiers(context.getEnvironment().catalog());
-String schemaName = context.getRelations().findSchemaName(name);
-List<String> schemaNames = schemaName == null ? context.getEnvironment().searchPath() : List.of(schemaName);
-return context.getRelations().findRelation(name).map(oids::getRelationOid).or(() -> schemaNames.stream().flatMap(schema -> oids.findIndexOrSequence(schema, name.getLastPart()).stream()).findFirst());
-}
+    /** Returns the OID of the table, view, index or sequence {@code name}. */
+    private Optional<Long> findClassOid(QualifiedName name) {
+        ObjectIdentifiers oids = new ObjectIdentifiers(context.getEnvironment().catalog());
+        String schemaName = context.getRelations().findSchemaName(name);
+        List<String> schemaNames = schemaName == null ? context.getEnvironment().searchPath() : List.of(schemaName);
+        return context.getRelations()
+                .findRelation(name)
+                .map(oids::getRelationOid)
+                .or(() -> schemaNames.stream()
+                        .flatMap(schema -> oids.findIndexOrSequence(schema, name.getLastPart()).stream())
+                        .findFirst());
+    }
 
-private Expression convertToOid(Expression operand, String typeName) {
+    private Expression convertToOid(Expression operand, String typeName) {
         Coercions coercions = context.getCoercions();
         String literal = operand instanceof Expression.Constant constant && constant.value() instanceof String text
                 ? text
@@ -185,17 +229,27 @@ private Expression convertToOid(Expression operand, String typeName) {
         boolean isName = literal != null
                 ? !isOidText(literal)
                 : Coercions.isUnknown(operand) || Comparisons.isDirectlyComparable(operand.type(), SqlType.TEXT);
-        if ("-".equals(literal)) { return new Expression.Constant(SqlType.OID, 0L); } else if (!isName) {
+        if ("-".equals(literal)) {
+            return new Expression.Constant(SqlType.OID, 0L);
+        } else if (!isName) {
             return coercions.coerce(operand, SqlType.OID, CastContext.EXPLICIT);
         } else if (literal != null && typeName.equals("regtype")) {
             return new Expression.Constant(SqlType.OID, TypeNameFunctions.parseTypeOid(literal));
-} else if (literal != null && typeName.equals("regproc")) { return new Expression.Constant(SqlType.OID, Procedures.parseName(literal)); }
-Optional<Long> classOid = literal != null && typeName.equals("regclass") ? findClassOid(Parser.parseName(literal)) : Optional.empty();
-if (classOid.isPresent()) { return new Expression.Constant(SqlType.OID, classOid.get()); }
+        } else if (literal != null && typeName.equals("regproc")) {
+            return new Expression.Constant(SqlType.OID, Procedures.parseName(literal));
+        }
+        Optional<Long> classOid = literal != null && typeName.equals("regclass")
+                ? findClassOid(Parser.parseName(literal))
+                : Optional.empty();
+        if (classOid.isPresent()) {
+            return new Expression.Constant(SqlType.OID, classOid.get());
+        }
         Expression name = coercions.coerce(operand, SqlType.TEXT, CastContext.EXPLICIT);
         CallBinder calls = new CallBinder(binder);
-        if (typeName.equals("regproc")) { return calls.createFunctionCall("wharf_get_function", List.of(name)); }
-Expression objectKind = new Expression.Constant(SqlType.TEXT, OBJECT_KINDS.get(typeName));
+        if (typeName.equals("regproc")) {
+            return calls.createFunctionCall("wharf_get_function", List.of(name));
+        }
+        Expression objectKind = new Expression.Constant(SqlType.TEXT, OBJECT_KINDS.get(typeName));
         return new Expression.Coalesce(
                 SqlType.OID,
                 List.of(

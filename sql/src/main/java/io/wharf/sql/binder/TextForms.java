@@ -95,8 +95,10 @@ final class TextForms {
 
     /** Throws 0A000 if {@code type} is an OID alias type or an array of one. */
     private static void checkAliasType(SqlType type) {
-CatalogCalls.findAliasType(getScalarType(type)).ifPresent(alias -> {
-throw WharfException.createUnsupported("this use of a " + alias.getCatalogName() + " value").withHint("Cast the value to text or to oid.");});
+        CatalogCalls.findAliasType(getScalarType(type)).ifPresent(alias -> {
+            throw WharfException.createUnsupported("this use of a " + alias.getCatalogName() + " value")
+                    .withHint("Cast the value to text or to oid.");
+        });
     }
 
     private static SqlType getScalarType(SqlType type) {

@@ -44,7 +44,7 @@ public final class FunctionCatalog {
     static {
         ArithmeticOperators.defineAll(SCALARS);
         TypeNameFunctions.defineAll(SCALARS);
-PrivilegeFunctions.defineAll(SCALARS);
+        PrivilegeFunctions.defineAll(SCALARS);
         MathFunctions.defineAll(SCALARS);
         NumberFormatting.defineAll(SCALARS);
         StringFunctions.defineAll(SCALARS);
@@ -160,17 +160,29 @@ PrivilegeFunctions.defineAll(SCALARS);
     }
 
     /** Returns the functions that users can call by name, sorted by signature. */
-static List<Procedures.Procedure> listProcedures() {
-return Stream.of(describeOverloads(SCALARS, "f"), SET_COLUMNS.listOverloads().stream().map(Procedures::describeSetColumn).distinct().toList(), describeOverloads(AGGREGATES, "a"), describeOverloads(WINDOW_FUNCTIONS, "w"))
-.flatMap(List::stream)
-.filter(procedure -> procedure.name().matches("(?!wharf_|reg[a-z]+out$)[a-z]\\w*") && !procedure.name().endsWith(ZERO_BASED_SUFFIX))
-.sorted(Comparator.comparing(procedure -> procedure.name() + procedure.parameterTypeOids())).toList();
-}
+    static List<Procedures.Procedure> listProcedures() {
+        return Stream.of(
+                        describeOverloads(SCALARS, "f"),
+                        SET_COLUMNS.listOverloads().stream()
+                                .map(Procedures::describeSetColumn)
+                                .distinct()
+                                .toList(),
+                        describeOverloads(AGGREGATES, "a"),
+                        describeOverloads(WINDOW_FUNCTIONS, "w"))
+                .flatMap(List::stream)
+                .filter(procedure -> procedure.name().matches("(?!wharf_|reg[a-z]+out$)[a-z]\\w*")
+                        && !procedure.name().endsWith(ZERO_BASED_SUFFIX))
+                .sorted(Comparator.comparing(procedure -> procedure.name() + procedure.parameterTypeOids()))
+                .toList();
+    }
 
-private static List<Procedures.Procedure> describeOverloads(Registry registry, String kind) { return registry.listOverloads().stream().map(overload -> Procedures.describeOverload(overload, kind)).toList();
-}
+    private static List<Procedures.Procedure> describeOverloads(Registry registry, String kind) {
+        return registry.listOverloads().stream()
+                .map(overload -> Procedures.describeOverload(overload, kind))
+                .toList();
+    }
 
-/** Returns every scalar function and operator whose parameter types are all concrete, sorted by signature. */
+    /** Returns every scalar function and operator whose parameter types are all concrete, sorted by signature. */
     public static List<ScalarFunction> listScalarFunctions() {
         return SCALARS.listOverloads().stream()
                 .filter(overload ->

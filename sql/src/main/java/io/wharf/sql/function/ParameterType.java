@@ -60,9 +60,13 @@ record ParameterType(Category category, @Nullable SqlType concreteType) {
         return concreteType != null && concreteType.getOid() == type.getOid();
     }
 
-    long getOid() { return concreteType != null ? concreteType.getOid() : PseudoType.valueOf(category.name()).getOid(); }
+    long getOid() {
+        return concreteType != null
+                ? concreteType.getOid()
+                : PseudoType.valueOf(category.name()).getOid();
+    }
 
-TypeCategory getTypeCategory() {
+    TypeCategory getTypeCategory() {
         return concreteType == null ? TypeCategory.PSEUDO : TypeCategory.of(concreteType);
     }
 

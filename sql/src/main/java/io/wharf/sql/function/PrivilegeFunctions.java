@@ -9,21 +9,33 @@ import java.util.Locale;
 /** Parses the privilege lists of {@code has_table_privilege} and the like. */
 final class PrivilegeFunctions {
     /** PostgreSQL's names, which include privileges that only an owner has in Wharf. */
-    private static final ImmutableSetMultimap<String, String> NAMES_BY_OBJECT_TYPE = ImmutableSetMultimap.<String, String>builder()
-            .putAll("table", "SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER", "MAINTAIN")
-            .putAll("column", "SELECT", "INSERT", "UPDATE", "REFERENCES")
-            .putAll("sequence", "SELECT", "UPDATE", "USAGE")
-            .putAll("schema", "USAGE", "CREATE")
-            .putAll("database", "CONNECT", "CREATE", "TEMPORARY")
-            .putAll("role", "MEMBER", "USAGE", "SET")
-            .build();
+    private static final ImmutableSetMultimap<String, String> NAMES_BY_OBJECT_TYPE =
+            ImmutableSetMultimap.<String, String>builder()
+                    .putAll(
+                            "table",
+                            "SELECT",
+                            "INSERT",
+                            "UPDATE",
+                            "DELETE",
+                            "TRUNCATE",
+                            "REFERENCES",
+                            "TRIGGER",
+                            "MAINTAIN")
+                    .putAll("column", "SELECT", "INSERT", "UPDATE", "REFERENCES")
+                    .putAll("sequence", "SELECT", "UPDATE", "USAGE")
+                    .putAll("schema", "USAGE", "CREATE")
+                    .putAll("database", "CONNECT", "CREATE", "TEMPORARY")
+                    .putAll("role", "MEMBER", "USAGE", "SET")
+                    .build();
 
     private PrivilegeFunctions() {}
 
     static void defineAll(Registry registry) {
         registry.define("wharf_parse_privileges(text, text) -> text[]")
                 .withSession()
-                .withJava(call -> Splitter.on(',').trimResults().splitToStream(call.getText(1))
+                .withJava(call -> Splitter.on(',')
+                        .trimResults()
+                        .splitToStream(call.getText(1))
                         .map(text -> parsePrivilege(call.getText(0), text))
                         .toList());
     }

@@ -20,7 +20,8 @@ import java.util.Set;
 /** The functions that {@code pg_proc} lists, and the conversions of {@code regproc}. Each OID is a hash of the signature. */
 public final class Procedures {
     /** {@code kind} is the value of {@code prokind}. */
-    public record Procedure(String name, String kind, boolean returnsSet, List<Long> parameterTypeOids, long resultTypeOid) {}
+    public record Procedure(
+            String name, String kind, boolean returnsSet, List<Long> parameterTypeOids, long resultTypeOid) {}
 
     /** The types whose input and output functions have an underscore after the type name. */
     private static final Set<String> SEPARATED_TYPE_NAMES =
@@ -42,7 +43,8 @@ public final class Procedures {
         }
         addConversions("array", PseudoType.ANYARRAY.getOid());
         FunctionCatalog.listProcedures().forEach(Procedures::addProcedure);
-        ENTRIES_BY_NAME = Multimaps.index(PROCEDURES_BY_OID.entrySet(), entry -> entry.getValue().name());
+        ENTRIES_BY_NAME = Multimaps.index(
+                PROCEDURES_BY_OID.entrySet(), entry -> entry.getValue().name());
     }
 
     private Procedures() {}
@@ -53,7 +55,10 @@ public final class Procedures {
 
     /** Returns the OID of the function of {@code typeName} whose name ends in {@code suffix}: in, out, recv or send. */
     public static long getConversionOid(String typeName, String suffix) {
-        return ENTRIES_BY_NAME.get(getConversionName(typeName, suffix)).getFirst().getKey();
+        return ENTRIES_BY_NAME
+                .get(getConversionName(typeName, suffix))
+                .getFirst()
+                .getKey();
     }
 
     /** Returns the OID of the function that {@code text} names, or throws 42883 or 42725. */
@@ -68,21 +73,39 @@ public final class Procedures {
     }
 
     static Procedure describeOverload(Overload overload, String kind) {
-return new Procedure(overload.name(), kind, false, listParameterTypeOids(overload), overload.result().getOid()); }
+        return new Procedure(
+                overload.name(),
+                kind,
+                false,
+                listParameterTypeOids(overload),
+                overload.result().getOid());
+    }
 
-/** {@code overload} returns the values of one column as an array. It is named {@code function.column} if there are several. */
-static Procedure describeSetColumn(Overload overload) {
-String name = overload.name().replaceFirst("\\..*", "");
-SqlType arrayType = overload.result().concreteType();
-long columnTypeOid = arrayType == null ? PseudoType.ANYELEMENT.getOid() : Objects.requireNonNull(arrayType.elementType()).getOid();
-return new Procedure(name, "f", true, listParameterTypeOids(overload), name.equals(overload.name()) ? columnTypeOid : PseudoType.RECORD.getOid()); }
+    /** {@code overload} returns the values of one column as an array. It is named {@code function.column} if there are several. */
+    static Procedure describeSetColumn(Overload overload) {
+        String name = overload.name().replaceFirst("\\..*", "");
+        SqlType arrayType = overload.result().concreteType();
+        long columnTypeOid = arrayType == null
+                ? PseudoType.ANYELEMENT.getOid()
+                : Objects.requireNonNull(arrayType.elementType()).getOid();
+        return new Procedure(
+                name,
+                "f",
+                true,
+                listParameterTypeOids(overload),
+                name.equals(overload.name()) ? columnTypeOid : PseudoType.RECORD.getOid());
+    }
 
-private static List<Long> listParameterTypeOids(Overload overload) { return overload.parameters().stream().map(ParameterType::getOid).toList(); }
+    private static List<Long> listParameterTypeOids(Overload overload) {
+        return overload.parameters().stream().map(ParameterType::getOid).toList();
+    }
 
-static List<Long> findOids(String text) {
+    static List<Long> findOids(String text) {
         QualifiedName name = Parser.parseName(text);
         return name.getQualifier() == null || "pg_catalog".equals(name.getQualifier())
-                ? ENTRIES_BY_NAME.get(name.getLastPart()).stream().map(Map.Entry::getKey).toList()
+                ? ENTRIES_BY_NAME.get(name.getLastPart()).stream()
+                        .map(Map.Entry::getKey)
+                        .toList()
                 : List.of();
     }
 
@@ -92,7 +115,8 @@ static List<Long> findOids(String text) {
         if (procedure == null) {
             return oid == 0 ? "-" : Long.toString(oid);
         }
-        return (ENTRIES_BY_NAME.get(procedure.name()).size() > 1 ? "pg_catalog." : "") + Keywords.quoteIdentifier(procedure.name());
+        return (ENTRIES_BY_NAME.get(procedure.name()).size() > 1 ? "pg_catalog." : "")
+                + Keywords.quoteIdentifier(procedure.name());
     }
 
     private static String getConversionName(String typeName, String suffix) {
@@ -107,11 +131,13 @@ static List<Long> findOids(String text) {
     }
 
     private static void addConversion(String typeName, String suffix, long sourceTypeOid, long resultTypeOid) {
-        addProcedure(new Procedure(getConversionName(typeName, suffix), "f", false, List.of(sourceTypeOid), resultTypeOid));
+        addProcedure(
+                new Procedure(getConversionName(typeName, suffix), "f", false, List.of(sourceTypeOid), resultTypeOid));
     }
 
     private static void addProcedure(Procedure procedure) {
-        long oid = FIRST_OID + (long) Math.floorMod((procedure.name() + procedure.parameterTypeOids()).hashCode(), OID_COUNT);
+        long oid = FIRST_OID
+                + (long) Math.floorMod((procedure.name() + procedure.parameterTypeOids()).hashCode(), OID_COUNT);
         while (PROCEDURES_BY_OID.putIfAbsent(oid, procedure) != null) {
             oid++;
         }

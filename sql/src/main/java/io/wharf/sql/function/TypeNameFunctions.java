@@ -23,36 +23,52 @@ public final class TypeNameFunctions {
     private static final BigDecimal MAX_SIZE_IN_UNITS = BigDecimal.valueOf(10 * 1024);
 
     /** The names of the catalog types, their arrays and the pseudo-types, by OID. */
-private static final ImmutableBiMap<Long, String> SYSTEM_TYPE_NAMES = indexSystemTypeNames();
+    private static final ImmutableBiMap<Long, String> SYSTEM_TYPE_NAMES = indexSystemTypeNames();
 
-private TypeNameFunctions() {}
+    private TypeNameFunctions() {}
 
-private static ImmutableBiMap<Long, String> indexSystemTypeNames() {
-ImmutableBiMap.Builder<Long, String> names = ImmutableBiMap.builder();
-for (CatalogType type : CatalogType.values()) { names.put((long) type.getOid(), type.getCatalogName()); names.put((long) type.getArrayOid(), type.getCatalogName() + "[]"); }
-for (PseudoType type : PseudoType.values()) { names.put(type.getOid(), Keywords.quoteIdentifier(type.getCatalogName())); }
-return names.buildOrThrow();
-}
+    private static ImmutableBiMap<Long, String> indexSystemTypeNames() {
+        ImmutableBiMap.Builder<Long, String> names = ImmutableBiMap.builder();
+        for (CatalogType type : CatalogType.values()) {
+            names.put((long) type.getOid(), type.getCatalogName());
+            names.put((long) type.getArrayOid(), type.getCatalogName() + "[]");
+        }
+        for (PseudoType type : PseudoType.values()) {
+            names.put(type.getOid(), Keywords.quoteIdentifier(type.getCatalogName()));
+        }
+        return names.buildOrThrow();
+    }
 
-/** Parses the input of {@code regtype}. */
-public static long parseTypeOid(String text) {
-Long oid = SYSTEM_TYPE_NAMES.inverse().get(text.strip().toLowerCase(Locale.ROOT).replaceFirst("^pg_catalog\\.", ""));
-return oid != null ? oid : Parser.parseType(text).getOid();
-}
+    /** Parses the input of {@code regtype}. */
+    public static long parseTypeOid(String text) {
+        Long oid = SYSTEM_TYPE_NAMES
+                .inverse()
+                .get(text.strip().toLowerCase(Locale.ROOT).replaceFirst("^pg_catalog\\.", ""));
+        return oid != null ? oid : Parser.parseType(text).getOid();
+    }
 
     static void defineAll(Registry registry) {
         registry.define("format_type(oid, int4) -> text")
                 .withNullArguments()
                 .withJava(call ->
                         call.findValue(0) instanceof Long oid ? formatType(oid, (Long) call.findValue(1)) : null);
-        registry.define("wharf_format_types(oid[]) -> text").withJava(call -> ((List<?>) call.getValue(0)).stream().map(oid -> oid instanceof Long number ? formatType(number, null) : "-").collect(Collectors.joining(", ")));
-registry.define("to_regtype(text) -> oid").withJava(call -> findTypeOid(call.getText(0)));
-        registry.define("regtypeout(oid) -> text").withJava(call -> formatType(call.getLong(0), null).replace("???", Long.toString(call.getLong(0))));
-registry.define("regprocout(oid) -> text").withJava(call -> Procedures.formatName(call.getLong(0)));
-registry.define("wharf_get_function(text) -> oid").withJava(call -> Procedures.parseName(call.getText(0)));
-registry.define("to_regproc(text) -> oid").withJava(call -> { List<Long> oids = Procedures.findOids(call.getText(0)); return oids.size() == 1 ? oids.getFirst() : null; });
-registry.define("wharf_append_oid(text, oid) -> text").withJava(call -> CatalogType.createAliasResult(call.getText(0), call.getLong(1)));
-registry.define("pg_input_is_valid(text, text) -> bool")
+        registry.define("wharf_format_types(oid[]) -> text")
+                .withJava(call -> ((List<?>) call.getValue(0))
+                        .stream()
+                                .map(oid -> oid instanceof Long number ? formatType(number, null) : "-")
+                                .collect(Collectors.joining(", ")));
+        registry.define("to_regtype(text) -> oid").withJava(call -> findTypeOid(call.getText(0)));
+        registry.define("regtypeout(oid) -> text")
+                .withJava(call -> formatType(call.getLong(0), null).replace("???", Long.toString(call.getLong(0))));
+        registry.define("regprocout(oid) -> text").withJava(call -> Procedures.formatName(call.getLong(0)));
+        registry.define("wharf_get_function(text) -> oid").withJava(call -> Procedures.parseName(call.getText(0)));
+        registry.define("to_regproc(text) -> oid").withJava(call -> {
+            List<Long> oids = Procedures.findOids(call.getText(0));
+            return oids.size() == 1 ? oids.getFirst() : null;
+        });
+        registry.define("wharf_append_oid(text, oid) -> text")
+                .withJava(call -> CatalogType.createAliasResult(call.getText(0), call.getLong(1)));
+        registry.define("pg_input_is_valid(text, text) -> bool")
                 .withSession()
                 .withJava(TypeNameFunctions::isValidInput);
         registry.define("wharf_compute_database_size(text) -> int8")
@@ -65,7 +81,7 @@ registry.define("pg_input_is_valid(text, text) -> bool")
                     SqlState sqlState = switch (call.getText(0)) {
                         case "relation" -> SqlState.UNDEFINED_TABLE;
                         case "column" -> SqlState.UNDEFINED_COLUMN;
-case "schema" -> SqlState.INVALID_SCHEMA_NAME;
+                        case "schema" -> SqlState.INVALID_SCHEMA_NAME;
                         case "database" -> SqlState.INVALID_CATALOG_NAME;
                         default -> SqlState.UNDEFINED_OBJECT;
                     };

@@ -24,8 +24,6 @@ public final class CatalogVectors {
 
     private CatalogVectors() {}
 
-    
-
     public static boolean isVector(SqlType type) {
         return type.kind() == TypeKind.ARRAY && type.scale() == 0;
     }

@@ -80,7 +80,7 @@ final class DependencyRows {
         if (identity != null) {
             ObjectAddress sequence = new ObjectAddress("pg_class", oids.getSequenceOid(table, column), 0);
             addRow(sequence, getSchemaAddress(table), NORMAL);
-addRow(sequence, address, isSerial ? AUTOMATIC : INTERNAL);
+            addRow(sequence, address, isSerial ? AUTOMATIC : INTERNAL);
             if (isSerial) {
                 addRow(getDefaultAddress(table, column), sequence, NORMAL);
             }
@@ -104,18 +104,25 @@ addRow(sequence, address, isSerial ? AUTOMATIC : INTERNAL);
         if (!table.primaryKey().isEmpty()) {
             ObjectAddress constraint = new ObjectAddress("pg_constraint", oids.getPrimaryKeyOid(table), 0);
             addRow(new ObjectAddress("pg_class", oids.getPrimaryIndexOid(table), 0), constraint, INTERNAL);
-            table.primaryKey().forEach(index -> addRow(constraint, getColumnAddress(table, table.columns().get(index).id()), AUTOMATIC));
+            table.primaryKey()
+                    .forEach(index -> addRow(
+                            constraint,
+                            getColumnAddress(table, table.columns().get(index).id()),
+                            AUTOMATIC));
         }
     }
 
-    private static ObjectAddress getSchemaAddress(RelationDefinition relation) { return new ObjectAddress("pg_namespace", ObjectIdentifiers.getSchemaOid(relation.schemaName()), 0); }
+    private static ObjectAddress getSchemaAddress(RelationDefinition relation) {
+        return new ObjectAddress("pg_namespace", ObjectIdentifiers.getSchemaOid(relation.schemaName()), 0);
+    }
 
-private ObjectAddress getRelationAddress(RelationDefinition relation) {
+    private ObjectAddress getRelationAddress(RelationDefinition relation) {
         return new ObjectAddress("pg_class", oids.getRelationOid(relation), 0);
     }
 
     private ObjectAddress getColumnAddress(RelationDefinition relation, int columnId) {
-        return new ObjectAddress("pg_class", oids.getRelationOid(relation), ObjectIdentifiers.getColumnNumber(relation, columnId));
+        return new ObjectAddress(
+                "pg_class", oids.getRelationOid(relation), ObjectIdentifiers.getColumnNumber(relation, columnId));
     }
 
     private ObjectAddress getDefaultAddress(TableDefinition table, ColumnDefinition column) {

@@ -37,7 +37,7 @@ public record IndexColumns(TableDefinition table, IndexDefinition index) {
 
     /** Returns the column number of each of {@link #listColumns}, or 0 for an expression. */
     List<Long> listColumnNumbers() {
-        
+
         return listColumns().stream()
                 .map(column -> ObjectIdentifiers.getColumnNumber(table, column.id()))
                 .toList();

@@ -27,8 +27,28 @@ public final class ObjectIdentifiers {
     private static final Map<String, Long> FIXED_SCHEMA_OIDS =
             Map.of(SystemCatalog.CATALOG_SCHEMA, 11L, "public", 2200L, SystemCatalog.INFORMATION_SCHEMA, 13_000L);
 
-/** Clients compare {@code classoid} and {@code classid} with these numbers. */
-private static final Map<String, Long> FIXED_TABLE_OIDS = Map.of("pg_type", 1247L, "pg_attribute", 1249L, "pg_proc", 1255L, "pg_class", 1259L, "pg_database", 1262L, "pg_attrdef", 2604L, "pg_constraint", 2606L, "pg_index", 2610L, "pg_namespace", 2615L, "pg_rewrite", 2618L);
+    /** Clients compare {@code classoid} and {@code classid} with these numbers. */
+    private static final Map<String, Long> FIXED_TABLE_OIDS = Map.of(
+            "pg_type",
+            1247L,
+            "pg_attribute",
+            1249L,
+            "pg_proc",
+            1255L,
+            "pg_class",
+            1259L,
+            "pg_database",
+            1262L,
+            "pg_attrdef",
+            2604L,
+            "pg_constraint",
+            2606L,
+            "pg_index",
+            2610L,
+            "pg_namespace",
+            2615L,
+            "pg_rewrite",
+            2618L);
 
     private final Map<String, Long> oidsByKey = new HashMap<>();
     private final Set<Long> usedOids = new HashSet<>();
@@ -61,45 +81,80 @@ private static final Map<String, Long> FIXED_TABLE_OIDS = Map.of("pg_type", 1247
     }
 
     public long getRelationOid(RelationDefinition relation) {
-        Long fixedOid = relation.schemaName().equals(SystemCatalog.CATALOG_SCHEMA) ? FIXED_TABLE_OIDS.get(relation.name()) : null;
-return fixedOid != null ? fixedOid : getPartOid(relation, "relation"); }
+        Long fixedOid = relation.schemaName().equals(SystemCatalog.CATALOG_SCHEMA)
+                ? FIXED_TABLE_OIDS.get(relation.name())
+                : null;
+        return fixedOid != null ? fixedOid : getPartOid(relation, "relation");
+    }
 
-/** Returns the OID of the index or sequence {@code name} in {@code schemaName}. */
-public Optional<Long> findIndexOrSequence(String schemaName, String name) {
-SequenceNames sequenceNames = new SequenceNames(relations);
-for (RelationDefinition relation : relations) {
-if (relation instanceof TableDefinition table && table.schemaName().equals(schemaName)) {
-if (!table.primaryKey().isEmpty() && table.getPrimaryKeyName().equals(name)) { return Optional.of(getPrimaryIndexOid(table)); }
-for (IndexDefinition index : table.indexes()) { if (index.name().equals(name)) { return Optional.of(getIndexOid(table, index)); } }
-for (ColumnDefinition column : table.columns()) { if (table.findIdentity(column).isPresent() && sequenceNames.getName(table, column).equals(name)) { return Optional.of(getSequenceOid(table, column)); } }
-} }
-return Optional.empty();
-}
+    /** Returns the OID of the index or sequence {@code name} in {@code schemaName}. */
+    public Optional<Long> findIndexOrSequence(String schemaName, String name) {
+        SequenceNames sequenceNames = new SequenceNames(relations);
+        for (RelationDefinition relation : relations) {
+            if (relation instanceof TableDefinition table && table.schemaName().equals(schemaName)) {
+                if (!table.primaryKey().isEmpty() && table.getPrimaryKeyName().equals(name)) {
+                    return Optional.of(getPrimaryIndexOid(table));
+                }
+                for (IndexDefinition index : table.indexes()) {
+                    if (index.name().equals(name)) {
+                        return Optional.of(getIndexOid(table, index));
+                    }
+                }
+                for (ColumnDefinition column : table.columns()) {
+                    if (table.findIdentity(column).isPresent()
+                            && sequenceNames.getName(table, column).equals(name)) {
+                        return Optional.of(getSequenceOid(table, column));
+                    }
+                }
+            }
+        }
+        return Optional.empty();
+    }
 
-/** Returns {@code attnum}, or 0 for a negative {@code columnId}. A table's column keeps its number when another is dropped. */
-static long getColumnNumber(RelationDefinition relation, int columnId) {
-return relation instanceof TableDefinition ? Math.max(0, columnId) : relation.columns().stream().map(ColumnDefinition::id).toList().indexOf(columnId) + 1L;
-}
+    /** Returns {@code attnum}, or 0 for a negative {@code columnId}. A table's column keeps its number when another is dropped. */
+    static long getColumnNumber(RelationDefinition relation, int columnId) {
+        return relation instanceof TableDefinition
+                ? Math.max(0, columnId)
+                : relation.columns().stream().map(ColumnDefinition::id).toList().indexOf(columnId) + 1L;
+    }
 
-long getSystemTableOid(String tableName) { return getRelationOid(SystemCatalog.getTable(SystemCatalog.CATALOG_SCHEMA + "." + tableName)); }
+    long getSystemTableOid(String tableName) {
+        return getRelationOid(SystemCatalog.getTable(SystemCatalog.CATALOG_SCHEMA + "." + tableName));
+    }
 
-long getPrimaryIndexOid(RelationDefinition relation) { return getPartOid(relation, "index"); }
+    long getPrimaryIndexOid(RelationDefinition relation) {
+        return getPartOid(relation, "index");
+    }
 
-long getPrimaryKeyOid(RelationDefinition relation) { return getPartOid(relation, "primary key"); }
+    long getPrimaryKeyOid(RelationDefinition relation) {
+        return getPartOid(relation, "primary key");
+    }
 
-long getIndexOid(TableDefinition table, IndexDefinition index) { return getPartOid(table, "index " + index.name()); }
+    long getIndexOid(TableDefinition table, IndexDefinition index) {
+        return getPartOid(table, "index " + index.name());
+    }
 
-long getCheckOid(TableDefinition table, CheckConstraint check) { return getPartOid(table, "check " + check.name()); }
+    long getCheckOid(TableDefinition table, CheckConstraint check) {
+        return getPartOid(table, "check " + check.name());
+    }
 
-long getNotNullOid(TableDefinition table, ColumnDefinition column) { return getPartOid(table, "not null " + column.id()); }
+    long getNotNullOid(TableDefinition table, ColumnDefinition column) {
+        return getPartOid(table, "not null " + column.id());
+    }
 
-long getDefaultOid(TableDefinition table, ColumnDefinition column) { return getPartOid(table, "default " + column.id()); }
+    long getDefaultOid(TableDefinition table, ColumnDefinition column) {
+        return getPartOid(table, "default " + column.id());
+    }
 
-long getSequenceOid(TableDefinition table, ColumnDefinition column) { return getPartOid(table, "sequence " + column.id()); }
+    long getSequenceOid(TableDefinition table, ColumnDefinition column) {
+        return getPartOid(table, "sequence " + column.id());
+    }
 
-long getRuleOid(ViewDefinition view) { return getPartOid(view, "rule"); }
+    long getRuleOid(ViewDefinition view) {
+        return getPartOid(view, "rule");
+    }
 
-private long getPartOid(RelationDefinition relation, String partName) {
+    private long getPartOid(RelationDefinition relation, String partName) {
         return oidsByKey.computeIfAbsent(relation.id() + "/" + partName, key -> {
             long oid = hashName(key);
             while (!usedOids.add(oid)) {

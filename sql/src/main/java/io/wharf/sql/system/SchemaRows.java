@@ -25,13 +25,16 @@ import org.jspecify.annotations.Nullable;
 /** The rows that describe schemas, relations, columns and constraints. A primary key appears as an index. */
 final class SchemaRows {
     private static final long HEAP_METHOD_OID = 2;
-private static final List<ColumnDefinition> SEQUENCE_COLUMNS = List.of(new ColumnDefinition(1, "last_value", SqlType.BIGINT, true), new ColumnDefinition(2, "log_cnt", SqlType.BIGINT, true), new ColumnDefinition(3, "is_called", SqlType.BOOLEAN, true));
+    private static final List<ColumnDefinition> SEQUENCE_COLUMNS = List.of(
+            new ColumnDefinition(1, "last_value", SqlType.BIGINT, true),
+            new ColumnDefinition(2, "log_cnt", SqlType.BIGINT, true),
+            new ColumnDefinition(3, "is_called", SqlType.BOOLEAN, true));
 
     private final SchemaCatalog catalog;
     private final List<String> searchPath;
     private final ClusterInformation cluster;
     private final ObjectIdentifiers oids;
-private final SequenceNames sequenceNames;
+    private final SequenceNames sequenceNames;
     private final Map<String, List<Map<String, Object>>> rowsByTable = new HashMap<>();
 
     SchemaRows(SchemaCatalog catalog, List<String> searchPath, ClusterInformation cluster) {
@@ -39,7 +42,7 @@ private final SequenceNames sequenceNames;
         this.searchPath = searchPath;
         this.cluster = cluster;
         this.oids = new ObjectIdentifiers(catalog);
-this.sequenceNames = new SequenceNames(oids.getRelations());
+        this.sequenceNames = new SequenceNames(oids.getRelations());
         Stream.concat(
                         Stream.of(SystemCatalog.CATALOG_SCHEMA, SystemCatalog.INFORMATION_SCHEMA),
                         catalog.getSchemaNames().stream().sorted())
@@ -63,10 +66,13 @@ this.sequenceNames = new SequenceNames(oids.getRelations());
 
     List<Map<String, Object>> listRows(String tableName) {
         if (tableName.equals("pg_depend")) {
-DependencyRows dependencies = new DependencyRows(catalog, oids);
-catalog.getRelations().stream().filter(relation -> isListed(relation.schemaName())).forEach(dependencies::addRelation);
-return dependencies.listRows(); }
-return rowsByTable.getOrDefault(tableName, List.of());
+            DependencyRows dependencies = new DependencyRows(catalog, oids);
+            catalog.getRelations().stream()
+                    .filter(relation -> isListed(relation.schemaName()))
+                    .forEach(dependencies::addRelation);
+            return dependencies.listRows();
+        }
+        return rowsByTable.getOrDefault(tableName, List.of());
     }
 
     private Map<String, Object> addRow(String tableName, Map<String, Object> values) {
@@ -80,19 +86,24 @@ return rowsByTable.getOrDefault(tableName, List.of());
     }
 
     private boolean isVisible(RelationDefinition relation) {
-return SystemCatalog.searchRelation(catalog, searchPath, relation.name()).filter(found -> found.id() == relation.id()).isPresent(); }
+        return SystemCatalog.searchRelation(catalog, searchPath, relation.name())
+                .filter(found -> found.id() == relation.id())
+                .isPresent();
+    }
 
-/** Returns the text of a {@code regclass} for {@code name}, which is that of {@code relation} or of its index or sequence. */
-private String getDisplayName(RelationDefinition relation, String name) { return isVisible(relation) ? Keywords.quoteIdentifier(name) : qualifyName(relation, name); }
+    /** Returns the text of a {@code regclass} for {@code name}, which is that of {@code relation} or of its index or sequence. */
+    private String getDisplayName(RelationDefinition relation, String name) {
+        return isVisible(relation) ? Keywords.quoteIdentifier(name) : qualifyName(relation, name);
+    }
 
-/** Adds {@code relation} itself or its index or sequence, and returns the row of {@code pg_class}. */
+    /** Adds {@code relation} itself or its index or sequence, and returns the row of {@code pg_class}. */
     private Map<String, Object> addClass(
             RelationDefinition relation,
             long oid,
             String name,
             List<ColumnDefinition> columns,
             Map<String, Object> objectValues) {
-        
+
         addRow(
                         "wharf_objects",
                         Map.of(
@@ -100,15 +111,34 @@ private String getDisplayName(RelationDefinition relation, String name) { return
                                 oid,
                                 "qualified_name",
                                 qualifyName(relation, name),
-                                "is_visible", isVisible(relation),
-                                "display_name", getDisplayName(relation, name)))
+                                "is_visible",
+                                isVisible(relation),
+                                "display_name",
+                                getDisplayName(relation, name)))
                 .putAll(objectValues);
         int attributeCount = columns.size();
-if (relation instanceof TableDefinition table && oid == oids.getRelationOid(table)) {
-columns.forEach(column -> addAttribute(oid, column.id(), column, table.findIdentity(column).map(Identity::kind).orElse(null)));
-table.listDroppedColumnIds().forEach(id -> addRow("pg_attribute", Map.of("attrelid", oid, "attnum", id, "attname", "........pg.dropped." + id + "........", "attisdropped", true)));
-attributeCount = table.nextColumnId() - 1;
-} else { IntStream.range(0, columns.size()).forEach(index -> addAttribute(oid, index + 1, columns.get(index), null)); }
+        if (relation instanceof TableDefinition table && oid == oids.getRelationOid(table)) {
+            columns.forEach(column -> addAttribute(
+                    oid,
+                    column.id(),
+                    column,
+                    table.findIdentity(column).map(Identity::kind).orElse(null)));
+            table.listDroppedColumnIds()
+                    .forEach(id -> addRow(
+                            "pg_attribute",
+                            Map.of(
+                                    "attrelid",
+                                    oid,
+                                    "attnum",
+                                    id,
+                                    "attname",
+                                    "........pg.dropped." + id + "........",
+                                    "attisdropped",
+                                    true)));
+            attributeCount = table.nextColumnId() - 1;
+        } else {
+            IntStream.range(0, columns.size()).forEach(index -> addAttribute(oid, index + 1, columns.get(index), null));
+        }
         Map<String, Object> row = addRow(
                 "pg_class",
                 Map.of(
@@ -118,11 +148,15 @@ attributeCount = table.nextColumnId() - 1;
                         name,
                         "relnamespace",
                         ObjectIdentifiers.getSchemaOid(relation.schemaName()),
-                        "relnatts", attributeCount,
+                        "relnatts",
+                        attributeCount,
                         "relpersistence",
                         SystemCatalog.isTemporarySchema(relation.schemaName()) ? "t" : "p"));
         ClusterInformation.Ownership ownership = cluster.getRelationOwnership(relation);
-return (oid == oids.getRelationOid(relation) ? ownership : new ClusterInformation.Ownership(ownership.ownerName(), List.of())).addColumns(row, "relowner", "relacl");
+        return (oid == oids.getRelationOid(relation)
+                        ? ownership
+                        : new ClusterInformation.Ownership(ownership.ownerName(), List.of()))
+                .addColumns(row, "relowner", "relacl");
     }
 
     private void addAttribute(
@@ -149,7 +183,8 @@ return (oid == oids.getRelationOid(relation) ? ownership : new ClusterInformatio
                                 "atthasmissing",
                                 column.missingValueText() != null))
                 .putAll(Map.of(
-                        "atttypid", type.getClientOid(),
+                        "atttypid",
+                        type.getClientOid(),
                         "attlen",
                         length,
                         "atttypmod",
@@ -164,7 +199,7 @@ return (oid == oids.getRelationOid(relation) ? ownership : new ClusterInformatio
 
     private void addRelation(RelationDefinition relation) {
         long oid = oids.getRelationOid(relation);
-        
+
         relation.comments()
                 .forEach((columnId, text) -> addRow(
                         "pg_description",
@@ -178,10 +213,11 @@ return (oid == oids.getRelationOid(relation) ? ownership : new ClusterInformatio
                                 "description",
                                 text)));
         switch (relation) {
-            case ViewDefinition view ->
-                { addClass(view, oid, view.name(), view.columns(), Map.of("definition", " " + view.querySql() + ";"))
+            case ViewDefinition view -> {
+                addClass(view, oid, view.name(), view.columns(), Map.of("definition", " " + view.querySql() + ";"))
                         .putAll(Map.of("relkind", "v", "relhasrules", true));
-addRow("pg_rewrite", Map.of("oid", oids.getRuleOid(view), "ev_class", oid)); }
+                addRow("pg_rewrite", Map.of("oid", oids.getRuleOid(view), "ev_class", oid));
+            }
             case TableDefinition table -> {
                 long sizeBytes =
                         SystemCatalog.isSystemSchema(table.schemaName()) ? 0 : cluster.getTableSizeBytes(table);
@@ -197,13 +233,14 @@ addRow("pg_rewrite", Map.of("oid", oids.getRuleOid(view), "ev_class", oid)); }
                                 table.checks().size(),
                                 "relhasindex",
                                 !table.listIndexNames().isEmpty()));
-                for (ColumnDefinition column : table.columns()) { addColumnConstraints(table, column); table.findIdentity(column).ifPresent(identity -> addSequence(table, column, identity)); }
+                for (ColumnDefinition column : table.columns()) {
+                    addColumnConstraints(table, column);
+                    table.findIdentity(column).ifPresent(identity -> addSequence(table, column, identity));
+                }
                 table.checks().forEach(check -> addCheck(table, check));
                 table.indexes()
-                        .forEach(index -> addIndex(
-                                new IndexColumns(table, index),
-                                oids.getIndexOid(table, index),
-                                false));
+                        .forEach(index ->
+                                addIndex(new IndexColumns(table, index), oids.getIndexOid(table, index), false));
                 if (!table.primaryKey().isEmpty()) {
                     addPrimaryKey(table);
                 }
@@ -212,13 +249,29 @@ addRow("pg_rewrite", Map.of("oid", oids.getRuleOid(view), "ev_class", oid)); }
     }
 
     private void addSequence(TableDefinition table, ColumnDefinition column, Identity identity) {
-long oid = oids.getSequenceOid(table, column);
-addClass(table, oid, sequenceNames.getName(table, column), SEQUENCE_COLUMNS, Map.of()).put("relkind", "S");
-long maxValue = Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * column.type().kind().getStorageLength());
-addRow("pg_sequence", Map.of("seqrelid", oid, "seqtypid", column.type().getOid(), "seqstart", identity.start(), "seqincrement", identity.increment(), "seqmax", identity.increment() > 0 ? maxValue : Math.max(-1, identity.start()), "seqmin", identity.increment() > 0 ? Math.min(1, identity.start()) : -maxValue - 1));
-}
+        long oid = oids.getSequenceOid(table, column);
+        addClass(table, oid, sequenceNames.getName(table, column), SEQUENCE_COLUMNS, Map.of())
+                .put("relkind", "S");
+        long maxValue =
+                Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * column.type().kind().getStorageLength());
+        addRow(
+                "pg_sequence",
+                Map.of(
+                        "seqrelid",
+                        oid,
+                        "seqtypid",
+                        column.type().getOid(),
+                        "seqstart",
+                        identity.start(),
+                        "seqincrement",
+                        identity.increment(),
+                        "seqmax",
+                        identity.increment() > 0 ? maxValue : Math.max(-1, identity.start()),
+                        "seqmin",
+                        identity.increment() > 0 ? Math.min(1, identity.start()) : -maxValue - 1));
+    }
 
-private void addColumnConstraints(TableDefinition table, ColumnDefinition column) {
+    private void addColumnConstraints(TableDefinition table, ColumnDefinition column) {
         boolean isSerial = table.findIdentity(column)
                 .filter(identity -> identity.kind() == Identity.Kind.SERIAL)
                 .isPresent();
@@ -254,7 +307,7 @@ private void addColumnConstraints(TableDefinition table, ColumnDefinition column
     }
 
     private Map<String, Object> addConstraint(TableDefinition table, long oid, String name, String definition) {
-        
+
         addRow("wharf_objects", Map.of("oid", oid, "definition", definition));
         return addRow(
                 "pg_constraint",
@@ -270,22 +323,24 @@ private void addColumnConstraints(TableDefinition table, ColumnDefinition column
     }
 
     private void addCheck(TableDefinition table, CheckConstraint check) {
-        
+
         addConstraint(table, oids.getCheckOid(table, check), check.name(), "CHECK (" + check.sql() + ")")
                 .putAll(Map.of(
                         "contype",
                         "c",
                         "conkey",
-                        check.columnIds().stream()
-                                .map(Integer::longValue)
-                                .toList()));
+                        check.columnIds().stream().map(Integer::longValue).toList()));
     }
 
     private void addPrimaryKey(TableDefinition table) {
         long indexOid = oids.getPrimaryIndexOid(table);
         IndexColumns columns = IndexColumns.describePrimaryKey(table);
         addIndex(columns, indexOid, true);
-        addConstraint(table, oids.getPrimaryKeyOid(table), table.getPrimaryKeyName(), "PRIMARY KEY " + columns.formatKeys())
+        addConstraint(
+                        table,
+                        oids.getPrimaryKeyOid(table),
+                        table.getPrimaryKeyName(),
+                        "PRIMARY KEY " + columns.formatKeys())
                 .putAll(Map.of(
                         "contype",
                         "p",

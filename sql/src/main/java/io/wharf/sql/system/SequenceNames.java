@@ -17,7 +17,10 @@ final class SequenceNames {
 
     SequenceNames(List<RelationDefinition> relations) {
         SetMultimap<String, String> namesBySchema = HashMultimap.create();
-        List<TableDefinition> tables = relations.stream().filter(TableDefinition.class::isInstance).map(TableDefinition.class::cast).toList();
+        List<TableDefinition> tables = relations.stream()
+                .filter(TableDefinition.class::isInstance)
+                .map(TableDefinition.class::cast)
+                .toList();
         relations.forEach(relation -> namesBySchema.put(relation.schemaName(), relation.name()));
         tables.forEach(table -> namesBySchema.putAll(table.schemaName(), table.listIndexNames()));
         for (TableDefinition table : tables) {

@@ -47,7 +47,25 @@ public final class SystemCatalog {
             Set.of("wharf_all_privileges", "wharf_effective_privileges");
 
     /** The columns whose types CREATE TABLE cannot declare. */
-private static final Map<String, CatalogType> COLUMN_TYPES = Map.of("indkey", CatalogType.INT2VECTOR, "indoption", CatalogType.INT2VECTOR, "indcollation", CatalogType.OIDVECTOR, "indclass", CatalogType.OIDVECTOR, "proargtypes", CatalogType.OIDVECTOR, "typinput", CatalogType.REGPROC, "typoutput", CatalogType.REGPROC, "typreceive", CatalogType.REGPROC, "typsend", CatalogType.REGPROC);
+    private static final Map<String, CatalogType> COLUMN_TYPES = Map.of(
+            "indkey",
+            CatalogType.INT2VECTOR,
+            "indoption",
+            CatalogType.INT2VECTOR,
+            "indcollation",
+            CatalogType.OIDVECTOR,
+            "indclass",
+            CatalogType.OIDVECTOR,
+            "proargtypes",
+            CatalogType.OIDVECTOR,
+            "typinput",
+            CatalogType.REGPROC,
+            "typoutput",
+            CatalogType.REGPROC,
+            "typreceive",
+            CatalogType.REGPROC,
+            "typsend",
+            CatalogType.REGPROC);
 
     private static final Map<String, RelationDefinition> RELATIONS = new LinkedHashMap<>();
     private static final Map<String, Macro> MACROS = new HashMap<>();

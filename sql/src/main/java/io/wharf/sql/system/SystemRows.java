@@ -26,7 +26,10 @@ public final class SystemRows {
             "pg_attrdef",
             "pg_index",
             "pg_constraint",
-            "pg_description", "pg_depend", "pg_rewrite", "pg_sequence",
+            "pg_description",
+            "pg_depend",
+            "pg_rewrite",
+            "pg_sequence",
             "wharf_objects");
 
     private final SchemaCatalog catalog;
@@ -73,8 +76,11 @@ public final class SystemRows {
         }
         return switch (tableName) {
             case "pg_type" -> TypeRows.listRows();
-            case "pg_proc" -> Procedures.getProceduresByOid().entrySet().stream().map(entry -> describeProcedure(entry.getKey(), entry.getValue())).toList();
-case "pg_get_keywords" ->
+            case "pg_proc" ->
+                Procedures.getProceduresByOid().entrySet().stream()
+                        .map(entry -> describeProcedure(entry.getKey(), entry.getValue()))
+                        .toList();
+            case "pg_get_keywords" ->
                 Keywords.listRestrictedWords().stream()
                         .map(word -> Map.<String, Object>of("word", word))
                         .toList();
@@ -82,7 +88,23 @@ case "pg_get_keywords" ->
         };
     }
 
-private static Map<String, Object> describeProcedure(long oid, Procedures.Procedure procedure) {
-return Map.of("oid", oid, "proname", procedure.name(), "prokind", procedure.kind(), "proretset", procedure.returnsSet(), "pronargs", procedure.parameterTypeOids().size(), "prorettype", procedure.resultTypeOid(), "proargtypes", procedure.parameterTypeOids(), "prosrc", procedure.name());
-}
+    private static Map<String, Object> describeProcedure(long oid, Procedures.Procedure procedure) {
+        return Map.of(
+                "oid",
+                oid,
+                "proname",
+                procedure.name(),
+                "prokind",
+                procedure.kind(),
+                "proretset",
+                procedure.returnsSet(),
+                "pronargs",
+                procedure.parameterTypeOids().size(),
+                "prorettype",
+                procedure.resultTypeOid(),
+                "proargtypes",
+                procedure.parameterTypeOids(),
+                "prosrc",
+                procedure.name());
+    }
 }

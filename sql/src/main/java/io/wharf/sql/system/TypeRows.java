@@ -15,7 +15,8 @@ import java.util.Objects;
 final class TypeRows {
     private static final long DEFAULT_COLLATION_OID = 100;
     private static final long C_COLLATION_OID = 950;
-private static final Map<String, String> FUNCTION_SUFFIXES = Map.of("typinput", "in", "typoutput", "out", "typreceive", "recv", "typsend", "send");
+    private static final Map<String, String> FUNCTION_SUFFIXES =
+            Map.of("typinput", "in", "typoutput", "out", "typreceive", "recv", "typsend", "send");
 
     private TypeRows() {}
 
@@ -30,34 +31,54 @@ private static final Map<String, String> FUNCTION_SUFFIXES = Map.of("typinput", 
     static List<Map<String, Object>> listRows() {
         List<Map<String, Object>> rows = new ArrayList<>();
         for (TypeKind kind : TypeKind.values()) {
-            if (kind.getArrayOid() != 0) { addType(rows, kind.getCatalogName(), SqlType.of(kind), kind.getArrayOid()); } }
-for (CatalogType type : CatalogType.values()) { addType(rows, type.getCatalogName(), type.getValueType(), type.getArrayOid()); }
-for (PseudoType type : PseudoType.values()) { rows.add(Map.of("oid", type.getOid(), "typname", type.getCatalogName(), "typlen", type.getStorageLength(), "typtype", "p", "typcategory", "P")); }
-return rows; }
+            if (kind.getArrayOid() != 0) {
+                addType(rows, kind.getCatalogName(), SqlType.of(kind), kind.getArrayOid());
+            }
+        }
+        for (CatalogType type : CatalogType.values()) {
+            addType(rows, type.getCatalogName(), type.getValueType(), type.getArrayOid());
+        }
+        for (PseudoType type : PseudoType.values()) {
+            rows.add(Map.of(
+                    "oid",
+                    type.getOid(),
+                    "typname",
+                    type.getCatalogName(),
+                    "typlen",
+                    type.getStorageLength(),
+                    "typtype",
+                    "p",
+                    "typcategory",
+                    "P"));
+        }
+        return rows;
+    }
 
-/** Adds the rows of {@code type} and of its array type. */
-private static void addType(List<Map<String, Object>> rows, String name, SqlType type, int arrayOid) {
-Map<String, Object> row = createRow(name, name, type);
-row.put("typarray", arrayOid);
-rows.add(row);
-rows.add(createRow("_" + name, "array", SqlType.createArray(type)));
-}
+    /** Adds the rows of {@code type} and of its array type. */
+    private static void addType(List<Map<String, Object>> rows, String name, SqlType type, int arrayOid) {
+        Map<String, Object> row = createRow(name, name, type);
+        row.put("typarray", arrayOid);
+        rows.add(row);
+        rows.add(createRow("_" + name, "array", SqlType.createArray(type)));
+    }
 
-private static Map<String, Object> createRow(String name, String functionPrefix, SqlType type) {
-Map<String, Object> row = new HashMap<>();
-row.put("oid", type.getClientOid());
-row.put("typname", name);
-row.put("typlen", type.kind().getStorageLength());
-row.put("typcategory", getCategory(type.kind()));
-row.put("typelem", type.elementType() == null ? 0 : type.elementType().getClientOid());
-row.put("typcollation", getCollationOid(type));
-FUNCTION_SUFFIXES.forEach((column, suffix) -> row.put(column, Procedures.getConversionOid(functionPrefix, suffix)));
-return row; }
+    private static Map<String, Object> createRow(String name, String functionPrefix, SqlType type) {
+        Map<String, Object> row = new HashMap<>();
+        row.put("oid", type.getClientOid());
+        row.put("typname", name);
+        row.put("typlen", type.kind().getStorageLength());
+        row.put("typcategory", getCategory(type.kind()));
+        row.put("typelem", type.elementType() == null ? 0 : type.elementType().getClientOid());
+        row.put("typcollation", getCollationOid(type));
+        FUNCTION_SUFFIXES.forEach(
+                (column, suffix) -> row.put(column, Procedures.getConversionOid(functionPrefix, suffix)));
+        return row;
+    }
 
     private static String getCategory(TypeKind kind) {
         return switch (kind) {
             case ARRAY -> "A";
-case BOOLEAN -> "B";
+            case BOOLEAN -> "B";
             case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, OID -> "N";
             case TEXT, VARCHAR, CHAR, NAME -> "S";
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
