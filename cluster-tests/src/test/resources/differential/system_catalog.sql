@@ -44,6 +44,12 @@ SELECT attrelid::regclass, count(*) FROM pg_attribute WHERE attrelid = 'v'::regc
 SELECT attrelid::regclass, count(*) FROM pg_attribute WHERE attrelid = 'v'::regclass GROUP BY attrelid::regclass;
 SELECT 't'::regclass UNION ALL SELECT NULL UNION ALL SELECT 'v'::regclass;
 SELECT ?::regclass, ?::regproc; -- parameters: 't_index' | 'now'
+PREPARE echo (text) AS SELECT $1;
+EXECUTE echo('t'::regclass::text);
+EXECUTE echo('t'::regclass);
+DECLARE held CURSOR WITH HOLD FOR SELECT indexrelid::regclass, indkey FROM pg_index WHERE indexrelid = 't_index'::regclass;
+FETCH held;
+CLOSE held;
 COPY (SELECT indexrelid::regclass, indkey FROM pg_index WHERE indrelid = 't'::regclass) TO STDOUT;
 COPY (SELECT 'mart."Item"'::regclass, pg_typeof(1.5::float8)) TO STDOUT (FORMAT csv);
 

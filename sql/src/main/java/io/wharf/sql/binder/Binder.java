@@ -51,9 +51,7 @@ public final class Binder {
                 new Command.DeclareCursor(
                         declare.cursorName(), bindQuery(context, declare.query()), declare.withHold());
             case StatementSyntax.ExecuteStatement execute ->
-                new Command.Execute(
-                        execute.name(),
-                        bindQuery(context, QuerySyntax.of(new QuerySyntax.ValuesList(List.of(execute.arguments())))));
+                new Command.Execute(execute.name(), bindArguments(context, execute));
             case SchemaSyntax.CreateSchema create -> new CreateBinder(context).bindCreateSchema(create);
             case SchemaSyntax.CreateTable create -> new CreateBinder(context).bindCreateTable(create);
             case SchemaSyntax.CreateTableAs create -> new CreateBinder(context).bindCreateTableAs(create);
@@ -70,7 +68,13 @@ public final class Binder {
         };
     }
 
-    /** Binds a query whose rows are sent to the client. */
+    private static Command.Query bindArguments(BindContext context, StatementSyntax.ExecuteStatement execute) {
+BoundQuery bound = QueryBinder.bindQuery(context, QuerySyntax.of(new QuerySyntax.ValuesList(List.of(execute.arguments()))), Scope.EMPTY);
+CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("EXECUTE")));
+return new BoundQuery(bound.input(), bound.names(), calls.convertToNames(bound.outputs())).toCommand(context);
+}
+
+/** Binds a query whose rows are sent to the client. */
     static Command.Query bindQuery(BindContext context, QuerySyntax query) {
         BoundQuery bound = QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY);
         CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));
