@@ -73,6 +73,18 @@ class PsycopgTest(unittest.TestCase):
         with cursor.copy("COPY (SELECT * FROM parcels WHERE id < %s) TO STDOUT", [0]) as copy:
             self.assertEqual(list(copy.rows()), [("-1", "a\tb\n")])
 
+    def test_binary_copy_sends_header_with_first_row(self):
+        for row_count in (0, 2):
+            query = "COPY (SELECT generate_series(1, %s)) TO STDOUT (FORMAT binary)"
+            with self.connection.cursor().copy(query, [row_count]) as copy:
+                copy.set_types(["int4"])
+                self.assertEqual(list(copy.rows()), [(1,), (2,)][:row_count])
+
+    def test_binary_regclass_is_oid(self):
+        cursor = self.connection.execute("SELECT 'parcels'::regclass, 'parcels'::regclass::oid", binary=True)
+        regclass_bytes, expected_oid = cursor.fetchone()
+        self.assertEqual(regclass_bytes, expected_oid.to_bytes(4, "big"))
+
     def test_nested_transaction_rolls_back_to_its_savepoint(self):
         with self.connection.transaction():
             self.connection.execute("DELETE FROM parcels WHERE id > 0")

@@ -24,27 +24,33 @@ record CopyProtocol(
     long sendRows(RowStream rows) {
         writeCopyResponse('H');
         CopyEncoder encoder = new CopyEncoder(columns, options, timeZone);
-        if (encoder.hasHeader()) {
+        boolean isBinary = options.format() == CopyOptions.Format.BINARY;
+if (encoder.hasHeader() && !isBinary) {
             encoder.writeHeader(writer.beginMessage('d'));
             writer.endMessage();
         }
         long rowCount = 0;
         for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-                encoder.writeRow(batch, rowIndex, writer.beginMessage('d'));
+                encoder.writeRow(batch, rowIndex, beginData(encoder, isBinary && rowCount + rowIndex == 0));
                 writer.endMessage();
             }
             rowCount += batch.rowCount();
         }
-        if (options.format() == CopyOptions.Format.BINARY) {
-            CopyEncoder.writeBinaryTrailer(writer.beginMessage('d'));
+        if (isBinary) { CopyEncoder.writeBinaryTrailer(beginData(encoder, rowCount == 0));
             writer.endMessage();
         }
         writer.writeMessage('c');
         return rowCount;
     }
 
-    private void writeCopyResponse(char type) {
+    /** Clients expect the binary header in the message of the first row, or of the trailer if there is no row. */
+private OutputBuffer beginData(CopyEncoder encoder, boolean withHeader) {
+OutputBuffer body = writer.beginMessage('d');
+if (withHeader) { encoder.writeHeader(body); }
+return body; }
+
+private void writeCopyResponse(char type) {
         int formatCode = options.format() == CopyOptions.Format.BINARY ? 1 : 0;
         OutputBuffer body = writer.beginMessage(type);
         body.writeByte(formatCode);
