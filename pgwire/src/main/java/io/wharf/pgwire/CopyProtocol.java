@@ -25,7 +25,7 @@ record CopyProtocol(
         writeCopyResponse('H');
         CopyEncoder encoder = new CopyEncoder(columns, options, timeZone);
         boolean isBinary = options.format() == CopyOptions.Format.BINARY;
-if (encoder.hasHeader() && !isBinary) {
+        if (encoder.hasHeader() && !isBinary) {
             encoder.writeHeader(writer.beginMessage('d'));
             writer.endMessage();
         }
@@ -37,7 +37,8 @@ if (encoder.hasHeader() && !isBinary) {
             }
             rowCount += batch.rowCount();
         }
-        if (isBinary) { CopyEncoder.writeBinaryTrailer(beginData(encoder, rowCount == 0));
+        if (isBinary) {
+            CopyEncoder.writeBinaryTrailer(beginData(encoder, rowCount == 0));
             writer.endMessage();
         }
         writer.writeMessage('c');
@@ -45,12 +46,15 @@ if (encoder.hasHeader() && !isBinary) {
     }
 
     /** Clients expect the binary header in the message of the first row, or of the trailer if there is no row. */
-private OutputBuffer beginData(CopyEncoder encoder, boolean withHeader) {
-OutputBuffer body = writer.beginMessage('d');
-if (withHeader) { encoder.writeHeader(body); }
-return body; }
+    private OutputBuffer beginData(CopyEncoder encoder, boolean withHeader) {
+        OutputBuffer body = writer.beginMessage('d');
+        if (withHeader) {
+            encoder.writeHeader(body);
+        }
+        return body;
+    }
 
-private void writeCopyResponse(char type) {
+    private void writeCopyResponse(char type) {
         int formatCode = options.format() == CopyOptions.Format.BINARY ? 1 : 0;
         OutputBuffer body = writer.beginMessage(type);
         body.writeByte(formatCode);

@@ -30,11 +30,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the same statements on Wharf and on PostgreSQL, and compares rows, column names, types, row counts and SQLSTATEs. */
 class DifferentialTest {
     private static final String NODE = "ingest-0";
-    private static final String SCRIPTS =
-            "system_catalog,"
- + "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
-                    + "row_order,strictness,time_zones,conversions,"
-                    + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";
+    private static final String SCRIPTS = "system_catalog,"
+            + "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
+            + "row_order,strictness,time_zones,conversions,"
+            + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";
     private static final int GENERATED_STATEMENT_COUNT = 300;
 
     private static TestCluster cluster;

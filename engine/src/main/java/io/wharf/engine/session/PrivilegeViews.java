@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -52,8 +53,8 @@ final class PrivilegeViews {
     List<Map<String, Object>> listDefaultPrivileges(SchemaCatalog catalog) {
         List<Map<String, Object>> rows = new ArrayList<>();
         catalog.getAccessLists().forEach((key, list) -> {
-            if (key instanceof AccessKey.DefaultPrivileges defaults
-                    && roleNamesById.get(defaults.roleId()) instanceof String ownerName) {
+            if (key instanceof AccessKey.DefaultPrivileges defaults && roleNamesById.containsKey(defaults.roleId())) {
+                String ownerName = Objects.requireNonNull(roleNamesById.get(defaults.roleId()));
                 String schemaName = defaults.schemaName();
                 Map<String, Set<Privilege>> grants = listGrants(
                         list, schemaName == null ? Map.of(ownerName, Securable.Kind.TABLE.getPrivileges()) : Map.of());

@@ -69,12 +69,13 @@ public final class Binder {
     }
 
     private static Command.Query bindArguments(BindContext context, StatementSyntax.ExecuteStatement execute) {
-BoundQuery bound = QueryBinder.bindQuery(context, QuerySyntax.of(new QuerySyntax.ValuesList(List.of(execute.arguments()))), Scope.EMPTY);
-CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("EXECUTE")));
-return new BoundQuery(bound.input(), bound.names(), calls.convertToNames(bound.outputs())).toCommand(context);
-}
+        BoundQuery bound = QueryBinder.bindQuery(
+                context, QuerySyntax.of(new QuerySyntax.ValuesList(List.of(execute.arguments()))), Scope.EMPTY);
+        CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("EXECUTE")));
+        return new BoundQuery(bound.input(), bound.names(), calls.convertToNames(bound.outputs())).toCommand(context);
+    }
 
-/** Binds a query whose rows are sent to the client. */
+    /** Binds a query whose rows are sent to the client. */
     static Command.Query bindQuery(BindContext context, QuerySyntax query) {
         BoundQuery bound = QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY);
         CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));

@@ -165,10 +165,10 @@ final class CatalogCalls {
         }
         Expression operand = binder.bind(cast.operand());
         if (cast.operand() instanceof ExpressionSyntax.UntypedLiteral literal
-                && literal.value() instanceof String text
-                && !isOidText(text)
+                && literal.value() != null
+                && !isOidText(literal.value())
                 && !context.isInStoredText()) {
-            requireObject(cast.typeName(), text);
+            requireObject(cast.typeName(), literal.value());
         }
         return applyAliasType(convertToOid(operand, cast.typeName()), cast.typeName());
     }
