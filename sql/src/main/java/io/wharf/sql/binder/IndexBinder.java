@@ -119,18 +119,21 @@ final class IndexBinder {
     private static void checkExpression(Expression expression) {
         Checks.rejectSubqueries(expression, "index expression");
         if (Expressions.getVolatility(expression) != Volatility.IMMUTABLE
-                || Expressions.anyMatch(expression, IndexBinder::isStyleDependentCast)) {
+                || Expressions.anyMatch(expression, IndexBinder::isSettingDependentCast)) {
             throw new WharfException(
                     SqlState.INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
         }
     }
 
-    /** In PostgreSQL, the text of these types depends on {@code DateStyle} or {@code IntervalStyle}. */
-    private static boolean isStyleDependentCast(Expression expression) {
+    /** In PostgreSQL, the text of these types depends on {@code DateStyle} or {@code IntervalStyle}, and a timestamptz on the zone. */
+    private static boolean isSettingDependentCast(Expression expression) {
         if (!(expression instanceof Expression.Cast cast)) {
             return false;
         }
         List<TypeKind> kinds = List.of(cast.type().kind(), cast.operand().type().kind());
+        if (Collections.frequency(kinds, TypeKind.TIMESTAMPTZ) == 1) {
+            return true;
+        }
         return !Collections.disjoint(
                         kinds, List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.INTERVAL, TypeKind.ARRAY))
                 && !Collections.disjoint(kinds, List.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR));
