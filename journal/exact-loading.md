@@ -31,3 +31,20 @@ which suits a partitioned directory badly; the files of a command now share one.
 
 Refusing every such value would refuse ordinary tab-separated files with three decimals. A load is one transaction, so the decision
 can wait for the end of the file: one value such as `0.125` in the same column shows that the point is the decimal mark.
+
+## fastparquet's time units
+
+We wrote 387 one-column files with fastparquet 2025.12, pyarrow and polars: every unit of timedelta and datetime, nullable types, and categoricals of each.
+fastparquet's declared types proved wrong, as the source of three releases confirms:
+
+| pandas type | Declared | Stored |
+|---|---|---|
+| `timedelta64[s]`, `[ms]` | `TIME_MICROS` | The unconverted count |
+| `datetime64[s]` | Milliseconds | Unconverted (2023.10), correct (2024.11), divided by 1,000 (2025.12) |
+| A datetime with `times="int96"` | Nanoseconds | The unconverted count; the zone is only in the pandas metadata |
+| `NaT` in a required column | | -2^63, which invalidates the DuckDB database as a microsecond timestamp |
+| `object` with `has_nulls="infer"` | No valid repetition | Definition levels, which DuckDB decodes as values |
+
+Rescaling by the pandas metadata would load some of them, but would misread the files of a release that fixes the bug, and a categorical's metadata
+has no unit. So wrong units are refused, and the rest is corrected. 289 files load exactly and 95 are refused. In one, a `float64` NaN stays NaN, and in two,
+polars had converted a period to an integer before writing.

@@ -53,7 +53,8 @@ final class ParquetColumn {
             sql = (isBinary ? "st_aswkb(%s)::VARCHAR" : "%s::VARCHAR").formatted(columnSql);
             conversion = createScalarConversion(new Scalar(isBinary ? "BLOB" : "VARCHAR"), target);
         } else if (source instanceof Scalar scalar) {
-            sql = columnSql + "::VARCHAR";
+            FastparquetColumn fastparquetColumn = leaves.getFirst().fastparquetColumn();
+            sql = (fastparquetColumn == null ? columnSql : fastparquetColumn.formatNullConversion(columnSql)) + "::VARCHAR";
             conversion = createScalarConversion(scalar, target);
         } else {
             sql = "to_json(" + source.formatTextCast(columnSql) + ")::VARCHAR";

@@ -1,6 +1,7 @@
 package io.wharf.server.load;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.io.LittleEndianDataOutputStream;
 import io.wharf.server.UsageException;
 import io.wharf.table.parquet.FileRangeReader;
@@ -17,6 +18,8 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Field;
@@ -41,7 +44,7 @@ final class ParquetFooter {
             Set.of("", "arrow.uuid", "arrow.json", "arrow.bool8", "geoarrow.wkb");
 
     /** A scalar of a column. {@code arrowField} is null if the writer stored no Arrow schema. */
-    record Leaf(SchemaElement element, @Nullable Field arrowField) {}
+    record Leaf(SchemaElement element, @Nullable Field arrowField, @Nullable FastparquetColumn fastparquetColumn) {}
 
     private record SchemaNode(SchemaElement element, List<SchemaNode> children) {
         Stream<SchemaElement> streamLeaves() {
@@ -65,6 +68,7 @@ final class ParquetFooter {
     private final List<String> columnNames = new ArrayList<>();
     private final List<SchemaNode> columns = new ArrayList<>();
     private final @Nullable Schema arrowSchema;
+    private final Map<String, String> fastparquetTypes;
 
     ParquetFooter(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
@@ -75,17 +79,28 @@ final class ParquetFooter {
                 columnNames.add(column.getName());
                 columns.add(readNode(column, elements));
             }
-            arrowSchema = !metadata.isSetKey_value_metadata()
-                    ? null
-                    : metadata.getKey_value_metadata().stream()
-                            .filter(entry -> entry.getKey().equals("ARROW:schema"))
-                            .findFirst()
-                            .map(entry -> decodeArrowSchema(entry.getValue()))
-                            .orElse(null);
+            arrowSchema = findMetadataValue("ARROW:schema").map(ParquetFooter::decodeArrowSchema).orElse(null);
+            fastparquetTypes = Strings.nullToEmpty(metadata.getCreated_by()).startsWith("fastparquet")
+                    ? FastparquetColumn.parseNumpyTypes(findMetadataValue("pandas").orElse("{}"))
+                    : Map.of();
         } catch (IOException | RuntimeException exception) {
             throw new UsageException(
                     "the Parquet footer is missing or invalid; the file is truncated or corrupt", exception);
         }
+    }
+
+    private Optional<String> findMetadataValue(String key) {
+        return Stream.ofNullable(metadata.getKey_value_metadata())
+                .flatMap(List::stream)
+                .filter(entry -> entry.getKey().equals(key))
+                .findFirst()
+                .map(entry -> entry.getValue());
+    }
+
+    private Optional<FastparquetColumn> findFastparquetColumn(SchemaElement element) {
+        return Optional.ofNullable(fastparquetTypes.get(element.getName()))
+                .filter(_ -> element.isSetType())
+                .map(numpyType -> new FastparquetColumn(element, numpyType, metadata.getCreated_by()));
     }
 
     List<String> getColumnNames() {
@@ -107,13 +122,28 @@ final class ParquetFooter {
         }
         List<Leaf> leaves = new ArrayList<>();
         for (SchemaElement element : elements) {
-            leaves.add(new Leaf(element, arrowFields.isEmpty() ? null : arrowFields.get(leaves.size())));
+            Optional<FastparquetColumn> fastparquetColumn = findFastparquetColumn(element);
+            fastparquetColumn.ifPresent(FastparquetColumn::checkTimeUnit);
+            leaves.add(new Leaf(element, arrowFields.isEmpty() ? null : arrowFields.get(leaves.size()), fastparquetColumn.orElse(null)));
         }
         return leaves;
     }
 
     boolean needsRawBytes(int columnIndex) {
-        return columns.get(columnIndex).streamLeaves().anyMatch(ParquetFooter::isLossyInDuckDb);
+        return columns.get(columnIndex).streamLeaves().anyMatch(element -> !createRawElement(element).equals(element));
+    }
+
+    /** Returns the type with which DuckDB reads the values of {@code element} exactly. */
+    private SchemaElement createRawElement(SchemaElement element) {
+        SchemaElement copy = element.deepCopy();
+        if (element.getType() == Type.INT96) {
+            copy.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(Long.BYTES + Integer.BYTES);
+        } else if (isLossyInDuckDb(element)) {
+            copy.unsetLogicalType();
+            copy.unsetConverted_type();
+        }
+        findFastparquetColumn(element).ifPresent(column -> column.correctElement(copy));
+        return copy;
     }
 
     /** DuckDB reads a wide decimal as a double, and drops the nanoseconds of an INT96 timestamp. */
@@ -121,17 +151,10 @@ final class ParquetFooter {
         return element.getType() == Type.INT96 || element.getPrecision() > MAX_DUCKDB_PRECISION;
     }
 
-    /** Copies {@code source} and appends a footer that declares the {@linkplain #isLossyInDuckDb lossy} types as binary. */
+    /** Copies {@code source} and appends a footer with the types of {@link #createRawElement}. */
     void writeRawCopy(Path source, Path target) throws IOException {
         FileMetaData rawMetadata = metadata.deepCopy();
-        for (SchemaElement element : rawMetadata.getSchema()) {
-            if (element.getType() == Type.INT96) {
-                element.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(Long.BYTES + Integer.BYTES);
-            } else if (isLossyInDuckDb(element)) {
-                element.unsetLogicalType();
-                element.unsetConverted_type();
-            }
-        }
+        rawMetadata.getSchema().replaceAll(this::createRawElement);
         for (RowGroup rowGroup : rawMetadata.getRow_groups()) {
             for (ColumnChunk chunk : rowGroup.getColumns()) {
                 ColumnMetaData column = chunk.getMeta_data();

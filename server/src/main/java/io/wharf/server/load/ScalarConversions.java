@@ -1,6 +1,7 @@
 package io.wharf.server.load;
 
 import io.wharf.data.DateTimes;
+import io.wharf.data.Interval;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.JsonText;
@@ -49,6 +50,7 @@ final class ScalarConversions {
             case ARRAY, OTHER ->
                 switch (target.kind()) {
                     case BYTEA -> source == TypeKind.UUID ? text -> "\\x" + text.replace("-", "") : null;
+                    case TIME -> source == TypeKind.INTERVAL ? ScalarConversions::convertIntervalToTime : null;
                     case INTERVAL -> source == TypeKind.TIME ? text -> text.replace("+00", "") : null;
                     default -> null;
                 };
@@ -100,6 +102,15 @@ final class ScalarConversions {
         }
         double value = (Double) parseValue(text, source);
         return value % 1 == 0 ? new BigDecimal(value).toPlainString() : text;
+    }
+
+    private static String convertIntervalToTime(String text) {
+        Interval interval = (Interval) parseValue(text, TypeKind.INTERVAL);
+        long micros = Math.clamp(interval.microseconds(), 0, DateTimes.MICROS_PER_DAY);
+        if (!interval.equals(new Interval(0, 0, micros))) {
+            throw new UsageException("the interval \"" + text + "\" is not a time of day");
+        }
+        return formatValue(micros, TypeKind.TIME);
     }
 
     private static String checkCompactDate(String integerText) {

@@ -1,5 +1,9 @@
 package io.wharf.server.load;
 
+import static org.apache.arrow.flatbuf.TimeUnit.MICROSECOND;
+import static org.apache.arrow.flatbuf.TimeUnit.MILLISECOND;
+import static org.apache.arrow.flatbuf.TimeUnit.NANOSECOND;
+
 import com.google.common.base.Strings;
 import io.wharf.data.Interval;
 import io.wharf.data.SqlType;
@@ -22,6 +26,7 @@ import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Time;
 import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
+import org.apache.parquet.format.TimestampType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +44,12 @@ record ScalarDecoder(TypeKind kind, UnaryOperator<String> function) {
     static ScalarDecoder createDecoder(
             String duckDbType, ParquetFooter.Leaf leaf, boolean targetIsNumber, TimeOptions options) {
         Field arrowField = leaf.arrowField();
+        FastparquetColumn fastparquetColumn = leaf.fastparquetColumn();
+        if (fastparquetColumn != null && fastparquetColumn.needsRawIntegers()) {
+            return createFastparquetDecoder(fastparquetColumn, options);
+        }
         if (leaf.element().getType() == org.apache.parquet.format.Type.INT96) {
-            TypeKind kind = getTimestampKind(arrowField);
+            TypeKind kind = fastparquetColumn != null && fastparquetColumn.hasTimeZone() ? TypeKind.TIMESTAMPTZ : getTimestampKind(arrowField);
             return new ScalarDecoder(kind, text -> formatSeconds(decodeInt96(parseBlob(text)), kind, options));
         }
         if (ParquetFooter.isLossyInDuckDb(leaf.element())) {
@@ -81,6 +90,15 @@ record ScalarDecoder(TypeKind kind, UnaryOperator<String> function) {
         });
     }
 
+    private static ScalarDecoder createFastparquetDecoder(FastparquetColumn column, TimeOptions options) {
+        TimestampType type = column.findTimestampType();
+        if (type == null) {
+            return createUnitDecoder(TypeKind.INTERVAL, MICROSECOND, options);
+        }
+        short unit = type.getUnit().isSetMILLIS() ? MILLISECOND : type.getUnit().isSetMICROS() ? MICROSECOND : NANOSECOND;
+        return createUnitDecoder(type.isIsAdjustedToUTC() ? TypeKind.TIMESTAMPTZ : TypeKind.TIMESTAMP, unit, options);
+    }
+
     /** Arrow writers store a type that Parquet lacks as an integer without an annotation. */
     private static ScalarDecoder createArrowDecoder(Field field, TimeOptions options) {
         return switch (field.typeType()) {
@@ -95,7 +113,7 @@ record ScalarDecoder(TypeKind kind, UnaryOperator<String> function) {
                 createUnitDecoder(getTimestampKind(field), ((Timestamp) field.type(new Timestamp())).unit(), options);
             default -> {
                 if (field.typeType() == Type.Date && ((Date) field.type(new Date())).unit() == DateUnit.MILLISECOND) {
-                    yield createUnitDecoder(TypeKind.TIMESTAMP, org.apache.arrow.flatbuf.TimeUnit.MILLISECOND, options);
+                    yield createUnitDecoder(TypeKind.TIMESTAMP, MILLISECOND, options);
                 }
                 throw new UsageException("the Arrow type " + Type.name(field.typeType()) + " is not supported");
             }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,19 +93,62 @@ class ParquetFileTest {
         assertThat(loadValue(columnName, typeName, true)).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int64 | timedelta_us   | INTERVAL    | -55:33:20
+            int64 | timedelta_ns   | INTERVAL    | -55:33:20
+            int64 | datetime_ms    | TIMESTAMP   | 2023-11-14 22:13:20
+            int64 | datetime_us    | TIMESTAMP   | 2023-11-14 22:13:20
+            int96 | datetime_ns    | TIMESTAMP   | 2023-11-14 22:13:20
+            int64 | instant        | TIMESTAMPTZ | 2023-11-15 07:13:20+09
+            int96 | instant        | TIMESTAMPTZ | 2023-11-15 07:13:20+09
+            int64 | object_integer | BIGINT      | 7
+            int64 | timedelta_nat  | INTERVAL    |
+            int64 | datetime_nat   | TIMESTAMP   |
+            int96 | datetime_nat   | TIMESTAMP   |
+            int64 | float_na       | DOUBLE      |
+            """)
+    void loadsFastparquetValue(String physicalType, String columnName, String typeName, @Nullable String expected) throws IOException {
+        assertThat(loadValue(getFastparquetFile(physicalType), columnName, typeName, false)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int64 | timedelta_s        | INTERVAL  | timedelta64[s] in the wrong time unit
+            int64 | timedelta_ms       | INTERVAL  | timedelta64[ms] in the wrong time unit
+            int64 | timedelta_category | INTERVAL  | category in the wrong time unit
+            int64 | timedelta_us       | TIME      | not a time of day
+            int64 | datetime_s         | TIMESTAMP | datetime64[s] in the wrong time unit
+            int64 | datetime_category  | TIMESTAMP | category in the wrong time unit
+            int96 | datetime_us        | TIMESTAMP | datetime64[us] in the wrong time unit
+            """)
+    void refusesFastparquetValue(String physicalType, String columnName, String typeName, String expectedCause) {
+        assertThatThrownBy(() -> loadValue(getFastparquetFile(physicalType), columnName, typeName, false))
+                .isInstanceOf(UsageException.class)
+                .hasMessageContainingAll("column " + columnName, expectedCause);
+    }
+
+    private static Path getFastparquetFile(String physicalType) {
+        return file.resolveSibling("fastparquet-" + physicalType + ".parquet");
+    }
+
+    private static @Nullable String loadValue(String columnName, String typeName, boolean roundsNanoseconds) throws IOException {
+        return loadValue(file, columnName, typeName, roundsNanoseconds);
+    }
+
     /** Returns the text of the value that COPY would store. */
-    private static String loadValue(String columnName, String typeName, boolean roundsNanoseconds) throws IOException {
+    private static @Nullable String loadValue(Path path, String columnName, String typeName, boolean roundsNanoseconds) throws IOException {
         SqlType scalarType = SqlType.of(TypeKind.valueOf(typeName.replace("[]", "")));
         SqlType type = typeName.endsWith("[]") ? SqlType.createArray(scalarType) : scalarType;
-        List<String> otherNames = new ParquetFooter(file)
+        List<String> otherNames = new ParquetFooter(path)
                 .getColumnNames().stream()
                         .filter(name -> !name.equals(columnName))
                         .toList();
         TargetTable table = new TargetTable("t", List.of(new ResultColumn(columnName, type)), otherNames);
         try (ParquetFile input =
-                new ParquetFile(file, table, new TimeOptions(TIME_ZONE, roundsNanoseconds), workspace)) {
+                new ParquetFile(path, table, new TimeOptions(TIME_ZONE, roundsNanoseconds), workspace)) {
             String text = (String) input.readBatch().getColumn(0).getValue(0);
-            return TextFormat.formatValue(TextFormat.parseValue(text, type, TIME_ZONE), type, TIME_ZONE);
+            return text == null ? null : TextFormat.formatValue(TextFormat.parseValue(text, type, TIME_ZONE), type, TIME_ZONE);
         }
     }
 }
