@@ -12,6 +12,8 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -211,6 +213,11 @@ final class BindContext {
     boolean recordNationalLiteral() {
         nationalLiteralCount++;
         return areNationalLiteralsTyped;
+    }
+
+    /** Returns the zone of a timestamptz literal without an offset. Stored text means the same in every session. */
+    ZoneId getLiteralTimeZone() {
+        return isInStoredText() ? ZoneOffset.UTC : environment.literalTimeZone();
     }
 
     boolean isInStoredText() {

@@ -49,6 +49,14 @@ final class Checks {
                 columns.stream().map(ColumnDefinition::id).toList());
     }
 
+    /** Returns {@code check}, a constraint of another table, for the columns of {@code table}. */
+    static CheckConstraint copyConstraint(BindContext context, TableDefinition table, CheckConstraint check) {
+        SchemaSyntax.CheckElement element =
+                new SchemaSyntax.CheckElement(check.name(), Parser.parseExpression(check.sql()), check.sql(), 0);
+        CheckConstraint bound = context.bindStoredText(() -> createConstraint(context, table, element));
+        return new CheckConstraint(check.name(), check.sql(), bound.columnIds());
+    }
+
     /** Throws 0A000 if {@code expression}, which is stored as part of {@code subject}, has a subquery or a parameter. */
     static void rejectSubqueries(Expression expression, String subject) {
         if (Expressions.anyMatch(

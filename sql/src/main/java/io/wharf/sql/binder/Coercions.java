@@ -113,7 +113,7 @@ final class Coercions {
      */
     @Nullable
     Expression findLiteralValue(ExpressionSyntax syntax, SqlType type) {
-        ZoneId timeZone = context.getEnvironment().literalTimeZone();
+        ZoneId timeZone = context.getLiteralTimeZone();
         try {
             Object value = switch (syntax) {
                 case ExpressionSyntax.UntypedLiteral literal
@@ -216,7 +216,7 @@ final class Coercions {
         } else if (((Expression.Constant) expression).value() instanceof String text) {
             try {
                 Object value = TextFormat.parseValue(
-                        text, baseType, context.getEnvironment().literalTimeZone());
+                        text, baseType, context.getLiteralTimeZone());
                 context.getZonedLiterals().recordLiteral(context.findOffset(expression), value, baseType);
                 typed = new Expression.Constant(baseType, value);
             } catch (WharfException error) {

@@ -15,7 +15,6 @@ import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.command.Command;
-import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.ObjectNames;
@@ -203,9 +202,7 @@ final class CreateBinder {
             });
         }
         if (like.withChecks()) {
-            table.checks()
-                    .forEach(check -> builder.addCheck(new SchemaSyntax.CheckElement(
-                            check.name(), Parser.parseExpression(check.sql()), check.sql(), 0)));
+            table.checks().forEach(builder::copyCheck);
         }
         if (like.withIndexes() && !table.primaryKey().isEmpty()) {
             int offset = like.source().offset();

@@ -180,6 +180,11 @@ final class TableBuilder {
         checks.add(Checks.createConstraint(context, build(), element));
     }
 
+    /** Adds the constraint {@code check} of another table. */
+    void copyCheck(CheckConstraint check) {
+        checks.add(Checks.copyConstraint(context, build(), check));
+    }
+
     /** Returns false if there is no CHECK constraint {@code name}. */
     boolean dropCheck(String name) {
         return checks.removeIf(check -> check.name().equals(name));

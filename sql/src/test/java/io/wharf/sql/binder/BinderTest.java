@@ -2,20 +2,28 @@ package io.wharf.sql.binder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.data.CheckConstraint;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
+import io.wharf.data.ViewDefinition;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The properties of bound statements that executors rely on. The differential test covers their meaning. */
 class BinderTest {
@@ -35,7 +43,10 @@ class BinderTest {
     }
 
     private Plan bindPlan(String sql) {
-        Command command = catalog.bindStatement(sql).command();
+        return getPlan(catalog.bindStatement(sql).command());
+    }
+
+    private static Plan getPlan(Command command) {
         return command instanceof Write write ? write.changes() : ((Command.Query) command).plan();
     }
 
@@ -46,6 +57,36 @@ class BinderTest {
         assertThat(bindPlan("SELECT *, N'b' FROM public.untyped, public.typed").getOutputTypes())
                 .extracting(type -> type.kind().getCatalogName())
                 .containsExactly("int4", "bpchar", "bpchar");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE stored_view", "INSERT INTO stored DEFAULT VALUES", "UPDATE stored SET z = z"})
+    void storedLiteralWithoutOffsetIsUtc(String sql) {
+        ZoneOffset sessionZone = ZoneOffset.ofHours(9);
+        storeDefinitions("'2024-01-01 00:00+00'");
+        Command expected = catalog.bindStatement(sql, sessionZone).command();
+        storeDefinitions("'2024-01-01'");
+        assertThat(catalog.bindStatement(sql, sessionZone).command()).extracting(BinderTest::listConstants).isEqualTo(listConstants(expected));
+    }
+
+    private static List<Expression> listConstants(Command command) {
+        List<Expression> constants = new ArrayList<>();
+        Plans.rewriteExpressions(getPlan(command), node -> {
+            if (node instanceof Expression.Constant && node.type().kind() == TypeKind.TIMESTAMPTZ) {
+                constants.add(node);
+            }
+            return node;
+        });
+        assertThat(constants).isNotEmpty();
+        return constants;
+    }
+
+    /** Stores {@code literal} unchanged in a default, a check and a view. */
+    private void storeDefinitions(String literal) {
+        List<ColumnDefinition> columns = List.of(new ColumnDefinition(1, "z", SqlType.of(TypeKind.TIMESTAMPTZ), false, literal, null));
+        List<CheckConstraint> checks = List.of(new CheckConstraint("c", "z >= " + literal, List.of(1)));
+        catalog.putRelation(new TableDefinition(1, "public", "stored", columns, List.of(), 2, checks, List.of(), null, List.of(), Map.of()));
+        catalog.putRelation(new ViewDefinition(2, "public", "stored_view", columns, "SELECT timestamptz " + literal, List.of(), Map.of()));
     }
 
     @ParameterizedTest

@@ -26,8 +26,7 @@ final class TestCatalog implements SchemaCatalog {
         for (ParsedStatement statement : Parser.parseStatements(script)) {
             for (SchemaChange change :
                     ((Command.ChangeSchema) bindStatement(statement.getText()).command()).changes()) {
-                RelationDefinition relation = ((SchemaChange.CreateRelation) change).definition();
-                relations.put(relation.id(), relation);
+                putRelation(((SchemaChange.CreateRelation) change).definition());
             }
         }
     }
@@ -38,10 +37,18 @@ final class TestCatalog implements SchemaCatalog {
         relations.put(id, new ViewDefinition(id, "public", name, List.of(), querySql, List.of(), Map.of()));
     }
 
+    void putRelation(RelationDefinition relation) {
+        relations.put(relation.id(), relation);
+    }
+
     BoundStatement bindStatement(String sql, SqlType... parameterTypes) {
+        return bindStatement(sql, ZoneOffset.UTC, parameterTypes);
+    }
+
+    BoundStatement bindStatement(String sql, ZoneOffset timeZone, SqlType... parameterTypes) {
         return Binder.bindStatement(
                 Parser.parseStatements(sql).getFirst(),
-                new BindEnvironment(this, "wharf", List.of("public"), ZoneOffset.UTC),
+                new BindEnvironment(this, "wharf", List.of("public"), timeZone),
                 List.of(parameterTypes),
                 _ -> new SchemaHistory.PastCatalog(1, this));
     }
