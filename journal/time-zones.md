@@ -26,13 +26,27 @@ We compared every zone of `pg_timezone_names` at 1,001 instants from 1852 to 224
 ## Stored literals
 
 Views, defaults and checks are stored as text, so their `timestamptz` literals followed the reader's zone. Storing the definer's zone
-would have changed the format. Instead the literal is rewritten with its offset, as PostgreSQL prints it. Earlier definitions
-cannot be corrected, because their zone was not recorded.
+would have changed the format. Instead the literal is rewritten with its offset, as PostgreSQL prints it. The zone of an earlier
+definition was not recorded, so its literals are read in UTC, the default `TimeZone`. Refusing them would have made tables with such a check unwritable.
 
 ## Patterns
 
 `to_char` and `to_number` matched the whole pattern with one regular expression, which misread `SG` as `S` and `G`. They and
 `to_timestamp` now process one element at a time. Random patterns, compared with PostgreSQL, then found the position of `S` after
 `V`, the significand of `EEEE` and the prefix `TM`. After that, 1 of 3,000 number patterns differed (`0TH,PRMI`), and 0 of 3,000
-calls of `to_number`. We do not reproduce what look like PostgreSQL's bugs: `V` overflowing an `integer` silently, a conflict between
-`Dy` and an equal day of the week, and an interval's time of day discarding the fraction of a later `week`.
+calls of `to_number`. We do not reproduce what look like PostgreSQL's bugs: `V` overflowing an `integer` silently, and an interval's time
+of day discarding the fraction of a later `week`, which is refused.
+
+## Input spellings
+
+Dates and intervals each had one regular expression for the usual spellings. Random spellings showed that PostgreSQL ends tokens elsewhere:
+12 of 1,193 dates and 26 of 1,413 intervals were accepted where it fails, and 21 intervals had another value (`PT-010203` was -10,203 hours).
+Both parsers now share a tokenizer with PostgreSQL's boundaries, and date fields get their roles in input order.
+
+| Generated inputs, compared with PostgreSQL 18 in `America/New_York` | Equal value | Both fail | Only Wharf fails | Only PostgreSQL fails | Other value |
+|---|---|---|---|---|---|
+| Dates, times and timestamps | 43,830 | 281,233 | 2,846 | 0 | 0 |
+| Intervals | 69,381 | 196,809 | 3,849 | 0 | 0 |
+| `to_date` and `to_timestamp` | 222,948 | 177,034 | 16 | 2, then fixed | 0 |
+
+Samples of the inputs that only Wharf rejects had `.` as a number, the compact time `996099`, the offset `-8:`, or an infinite interval.

@@ -1,5 +1,7 @@
 package io.wharf.data.format;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.DateTimes;
@@ -7,315 +9,304 @@ import io.wharf.data.TimeZones;
 import io.wharf.data.TypeKind;
 import io.wharf.data.ZoneReference;
 import java.time.DateTimeException;
-import java.time.DayOfWeek;
-import java.time.LocalDate;
-import java.time.Month;
 import java.time.ZoneId;
-import java.time.temporal.JulianFields;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Parses one date, time or timestamp in any of PostgreSQL's usual spellings, with the field order MDY. */
+/** Parses one date, time or timestamp in PostgreSQL's spellings, with the field order MDY. */
 final class DateTimeParser {
-    private static final int MAX_TEXT_LENGTH = 200;
-    private static final Pattern TOKEN = Pattern.compile("[\\s,()\"]*+(?:"
-            + "(?<date>(?:\\d+|[a-z]{3,})(?<separator>[-/.])(?:\\d+|[a-z]{3,})\\k<separator>\\d+)"
-            + "|(?<ordinalYear>\\d{4})[-/.](?<ordinalDay>\\d{3})(?![\\d:])"
-            + "|(?:julian|jd|j)\\s*(?<julianDay>\\d+)(?<dayFraction>\\.\\d*)?"
-            + "|(?:t\\s*)?(?<hour>\\d+):(?<minute>\\d+)(?::(?<second>\\d+))?(?<fraction>\\.\\d*)?"
-            + "|(?:t\\s*)?(?<number>\\d+)(?<numberFraction>\\.\\d*)?"
-            + "|(?<offset>[+-]\\s*\\d[\\d:]*)"
-            + "|(?<word>[a-z]+/[a-z0-9_/+-]+|(?!jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{3,}[+-]?\\d[\\d:]*[a-z]*"
-            + "|[a-z]+(?:-[a-z]+)?)\\.?"
-            + "|$)");
-    private static final Set<String> WEEKDAY_ALIASES = Set.of("tues", "weds", "thur", "thurs");
-    private static final Set<String> CLOCK_WORDS = Set.of("now", "today", "tomorrow", "yesterday");
+    /** A word that determines the meaning of the next number. */
+    private enum Prefix {
+        TIME,
+        JULIAN_DAY
+    }
+
+    private static final Pattern DELIMITED_DATE =
+            Pattern.compile("(?:\\d++|[a-z]++)(?:[\\W_]++(?:\\d++|[a-z]++))*[\\W_]?");
+    private static final Splitter DATE_SPLITTER =
+            Splitter.on(CharMatcher.anyOf("-+/.:_")).omitEmptyStrings();
+    private static final Pattern COMPACT_TIME = Pattern.compile("(\\d\\d)(\\d\\d)((?:\\d\\d)?(?:\\.\\d*)?)");
+    private static final Pattern NUMBER_WITH_OFFSET = Pattern.compile("(\\d+)(-.*)");
 
     private final String text;
     private final TypeKind kind;
     private final ZoneId timeZone;
-    /** The numeric date fields in input order. Their digit counts decide which is the year. */
-    private final List<String> dateFields = new ArrayList<>();
+    private final List<DateTimeToken> tokens;
+    private final DateFields date = new DateFields();
 
-    private int namedMonth;
-    private boolean isCompactDate;
-    private long timeMicros = -1;
+    /** The hour as written. A leap second or a rounded fraction can carry {@code timeMicros} into the next hour. */
+    private int hour;
+
+    private boolean hasMonthWord;
+    private boolean hasZoneAbbreviation;
+    private @Nullable Prefix prefix;
+    private @Nullable Long timeMicros;
+    private @Nullable Long specialValue;
     private @Nullable String meridiem;
     private @Nullable ZoneReference zone;
     private @Nullable String era;
     private @Nullable String weekday;
-    private @Nullable LocalDate julianDate;
 
     private DateTimeParser(String text, TypeKind kind, ZoneId timeZone) {
         this.timeZone = timeZone;
         this.text = text;
         this.kind = kind;
+        this.tokens = DateTimeToken.splitTokens(text, kind);
     }
 
     /** Returns the value of type {@code kind}. {@code timeZone} applies to a timestamptz that names no zone. */
     static long parseValue(String text, TypeKind kind, ZoneId timeZone) {
         DateTimeParser parser = new DateTimeParser(text, kind, timeZone);
         try {
-            return parser.parseText();
-        } catch (NumberFormatException | DateTimeException exception) {
+            parser.readTokens();
+            return parser.computeValue();
+        } catch (NumberFormatException | ArithmeticException | DateTimeException exception) {
             throw parser.createOverflowError();
         }
     }
 
-    private long parseText() {
-        String normalized = text.trim().toLowerCase(Locale.ROOT);
-        if (normalized.length() > MAX_TEXT_LENGTH) {
-            throw createSyntaxError();
-        }
-        if (kind != TypeKind.TIME) {
-            long infinity = kind == TypeKind.DATE ? DateTimes.INFINITE_DATE : DateTimes.INFINITE_TIMESTAMP;
-            switch (normalized) {
-                case "epoch" -> {
-                    return 0;
+    private void readTokens() {
+        for (int index = 0; index < tokens.size(); index++) {
+            DateTimeToken token = tokens.get(index);
+            switch (token.kind()) {
+                case TIME -> {
+                    checkSyntax(consumePrefix() != Prefix.JULIAN_DAY);
+                    readTime(token.text());
                 }
-                case "infinity", "+infinity" -> {
-                    return infinity;
-                }
-                case "-infinity" -> {
-                    return -infinity;
-                }
-                default -> {}
+                case COMPOUND -> readCompound(token.text(), index);
+                case NUMBER -> readNumber(token.text(), index);
+                case SIGNED -> readOffset(token.text());
+                case WORD -> readWord(token);
             }
         }
-        Matcher token = TOKEN.matcher(normalized);
-        for (int index = 0; index < normalized.length(); index = token.end()) {
-            if (!token.region(index, normalized.length()).lookingAt()) {
-                throw createSyntaxError();
+        checkSyntax(prefix == null);
+    }
+
+    private @Nullable Prefix consumePrefix() {
+        Prefix consumed = prefix;
+        prefix = null;
+        return consumed;
+    }
+
+    /** The input of type time may start with a date if it ends with a zone name. */
+    private boolean isDateBeforeZoneName(int tokenIndex) {
+        return tokenIndex == 0 && tokens.size() > 1 && tokens.getLast().kind() == DateTimeToken.Kind.COMPOUND;
+    }
+
+    private boolean isDateBeforeTime(int tokenIndex) {
+        return tokenIndex == 0 && tokens.size() > 1 && tokens.get(1).kind() == DateTimeToken.Kind.TIME;
+    }
+
+    private void readCompound(String compound, int tokenIndex) {
+        Prefix numberPrefix = kind == TypeKind.TIME ? null : consumePrefix();
+        boolean isDate = kind == TypeKind.TIME
+                ? isDateBeforeTime(tokenIndex) || isDateBeforeZoneName(tokenIndex)
+                : numberPrefix == null && !date.hasDay();
+        if (isDate) {
+            readDelimitedDate(compound);
+        } else if (numberPrefix == null && !Character.isDigit(compound.charAt(0))) {
+            zone = assignOnce(zone, new ZoneReference(TimeZones.parseZone(compound)));
+        } else {
+            Matcher parts = NUMBER_WITH_OFFSET.matcher(compound);
+            checkSyntax(parts.matches());
+            checkSyntax(timeMicros == null);
+            readOffset(parts.group(2));
+            if (numberPrefix == Prefix.JULIAN_DAY) {
+                readJulianDay(parts.group(1) + ".0");
+            } else {
+                readCompactNumber(parts.group(1));
             }
-            readToken(token);
         }
-        return computeValue();
+    }
+
+    private void readDelimitedDate(String compound) {
+        checkSyntax(DELIMITED_DATE.matcher(compound).matches());
+        List<String> fields = DATE_SPLITTER.splitToList(compound);
+        boolean hasMonthName = false;
+        for (String field : fields) {
+            if (!Character.isDigit(field.charAt(0))) {
+                int month = DateTimeToken.findMonth(field);
+                checkSyntax(month != 0 && date.addMonthName(month, false));
+                hasMonthName = true;
+            }
+        }
+        for (String field : fields) {
+            if (Character.isDigit(field.charAt(0))) {
+                checkSyntax(date.addNumber(field, hasMonthName));
+            }
+        }
+        // Only a zone name or an offset may precede a delimited date.
+        checkSyntax(date.isComplete()
+                && timeMicros == null
+                && meridiem == null
+                && era == null
+                && weekday == null
+                && !hasZoneAbbreviation);
+    }
+
+    private void readNumber(String number, int tokenIndex) {
+        Prefix numberPrefix = consumePrefix();
+        boolean hasFraction = number.contains(".");
+        if (numberPrefix == Prefix.JULIAN_DAY) {
+            readJulianDay(number);
+        } else if (hasFraction && (kind == TypeKind.TIME ? isDateBeforeZoneName(tokenIndex) : date.isEmpty())) {
+            readDelimitedDate(number);
+        } else if (hasFraction
+                || kind == TypeKind.TIME
+                || date.isComplete()
+                || (number.length() >= 6 && (date.isEmpty() || timeMicros == null))) {
+            readCompactNumber(number);
+        } else {
+            checkSyntax(date.addNumber(number, hasMonthWord));
+        }
+    }
+
+    /** Reads a date or a time without separators. */
+    private void readCompactNumber(String number) {
+        if (kind != TypeKind.TIME && !date.isComplete() && number.length() >= 6 && !number.contains(".")) {
+            checkSyntax(date.addCompactDate(number));
+        } else {
+            Matcher fields = COMPACT_TIME.matcher(number);
+            checkSyntax(timeMicros == null && fields.matches());
+            readTime(fields.replaceFirst("$1:$2:$3"));
+        }
+    }
+
+    private void readJulianDay(String number) {
+        int pointIndex = number.indexOf('.');
+        checkSyntax(date.addJulianDay(pointIndex < 0 ? number : "0" + number.substring(0, pointIndex)));
+        if (pointIndex >= 0) {
+            double fraction = Double.parseDouble("0" + number.substring(pointIndex));
+            setTime((long) (fraction * DateTimes.MICROS_PER_DAY));
+        }
+    }
+
+    private void readTime(String time) {
+        setTime(checkTimeOfDay(DateTimeToken.parseTime(time, text, kind)));
+        hour = Math.min(hour, Integer.parseInt(time, 0, time.indexOf(':'), 10));
+    }
+
+    private void setTime(long micros) {
+        timeMicros = assignOnce(timeMicros, micros);
+        hour = (int) (micros / DateTimes.MICROS_PER_HOUR);
+    }
+
+    private void readOffset(String offset) {
+        zone = assignOnce(
+                zone, new ZoneReference(TimeZones.findIsoOffset(offset).orElseThrow(this::createSyntaxError)));
+    }
+
+    private void readWord(DateTimeToken token) {
+        String word = token.text();
+        long infinity = kind == TypeKind.DATE ? DateTimes.INFINITE_DATE : DateTimes.INFINITE_TIMESTAMP;
+        switch (word) {
+            case "now", "today", "tomorrow", "yesterday" ->
+                throw WharfException.createUnsupported("the date/time input \"" + word + "\"")
+                        .withHint("Use now() or current_date.");
+            case "dst" -> throw WharfException.createUnsupported("the time zone modifier DST");
+            case "epoch" -> setSpecialValue(0);
+            case "infinity", "+infinity" -> setSpecialValue(infinity);
+            case "-infinity" -> setSpecialValue(-infinity);
+            case "allballs" -> setUtcMidnight();
+            case "am", "pm" -> meridiem = assignOnce(meridiem, word);
+            case "ad", "bc" -> era = assignOnce(era, word);
+            case "j", "jd", "julian" -> prefix = assignOnce(prefix, Prefix.JULIAN_DAY);
+            case "t" -> {
+                checkSyntax(kind == TypeKind.TIME || date.isComplete());
+                prefix = assignOnce(prefix, Prefix.TIME);
+            }
+            case "at", "on" -> {}
+            default -> readName(token);
+        }
+    }
+
+    private void readName(DateTimeToken token) {
+        int month = DateTimeToken.findMonth(token.text());
+        if (month != 0) {
+            checkSyntax(kind != TypeKind.TIME && date.addMonthName(month, !hasMonthWord));
+            hasMonthWord = true;
+        } else if (token.isWeekday()) {
+            checkSyntax(kind != TypeKind.TIME);
+            weekday = assignOnce(weekday, token.text());
+        } else {
+            zone = assignOnce(
+                    zone, TimeZones.findReference(token.text(), timeZone).orElseThrow(this::createSyntaxError));
+            hasZoneAbbreviation = TimeZones.findCanonicalName(token.text()).isEmpty();
+        }
+    }
+
+    /** A special value excludes a date, a time and a zone. */
+    private void setSpecialValue(long value) {
+        checkSyntax(kind != TypeKind.TIME && date.addJulianDay("0"));
+        setUtcMidnight();
+        specialValue = value;
+    }
+
+    private void setUtcMidnight() {
+        setTime(0);
+        zone = assignOnce(zone, new ZoneReference(ZoneOffset.UTC));
     }
 
     private long computeValue() {
+        if (specialValue != null) {
+            return specialValue;
+        }
+        boolean isBeforeCommonEra = "bc".equals(era);
+        date.checkRanges(isBeforeCommonEra);
+        long epochDay = date.isComplete() ? date.computeEpochDay(isBeforeCommonEra) : 0;
         long time = computeTime();
         if (kind == TypeKind.TIME) {
-            if (timeMicros < 0) {
-                throw createSyntaxError();
-            }
-            if (hasDateFields()) {
-                computeDate();
-            } else if (zone != null
+            checkSyntax(timeMicros != null);
+            if (date.isEmpty()
+                    && zone != null
                     && zone.offsetHistory() == null
                     && !zone.zone().getRules().isFixedOffset()) {
                 throw createSyntaxError().withHint("A time zone whose offset varies needs a date.");
             }
             return time;
         }
-        long date = DateTimes.checkDate(computeDate());
+        checkSyntax(date.isComplete());
+        DateTimes.checkDate(epochDay);
         if (kind == TypeKind.DATE) {
-            return date;
+            return epochDay;
         }
-        long timestamp = DateTimes.convertDateToTimestamp(date) + time;
+        long timestamp = DateTimes.convertDateToTimestamp(epochDay) + time;
         return kind == TypeKind.TIMESTAMP
                 ? DateTimes.checkTimestamp(timestamp)
                 : (zone == null ? new ZoneReference(timeZone) : zone).convertLocalToUtc(timestamp);
     }
 
-    private boolean hasDateFields() {
-        return !dateFields.isEmpty() || namedMonth != 0 || julianDate != null;
-    }
-
-    /** Returns whether the date is a year and a three-digit day of the year. */
-    private boolean isOrdinalDate() {
-        return namedMonth == 0
-                && dateFields.size() == 2
-                && dateFields.getFirst().length() > 2
-                && dateFields.getLast().length() == 3;
-    }
-
-    private boolean expectsTime() {
-        return kind == TypeKind.TIME
-                || julianDate != null
-                || isOrdinalDate()
-                || dateFields.size() + Integer.signum(namedMonth) >= 3;
-    }
-
-    private void readToken(Matcher token) {
-        if (token.group("date") != null) {
-            for (String field : token.group("date").split("[-/.]", -1)) {
-                if (Character.isDigit(field.charAt(0))) {
-                    dateFields.add(field);
-                } else if (!readMonthName(field)) {
-                    throw createSyntaxError();
-                }
-            }
-        } else if (token.group("ordinalYear") != null) {
-            if (expectsTime() && token.group().contains(".")) {
-                readNumber(token.group("ordinalYear"), "." + token.group("ordinalDay"));
-            } else {
-                dateFields.addAll(List.of(token.group("ordinalYear"), token.group("ordinalDay")));
-            }
-        } else if (token.group("julianDay") != null) {
-            julianDate = assignOnce(
-                    julianDate,
-                    LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, Integer.parseInt(token.group("julianDay"))));
-            if (token.group("dayFraction") != null) {
-                readTime("0", "0", null, null);
-                timeMicros += (long) (Double.parseDouble("0" + token.group("dayFraction")) * DateTimes.MICROS_PER_DAY);
-            }
-        } else if (token.group("fraction") != null && token.group("second") == null) {
-            // Two fields and a fraction are minutes and seconds.
-            readTime("0", token.group("hour"), token.group("minute"), token.group("fraction"));
-        } else if (token.group("hour") != null) {
-            readTime(token.group("hour"), token.group("minute"), token.group("second"), token.group("fraction"));
-        } else if (token.group("number") != null) {
-            readNumber(token.group("number"), token.group("numberFraction"));
-        } else if (token.group("offset") != null) {
-            zone = assignOnce(
-                    zone,
-                    new ZoneReference(
-                            TimeZones.findIsoOffset(token.group("offset")).orElseThrow(this::createSyntaxError)));
-        } else if (token.group("word") != null) {
-            readWord(token.group("word"));
-        }
-    }
-
-    private void readNumber(String digits, @Nullable String fraction) {
-        int length = digits.length();
-        boolean expectsTime = expectsTime();
-        if (expectsTime && (length == 4 || length == 6)) {
-            readTime(
-                    digits.substring(0, 2), digits.substring(2, 4), length == 6 ? digits.substring(4) : null, fraction);
-        } else if (expectsTime || fraction != null) {
-            throw createSyntaxError();
-        } else if (length >= 6 && dateFields.isEmpty() && namedMonth == 0) {
-            isCompactDate = true;
-            dateFields.addAll(List.of(
-                    digits.substring(0, length - 4),
-                    digits.substring(length - 4, length - 2),
-                    digits.substring(length - 2)));
-        } else {
-            dateFields.add(digits);
-        }
-    }
-
-    private void readTime(String hour, String minute, @Nullable String second, @Nullable String fraction) {
-        if (timeMicros >= 0) {
-            throw createSyntaxError();
-        }
-        int hours = Integer.parseInt(hour);
-        int minutes = Integer.parseInt(minute);
-        int seconds = parseOptionalField(second);
-        long micros = fraction == null
-                ? 0
-                : (long) Math.rint(Double.parseDouble("0" + fraction) * DateTimes.MICROS_PER_SECOND);
-        timeMicros = ((hours * 60L + minutes) * 60 + seconds) * DateTimes.MICROS_PER_SECOND + micros;
-        if (hours > 24 || minutes > 59 || seconds > 60 || timeMicros > DateTimes.MICROS_PER_DAY) {
-            throw createOverflowError();
-        }
-    }
-
-    private void readWord(String word) {
-        if (CLOCK_WORDS.contains(word)) {
-            throw WharfException.createUnsupported("the date/time input \"" + word + "\"")
-                    .withHint("Use now() or current_date.");
-        }
-        switch (word) {
-            case "am", "pm" -> meridiem = assignOnce(meridiem, word);
-            case "ad", "bc" -> era = assignOnce(era, word);
-            case "allballs" -> readTime("0", "0", null, null);
-            case "dst" -> throw WharfException.createUnsupported("the time zone modifier DST");
-            case "at", "on" -> {}
-            default -> {
-                if (WEEKDAY_ALIASES.contains(word)
-                        || Arrays.stream(DayOfWeek.values()).anyMatch(day -> matchesName(word, day))) {
-                    weekday = assignOnce(weekday, word);
-                } else if (!readMonthName(word)) {
-                    zone = assignOnce(
-                            zone,
-                            word.contains("/")
-                                    ? TimeZones.parseReference(word, timeZone)
-                                    : TimeZones.findReference(word, timeZone).orElseThrow(this::createSyntaxError));
-                }
-            }
-        }
-    }
-
-    private boolean readMonthName(String word) {
-        for (Month month : Month.values()) {
-            if (namedMonth == 0 && (matchesName(word, month) || (month == Month.SEPTEMBER && word.equals("sept")))) {
-                if (dateFields.size() > 1 && dateFields.getFirst().length() <= 2) {
-                    throw createSyntaxError();
-                }
-                namedMonth = month.getValue();
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static boolean matchesName(String word, Enum<?> constant) {
-        return constant.name().equalsIgnoreCase(word)
-                || constant.name().substring(0, 3).equalsIgnoreCase(word);
-    }
-
-    private <T> T assignOnce(@Nullable T currentValue, T newValue) {
-        if (currentValue != null) {
-            throw createSyntaxError();
-        }
-        return newValue;
-    }
-
     private long computeTime() {
-        long time = Math.max(timeMicros, 0);
+        long time = timeMicros == null ? 0 : timeMicros;
         if (meridiem == null) {
             return time;
         }
-        if (time / DateTimes.MICROS_PER_HOUR > 12) {
+        if (hour > 12) {
             throw createOverflowError();
         }
-        long halfDay = DateTimes.MICROS_PER_DAY / 2;
-        return time % halfDay + (meridiem.equals("pm") ? halfDay : 0);
+        return checkTimeOfDay(
+                time + (hour % 12 - hour + (meridiem.equals("pm") ? 12L : 0L)) * DateTimes.MICROS_PER_HOUR);
     }
 
-    private long computeDate() {
-        if (julianDate != null && dateFields.isEmpty() && namedMonth == 0) {
-            return julianDate.toEpochDay();
-        }
-        List<String> fields = new ArrayList<>(dateFields);
-        if (julianDate != null || (fields.size() != (namedMonth == 0 ? 3 : 2) && !isOrdinalDate())) {
-            throw createSyntaxError();
-        }
-        if (fields.size() == 3 && fields.get(1).length() == 3) {
-            throw createSyntaxError();
-        }
-        int year =
-                parseYear(isCompactDate || fields.getFirst().length() > 2 ? fields.removeFirst() : fields.removeLast());
-        if (year == 0) {
+    private long checkTimeOfDay(long micros) {
+        if (micros > DateTimes.MICROS_PER_DAY) {
             throw createOverflowError();
         }
-        int prolepticYear = "bc".equals(era) ? 1 - year : year;
-        if (isOrdinalDate()) {
-            int dayOfYear = Integer.parseInt(fields.getFirst());
-            if (dayOfYear < 1 || dayOfYear > 366) {
-                throw createSyntaxError();
-            }
-            return LocalDate.ofYearDay(prolepticYear, 1).toEpochDay() + dayOfYear - 1;
+        return micros;
+    }
+
+    private <T> T assignOnce(@Nullable T currentValue, T newValue) {
+        checkSyntax(currentValue == null);
+        return newValue;
+    }
+
+    private void checkSyntax(boolean isValid) {
+        if (!isValid) {
+            throw createSyntaxError();
         }
-        int month = namedMonth == 0 ? Integer.parseInt(fields.getFirst()) : namedMonth;
-        return LocalDate.of(prolepticYear, month, Integer.parseInt(fields.getLast()))
-                .toEpochDay();
-    }
-
-    private int parseYear(String digits) {
-        int year = Integer.parseInt(digits);
-        return digits.length() > 2 || "bc".equals(era) ? year : year + (year < 70 ? 2000 : 1900);
-    }
-
-    private static int parseOptionalField(@Nullable String digits) {
-        return digits == null ? 0 : Integer.parseInt(digits);
     }
 
     private WharfException createSyntaxError() {

@@ -1,19 +1,18 @@
 package io.wharf.data.format;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.DateTimes;
 import io.wharf.data.Interval;
 import io.wharf.data.TypeKind;
 import java.math.BigDecimal;
-import java.util.ArrayList;
+import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Parses intervals in PostgreSQL's, SQL's and ISO 8601's spellings, and writes them in the style "postgres". */
 final class IntervalText {
     private enum Unit {
-        MICROSECOND(0, 0, 1, "us usec usecs usecond useconds microsecond microseconds"),
-        MILLISECOND(0, 0, 1000, "ms msec msecs msecond mseconds millisecond milliseconds"),
+        MICROSECOND(0, 0, 1, "us usec usecs usecond useconds microsecon"),
+        MILLISECOND(0, 0, 1000, "ms msec msecs msecond mseconds millisecon"),
         SECOND(0, 0, DateTimes.MICROS_PER_SECOND, "s sec secs second seconds"),
         MINUTE(0, 0, DateTimes.MICROS_PER_MINUTE, "m min mins minute minutes"),
         HOUR(0, 0, DateTimes.MICROS_PER_HOUR, "h hr hrs hour hours"),
@@ -32,7 +31,7 @@ final class IntervalText {
         YEAR(12, 0, 0, "y yr yrs year years"),
         DECADE(120, 0, 0, "dec decs decade decades"),
         CENTURY(1200, 0, 0, "c cent century centuries"),
-        MILLENNIUM(12_000, 0, 0, "mil mils millennium millenniums millennia");
+        MILLENNIUM(12_000, 0, 0, "mil mils millennium millennia");
 
         private final int months;
         private final int days;
@@ -47,28 +46,30 @@ final class IntervalText {
         }
     }
 
-    private static final int MAX_TEXT_LENGTH = 256;
+    private static final int MAX_ISO_LENGTH = 256;
     private static final int DAYS_PER_MONTH = 30;
-    /** A time of day or a fractional second also specifies these. */
+    /** A fractional second also specifies these. */
     private static final List<Unit> SUBSECOND_UNITS = List.of(Unit.MILLISECOND, Unit.MICROSECOND);
 
-    private static final String NUMBER = "[+-]?\\s*(?:\\d+\\.?\\d*|\\.\\d+)";
-    private static final Pattern TOKEN = Pattern.compile("[\\s,@]*+(?:"
-            + "(?<sign>[+-]?)\\s*(?:(?<hour>\\d+):(?<minute>\\d+)(?::(?<second>\\d+\\.?\\d*)|(?<fraction>\\.\\d+))?|(?<year>\\d+)-(?<month>\\d+))"
-            + "(?:\\s*(?<ignoredUnit>(?!ago)[a-z]+))?"
-            + "|(?<number>" + NUMBER + ")\\s*(?<unit>(?!ago)[a-z]+)?"
-            + "|(?<ago>ago$))");
+    /** PostgreSQL compares only this many characters of a unit's name. */
+    private static final int SIGNIFICANT_UNIT_LENGTH = 10;
+
+    private static final Pattern NUMBER = Pattern.compile("[+-]?\\d+\\.?\\d*|\\.\\d+");
+    private static final Pattern YEAR_AND_MONTH = Pattern.compile("([+-]?)(\\d+)-(\\d*)");
     private static final String ISO_NUMBER = "-?(?:\\d+\\.?\\d*|\\.\\d+)(?:[eE][+-]?\\d{1,3})?";
     private static final Pattern ISO_QUANTITY = Pattern.compile("(" + ISO_NUMBER + ")([A-Z])");
-    private static final Pattern ISO_BASIC_DATE = Pattern.compile("(\\d{4})(\\d\\d)(\\d\\d(?:\\.\\d*)?)");
-    private static final Pattern ISO_BASIC_TIME = Pattern.compile("(\\d\\d)(\\d\\d)(\\d\\d)(\\.\\d*)?");
-    private static final Pattern ISO_EXTENDED_DATE = Pattern.compile("(#)(?:-(#)(?:-(#))?)?".replace("#", ISO_NUMBER));
-    private static final Pattern ISO_EXTENDED_TIME = Pattern.compile("(#)(?::(#)(?::(#))?)?".replace("#", ISO_NUMBER));
+    private static final Pattern ISO_BASIC_DATE = Pattern.compile("-?(\\d{4})(\\d\\d)(\\d\\d(?:\\.\\d*)?)");
+    private static final Pattern ISO_BASIC_TIME = Pattern.compile("-?(\\d\\d)(\\d\\d)(\\d\\d)(?:(\\.\\d+)|\\.)?");
+    private static final Pattern ISO_EXTENDED_DATE =
+            Pattern.compile("(?!-?\\d{8}[.eE])(#)(?:-(#)(?:-(#))?)?".replace("#", ISO_NUMBER));
+    private static final Pattern ISO_EXTENDED_TIME =
+            Pattern.compile("(?!-?\\d{6}[.eE])(#)(?::(#)(?::(#))?)?".replace("#", ISO_NUMBER));
 
     private final String text;
     private final Set<Unit> seenUnits = EnumSet.noneOf(Unit.class);
-    private long months;
-    private long days;
+    private int years;
+    private int months;
+    private int days;
     private long micros;
 
     private IntervalText(String text) {
@@ -79,7 +80,7 @@ final class IntervalText {
         IntervalText parser = new IntervalText(text);
         try {
             return parser.parseText();
-        } catch (ArithmeticException | NumberFormatException exception) {
+        } catch (ArithmeticException | DateTimeException | NumberFormatException exception) {
             throw parser.createOverflowError();
         }
     }
@@ -108,28 +109,16 @@ final class IntervalText {
     }
 
     private Interval parseText() {
-        String normalized = text.trim().toLowerCase(Locale.ROOT);
-        if (normalized.endsWith("infinity")) {
-            throw WharfException.createUnsupported("an infinite interval");
-        }
-        if (normalized.length() > MAX_TEXT_LENGTH) {
-            throw createSyntaxError();
-        }
         int sign = 1;
-        if (text.startsWith("P") && text.length() > 1) {
+        if (text.startsWith("P") && text.length() > 1 && text.length() <= MAX_ISO_LENGTH) {
             String[] parts = text.substring(1).split("T", 2);
             readIsoPart(
-                    parts[0],
-                    List.of(ISO_BASIC_DATE, ISO_EXTENDED_DATE),
-                    "YMDW",
-                    Unit.YEAR,
-                    Unit.MONTH,
-                    Unit.DAY,
-                    Unit.WEEK);
+                    parts[0], ISO_BASIC_DATE, ISO_EXTENDED_DATE, "YMDW", Unit.YEAR, Unit.MONTH, Unit.DAY, Unit.WEEK);
             if (parts.length > 1) {
                 readIsoPart(
                         parts[1],
-                        List.of(ISO_BASIC_TIME, ISO_EXTENDED_TIME),
+                        ISO_BASIC_TIME,
+                        ISO_EXTENDED_TIME,
                         "HMS",
                         Unit.HOUR,
                         Unit.MINUTE,
@@ -137,10 +126,12 @@ final class IntervalText {
                         Unit.MICROSECOND);
             }
         } else {
-            sign = readTokens(normalized);
+            sign = readTokens();
         }
         Interval interval = new Interval(
-                Math.toIntExact(months * sign), Math.toIntExact(days * sign), Math.multiplyExact(micros, sign));
+                Math.toIntExact((12L * years + months) * sign),
+                Math.multiplyExact(days, sign),
+                Math.multiplyExact(micros, sign));
         if (interval.encodesInfinity()) {
             throw WharfException.createUnsupported("an infinite interval");
         }
@@ -148,12 +139,15 @@ final class IntervalText {
     }
 
     /** Reads the date or time of an ISO 8601 duration. {@code units} are those of a format's groups and of {@code designators}. */
-    private void readIsoPart(String part, List<Pattern> positionalFormats, String designators, Unit... units) {
-        for (Pattern format : positionalFormats) {
+    private void readIsoPart(
+            String part, Pattern basicFormat, Pattern extendedFormat, String designators, Unit... units) {
+        for (Pattern format : List.of(basicFormat, extendedFormat)) {
             Matcher fields = format.matcher(part);
             if (fields.matches()) {
-                for (int index = 0; index < fields.groupCount(); index++) {
-                    addQuantity(fields.group(index + 1), units[index]);
+                // The basic format has one sign for all fields.
+                String sign = format.equals(basicFormat) && part.startsWith("-") ? "-" : "";
+                for (int index = 0; index < fields.groupCount() && fields.group(index + 1) != null; index++) {
+                    addQuantity(sign + fields.group(index + 1), units[index]);
                 }
                 return;
             }
@@ -170,102 +164,90 @@ final class IntervalText {
     }
 
     /** Returns -1 if the text ends with "ago", otherwise 1. */
-    private int readTokens(String normalized) {
-        List<MatchResult> tokens = new ArrayList<>();
-        Matcher matcher = TOKEN.matcher(normalized);
-        for (int index = 0; index < normalized.length(); index = matcher.end()) {
-            if (!matcher.region(index, normalized.length()).lookingAt()) {
+    private int readTokens() {
+        List<DateTimeToken> tokens = DateTimeToken.splitTokens(text, TypeKind.INTERVAL);
+        boolean isNegated = !tokens.isEmpty() && tokens.getLast().text().equals("ago");
+        // A number without a unit is seconds at the end, and days before a time.
+        Unit unit = isNegated ? null : Unit.SECOND;
+        boolean expectsQuantity = false;
+        for (DateTimeToken token :
+                tokens.subList(0, tokens.size() - (isNegated ? 1 : 0)).reversed()) {
+            boolean isWord = token.kind() == DateTimeToken.Kind.WORD;
+            if (isWord && expectsQuantity) {
                 throw createSyntaxError();
             }
-            tokens.add(matcher.toMatchResult());
+            unit = isWord ? parseUnit(token.text()) : readQuantity(token.text(), unit);
+            expectsQuantity = isWord;
         }
-        // A number without a unit is seconds at the end, and days before a time.
-        Unit defaultUnit = Unit.SECOND;
-        int sign = 1;
-        for (MatchResult token : tokens.reversed()) {
-            if (token.group("ignoredUnit") != null) {
-                defaultUnit = parseUnit(token.group("ignoredUnit"));
-            }
-            if (token.group("ago") != null) {
-                sign = -1;
-                defaultUnit = null;
-            } else if (token.group("hour") != null) {
-                if (seenUnits.contains(Unit.MILLISECOND) || seenUnits.contains(Unit.MICROSECOND)) {
-                    throw createSyntaxError();
-                }
-                readTime(token);
-                seenUnits.addAll(SUBSECOND_UNITS);
-                defaultUnit = Unit.DAY;
-            } else if (token.group("year") != null) {
-                addQuantity(token.group("sign") + token.group("year"), Unit.YEAR);
-                addBoundedField(token.group("sign"), token.group("month"), Unit.MONTH, 12);
-                defaultUnit = Unit.MONTH;
-            } else {
-                Unit unit = token.group("unit") == null ? defaultUnit : parseUnit(token.group("unit"));
-                if (unit == null) {
-                    throw createSyntaxError();
-                }
-                addQuantity(token.group("number"), unit);
-                defaultUnit = unit == Unit.HOUR ? Unit.DAY : unit;
-            }
-        }
-        if (seenUnits.isEmpty()) {
+        if (seenUnits.isEmpty() || expectsQuantity) {
             throw createSyntaxError();
         }
-        return sign;
+        return isNegated ? -1 : 1;
     }
 
-    private void readTime(MatchResult token) {
-        String sign = token.group("sign");
-        if (token.group("fraction") != null) {
-            addBoundedField(sign, token.group("hour"), Unit.MINUTE, 60);
-            addBoundedField(sign, token.group("minute") + token.group("fraction"), Unit.SECOND, 61);
-        } else {
-            addQuantity(sign + token.group("hour"), Unit.HOUR);
-            addBoundedField(sign, token.group("minute"), Unit.MINUTE, 60);
-            addBoundedField(sign, Objects.requireNonNullElse(token.group("second"), "0"), Unit.SECOND, 61);
+    /** Returns the unit of a number that directly precedes {@code quantity}. */
+    private Unit readQuantity(String quantity, @Nullable Unit unit) {
+        if (quantity.contains(":")) {
+            readTime(quantity);
+            return Unit.DAY;
         }
+        Matcher fields = YEAR_AND_MONTH.matcher(quantity);
+        if (fields.matches()) {
+            int month = Integer.parseInt("0" + fields.group(3));
+            if (month >= 12) {
+                throw createOverflowError();
+            }
+            addQuantity(fields.group(1) + (12L * Integer.parseInt(fields.group(2)) + month), Unit.MONTH);
+            return Unit.MONTH;
+        }
+        if (unit == null || !NUMBER.matcher(quantity).matches()) {
+            throw createSyntaxError();
+        }
+        addQuantity(quantity, unit);
+        return unit == Unit.HOUR ? Unit.DAY : unit;
     }
 
-    private void addBoundedField(String sign, String digits, Unit unit, int exclusiveBound) {
-        if (Double.parseDouble(digits) >= exclusiveBound) {
-            throw createOverflowError();
+    private void readTime(String time) {
+        long magnitude =
+                DateTimeToken.parseTime(CharMatcher.anyOf("+-").trimLeadingFrom(time), text, TypeKind.INTERVAL);
+        reserveUnits(EnumSet.range(Unit.MICROSECOND, Unit.HOUR));
+        if (micros != 0) {
+            // PostgreSQL discards the fraction.
+            throw WharfException.createUnsupported(
+                            "a time before a fractional number of days in interval \"" + text + "\"")
+                    .withHint("Write the time last.");
         }
-        addQuantity(sign + digits, unit);
+        micros = time.startsWith("-") ? -magnitude : magnitude;
     }
 
     /** A fraction of a year rounds to months; a fraction of a smaller unit carries down to days and microseconds. */
-    private void addQuantity(@Nullable String number, Unit unit) {
-        if (number == null) {
-            return;
-        }
-        if (!seenUnits.add(unit)) {
-            throw createSyntaxError();
-        }
+    private void addQuantity(String number, Unit unit) {
+        reserveUnits(List.of(unit));
         // PostgreSQL reads the numbers of an ISO 8601 duration in double precision.
-        BigDecimal quantity = text.startsWith("P")
-                ? new BigDecimal(Double.parseDouble(number))
-                : new BigDecimal(number.replaceAll("\\s", ""));
+        BigDecimal quantity =
+                text.startsWith("P") ? new BigDecimal(Double.parseDouble(number)) : new BigDecimal(number);
         long wholePart = quantity.toBigInteger().longValueExact();
         double fraction = quantity.subtract(BigDecimal.valueOf(wholePart)).doubleValue();
         if (unit == Unit.SECOND && fraction != 0) {
-            reserveSubsecondUnits();
+            reserveUnits(SUBSECOND_UNITS);
         }
-        months = Math.addExact(months, Math.multiplyExact(wholePart, unit.months));
         if (unit.months > 1) {
-            months += (long) Math.rint(fraction * unit.months);
+            years = Math.addExact(years, Math.toIntExact(Math.multiplyExact(wholePart, unit.months / 12)));
+            months = Math.addExact(months, (int) Math.rint(fraction * unit.months));
             return;
         }
+        months = Math.addExact(months, Math.toIntExact(wholePart * unit.months));
         double fractionalDays = fraction * (unit.months * DAYS_PER_MONTH + unit.days);
-        days = Math.addExact(days + (long) fractionalDays, Math.multiplyExact(wholePart, unit.days));
+        days = Math.addExact(days, Math.toIntExact(Math.multiplyExact(wholePart, unit.days)));
+        days = Math.addExact(days, (int) fractionalDays);
         double fractionalMicros = fractionalDays % 1 * DateTimes.MICROS_PER_DAY + fraction * unit.micros;
         micros = Math.addExact(
                 Math.addExact(micros, (long) fractionalMicros + (long) Math.rint(fractionalMicros % 1)),
                 Math.multiplyExact(wholePart, unit.micros));
     }
 
-    private void reserveSubsecondUnits() {
-        for (Unit unit : SUBSECOND_UNITS) {
+    private void reserveUnits(Iterable<Unit> units) {
+        for (Unit unit : units) {
             if (!seenUnits.add(unit)) {
                 throw createSyntaxError();
             }
@@ -273,8 +255,12 @@ final class IntervalText {
     }
 
     private Unit parseUnit(String word) {
+        if (word.endsWith("infinity")) {
+            throw WharfException.createUnsupported("an infinite interval");
+        }
+        String spelling = " " + Ascii.truncate(word, SIGNIFICANT_UNIT_LENGTH, "") + " ";
         return Arrays.stream(Unit.values())
-                .filter(unit -> unit.spellings.contains(" " + word + " "))
+                .filter(unit -> unit.spellings.contains(spelling))
                 .findFirst()
                 .orElseThrow(this::createSyntaxError);
     }

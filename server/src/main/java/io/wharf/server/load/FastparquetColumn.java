@@ -26,7 +26,8 @@ record FastparquetColumn(SchemaElement element, String numpyType, String writerV
     static Map<String, String> parseNumpyTypes(String pandasMetadata) throws IOException {
         Map<String, String> typesByName = new HashMap<>();
         for (JsonNode column : new ObjectMapper().readTree(pandasMetadata).path("columns")) {
-            typesByName.put(column.path("name").asText(), column.path("numpy_type").asText());
+            typesByName.put(
+                    column.path("name").asText(), column.path("numpy_type").asText());
         }
         return typesByName;
     }

@@ -54,7 +54,8 @@ final class ParquetColumn {
             conversion = createScalarConversion(new Scalar(isBinary ? "BLOB" : "VARCHAR"), target);
         } else if (source instanceof Scalar scalar) {
             FastparquetColumn fastparquetColumn = leaves.getFirst().fastparquetColumn();
-            sql = (fastparquetColumn == null ? columnSql : fastparquetColumn.formatNullConversion(columnSql)) + "::VARCHAR";
+            sql = (fastparquetColumn == null ? columnSql : fastparquetColumn.formatNullConversion(columnSql))
+                    + "::VARCHAR";
             conversion = createScalarConversion(scalar, target);
         } else {
             sql = "to_json(" + source.formatTextCast(columnSql) + ")::VARCHAR";

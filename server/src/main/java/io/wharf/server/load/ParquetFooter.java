@@ -44,7 +44,10 @@ final class ParquetFooter {
             Set.of("", "arrow.uuid", "arrow.json", "arrow.bool8", "geoarrow.wkb");
 
     /** A scalar of a column. {@code arrowField} is null if the writer stored no Arrow schema. */
-    record Leaf(SchemaElement element, @Nullable Field arrowField, @Nullable FastparquetColumn fastparquetColumn) {}
+    record Leaf(
+            SchemaElement element,
+            @Nullable Field arrowField,
+            @Nullable FastparquetColumn fastparquetColumn) {}
 
     private record SchemaNode(SchemaElement element, List<SchemaNode> children) {
         Stream<SchemaElement> streamLeaves() {
@@ -79,9 +82,12 @@ final class ParquetFooter {
                 columnNames.add(column.getName());
                 columns.add(readNode(column, elements));
             }
-            arrowSchema = findMetadataValue("ARROW:schema").map(ParquetFooter::decodeArrowSchema).orElse(null);
+            arrowSchema = findMetadataValue("ARROW:schema")
+                    .map(ParquetFooter::decodeArrowSchema)
+                    .orElse(null);
             fastparquetTypes = Strings.nullToEmpty(metadata.getCreated_by()).startsWith("fastparquet")
-                    ? FastparquetColumn.parseNumpyTypes(findMetadataValue("pandas").orElse("{}"))
+                    ? FastparquetColumn.parseNumpyTypes(
+                            findMetadataValue("pandas").orElse("{}"))
                     : Map.of();
         } catch (IOException | RuntimeException exception) {
             throw new UsageException(
@@ -124,13 +130,18 @@ final class ParquetFooter {
         for (SchemaElement element : elements) {
             Optional<FastparquetColumn> fastparquetColumn = findFastparquetColumn(element);
             fastparquetColumn.ifPresent(FastparquetColumn::checkTimeUnit);
-            leaves.add(new Leaf(element, arrowFields.isEmpty() ? null : arrowFields.get(leaves.size()), fastparquetColumn.orElse(null)));
+            leaves.add(new Leaf(
+                    element,
+                    arrowFields.isEmpty() ? null : arrowFields.get(leaves.size()),
+                    fastparquetColumn.orElse(null)));
         }
         return leaves;
     }
 
     boolean needsRawBytes(int columnIndex) {
-        return columns.get(columnIndex).streamLeaves().anyMatch(element -> !createRawElement(element).equals(element));
+        return columns.get(columnIndex)
+                .streamLeaves()
+                .anyMatch(element -> !createRawElement(element).equals(element));
     }
 
     /** Returns the type with which DuckDB reads the values of {@code element} exactly. */

@@ -49,7 +49,9 @@ record ScalarDecoder(TypeKind kind, UnaryOperator<String> function) {
             return createFastparquetDecoder(fastparquetColumn, options);
         }
         if (leaf.element().getType() == org.apache.parquet.format.Type.INT96) {
-            TypeKind kind = fastparquetColumn != null && fastparquetColumn.hasTimeZone() ? TypeKind.TIMESTAMPTZ : getTimestampKind(arrowField);
+            TypeKind kind = fastparquetColumn != null && fastparquetColumn.hasTimeZone()
+                    ? TypeKind.TIMESTAMPTZ
+                    : getTimestampKind(arrowField);
             return new ScalarDecoder(kind, text -> formatSeconds(decodeInt96(parseBlob(text)), kind, options));
         }
         if (ParquetFooter.isLossyInDuckDb(leaf.element())) {
@@ -95,7 +97,8 @@ record ScalarDecoder(TypeKind kind, UnaryOperator<String> function) {
         if (type == null) {
             return createUnitDecoder(TypeKind.INTERVAL, MICROSECOND, options);
         }
-        short unit = type.getUnit().isSetMILLIS() ? MILLISECOND : type.getUnit().isSetMICROS() ? MICROSECOND : NANOSECOND;
+        short unit =
+                type.getUnit().isSetMILLIS() ? MILLISECOND : type.getUnit().isSetMICROS() ? MICROSECOND : NANOSECOND;
         return createUnitDecoder(type.isIsAdjustedToUTC() ? TypeKind.TIMESTAMPTZ : TypeKind.TIMESTAMP, unit, options);
     }
 

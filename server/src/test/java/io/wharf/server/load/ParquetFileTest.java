@@ -108,8 +108,10 @@ class ParquetFileTest {
             int96 | datetime_nat   | TIMESTAMP   |
             int64 | float_na       | DOUBLE      |
             """)
-    void loadsFastparquetValue(String physicalType, String columnName, String typeName, @Nullable String expected) throws IOException {
-        assertThat(loadValue(getFastparquetFile(physicalType), columnName, typeName, false)).isEqualTo(expected);
+    void loadsFastparquetValue(String physicalType, String columnName, String typeName, @Nullable String expected)
+            throws IOException {
+        assertThat(loadValue(getFastparquetFile(physicalType), columnName, typeName, false))
+                .isEqualTo(expected);
     }
 
     @ParameterizedTest
@@ -132,12 +134,14 @@ class ParquetFileTest {
         return file.resolveSibling("fastparquet-" + physicalType + ".parquet");
     }
 
-    private static @Nullable String loadValue(String columnName, String typeName, boolean roundsNanoseconds) throws IOException {
+    private static @Nullable String loadValue(String columnName, String typeName, boolean roundsNanoseconds)
+            throws IOException {
         return loadValue(file, columnName, typeName, roundsNanoseconds);
     }
 
     /** Returns the text of the value that COPY would store. */
-    private static @Nullable String loadValue(Path path, String columnName, String typeName, boolean roundsNanoseconds) throws IOException {
+    private static @Nullable String loadValue(Path path, String columnName, String typeName, boolean roundsNanoseconds)
+            throws IOException {
         SqlType scalarType = SqlType.of(TypeKind.valueOf(typeName.replace("[]", "")));
         SqlType type = typeName.endsWith("[]") ? SqlType.createArray(scalarType) : scalarType;
         List<String> otherNames = new ParquetFooter(path)
@@ -148,7 +152,9 @@ class ParquetFileTest {
         try (ParquetFile input =
                 new ParquetFile(path, table, new TimeOptions(TIME_ZONE, roundsNanoseconds), workspace)) {
             String text = (String) input.readBatch().getColumn(0).getValue(0);
-            return text == null ? null : TextFormat.formatValue(TextFormat.parseValue(text, type, TIME_ZONE), type, TIME_ZONE);
+            return text == null
+                    ? null
+                    : TextFormat.formatValue(TextFormat.parseValue(text, type, TIME_ZONE), type, TIME_ZONE);
         }
     }
 }

@@ -215,8 +215,7 @@ final class Coercions {
             typed = context.getParameters().inferType(parameter.index(), baseType);
         } else if (((Expression.Constant) expression).value() instanceof String text) {
             try {
-                Object value = TextFormat.parseValue(
-                        text, baseType, context.getLiteralTimeZone());
+                Object value = TextFormat.parseValue(text, baseType, context.getLiteralTimeZone());
                 context.getZonedLiterals().recordLiteral(context.findOffset(expression), value, baseType);
                 typed = new Expression.Constant(baseType, value);
             } catch (WharfException error) {

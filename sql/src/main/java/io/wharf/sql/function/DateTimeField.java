@@ -5,6 +5,7 @@ import static io.wharf.data.DateTimes.MICROS_PER_HOUR;
 import static io.wharf.data.DateTimes.MICROS_PER_MINUTE;
 import static io.wharf.data.DateTimes.MICROS_PER_SECOND;
 
+import com.google.common.base.Ascii;
 import io.wharf.common.WharfException;
 import io.wharf.data.DateTimes;
 import io.wharf.data.Interval;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A field of {@code extract} and {@code date_trunc}. */
 enum DateTimeField {
-    MICROSECONDS("microsecond us usec usecs", 0, 1),
-    MILLISECONDS("millisecond ms msec msecs", 3, 1000),
+    MICROSECONDS("us usec usecs usecond useconds", 0, 1),
+    MILLISECONDS("ms msec msecs msecond mseconds", 3, 1000),
     SECOND("seconds s sec secs", 6, MICROS_PER_SECOND),
     MINUTE("minutes m min mins", 0, MICROS_PER_MINUTE),
     HOUR("hours h hr hrs", 0, MICROS_PER_HOUR),
@@ -35,15 +36,15 @@ enum DateTimeField {
     MONTH("months mon mons"),
     QUARTER("qtr"),
     YEAR("years y yr yrs"),
-    DECADE("decades dec"),
-    CENTURY("centuries c"),
-    MILLENNIUM("millennia mil"),
+    DECADE("decades dec decs"),
+    CENTURY("centuries c cent"),
+    MILLENNIUM("millennia mil mils"),
     DOW(""),
     ISODOW(""),
     DOY(""),
     ISOYEAR(""),
     EPOCH("", 6, 0),
-    JULIAN(""),
+    JULIAN("j jd"),
     TIMEZONE(""),
     TIMEZONE_HOUR(""),
     TIMEZONE_MINUTE("");
@@ -53,7 +54,7 @@ enum DateTimeField {
     static {
         for (DateTimeField field : values()) {
             Stream.of((field.getName() + " " + field.aliases).split(" "))
-                    .forEach(name -> FIELDS_BY_NAME.put(name, field));
+                    .forEach(name -> FIELDS_BY_NAME.put(normalizeName(name), field));
         }
     }
 
@@ -73,13 +74,16 @@ enum DateTimeField {
     }
 
     static Optional<DateTimeField> findField(@Nullable String name) {
-        return Optional.ofNullable(name).map(text -> FIELDS_BY_NAME.get(text.toLowerCase(Locale.ROOT)));
+        return Optional.ofNullable(name).map(text -> FIELDS_BY_NAME.get(normalizeName(text)));
+    }
+
+    /** PostgreSQL compares only the first 10 characters of {@code name}. */
+    private static String normalizeName(String name) {
+        return Ascii.truncate(Ascii.toLowerCase(name), 10, "");
     }
 
     static DateTimeField parseField(String name, SqlType type) {
-        return findField(name)
-                .orElseThrow(() -> Results.createInvalidParameter("unit \"" + name + "\" not recognized for type "
-                        + type.kind().getDisplayName()));
+        return findField(name).orElseThrow(() -> createUnrecognizedError(name, type.kind()));
     }
 
     /** Converts a proleptic year to PostgreSQL's, which has no year 0. */
@@ -158,16 +162,17 @@ enum DateTimeField {
     /** A field of the time of day keeps the UTC offset of {@code timestamp}; a larger one takes that of its result. */
     long truncateTimestamp(long timestamp, ZoneId timeZone) {
         if (compareTo(MILLENNIUM) > 0) {
-            throw createUnsupported(TypeKind.TIMESTAMP);
+            throw createTruncationError(TypeKind.TIMESTAMP);
         }
         if (DateTimes.isInfiniteTimestamp(timestamp)) {
             return timestamp;
         }
         long local = DateTimes.convertUtcToLocal(timestamp, timeZone);
         if (isTimeOfDay() || this == DAY) {
-            return this == DAY
-                    ? DateTimes.convertLocalToUtc(local - Intervals.getTimeOfDay(local), timeZone)
-                    : timestamp - Math.floorMod(local, unitMicros);
+            return DateTimes.checkTimestamp(
+                    this == DAY
+                            ? DateTimes.convertLocalToUtc(local - Intervals.getTimeOfDay(local), timeZone)
+                            : timestamp - Math.floorMod(local, unitMicros));
         }
         LocalDate date = Intervals.getDate(local);
         LocalDate start = date.with(DayOfWeek.MONDAY);
@@ -178,12 +183,13 @@ enum DateTimeField {
                     - 1;
             start = date.withDayOfMonth(1).minusMonths(Math.floorMod(month, countMonths()));
         }
-        return DateTimes.convertLocalToUtc(DateTimes.convertDateToTimestamp(start.toEpochDay()), timeZone);
+        return DateTimes.checkTimestamp(
+                DateTimes.convertLocalToUtc(DateTimes.convertDateToTimestamp(start.toEpochDay()), timeZone));
     }
 
     Interval truncateInterval(Interval interval) {
         if (this == WEEK || compareTo(MILLENNIUM) > 0) {
-            throw createUnsupported(TypeKind.INTERVAL);
+            throw createTruncationError(TypeKind.INTERVAL);
         }
         if (isTimeOfDay() || this == DAY) {
             return new Interval(
@@ -211,6 +217,16 @@ enum DateTimeField {
             case MILLENNIUM -> 12_000;
             default -> 1;
         };
+    }
+
+    private WharfException createTruncationError(TypeKind kind) {
+        return compareTo(DOW) >= 0 && compareTo(JULIAN) <= 0
+                ? createUnrecognizedError(getName(), kind)
+                : createUnsupported(kind);
+    }
+
+    private static WharfException createUnrecognizedError(String name, TypeKind kind) {
+        return Results.createInvalidParameter("unit \"" + name + "\" not recognized for type " + kind.getDisplayName());
     }
 
     private WharfException createUnsupported(TypeKind kind) {

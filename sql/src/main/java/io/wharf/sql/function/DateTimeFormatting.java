@@ -60,7 +60,7 @@ final class DateTimeFormatting {
             case "TZ" -> formatName(element, getZoneAbbreviation(), 0);
             case "TZH" -> formatOffset().substring(0, 3);
             case "TZM" -> formatOffset().substring(4);
-            case "OF" -> formatOffset().replace(":00", "");
+            case "OF" -> formatOffset().replaceAll(element.padded() ? ":00" : ":00|(?<=[+-])0", "");
             case "Y,YYY" ->
                 "%d,%03d".formatted(getYear(DateTimeField.YEAR) / 1000, getYear(DateTimeField.YEAR) % 1000)
                         + NumberFormatting.formatOrdinalSuffix(getYear(DateTimeField.YEAR), element.ordinalSuffix());
@@ -100,11 +100,11 @@ final class DateTimeFormatting {
             case "DD" -> getField(DateTimeField.DAY);
             case "DDD" ->
                 call.getValue(0) instanceof Interval interval
-                        ? (long) Intervals.DAYS_PER_MONTH * interval.months() + interval.days()
+                        ? Math.toIntExact((long) Intervals.DAYS_PER_MONTH * interval.months() + interval.days())
                         : getField(DateTimeField.DOY);
             case "IDDD" -> (getField(DateTimeField.WEEK) - 1) * 7 + getField(DateTimeField.ISODOW);
-            case "D" -> getField(DateTimeField.DOW) + 1;
-            case "ID" -> getField(DateTimeField.ISODOW);
+            case "D" -> getDate().getDayOfWeek().getValue() % 7 + 1;
+            case "ID" -> getDate().getDayOfWeek().getValue();
             case "IW" -> getDate().get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
             case "WW" -> (getNumber("DDD") - 1) / 7 + 1;
             case "W" -> (getField(DateTimeField.DAY) - 1) / 7 + 1;

@@ -117,12 +117,7 @@ final class DateTimeFunctions {
                                 .isPresent()
                         ? findExtractTemplate(site)
                         : null)
-                .withJava(call -> extractField(
-                                call,
-                                call.getType(1).kind() == TypeKind.DATE
-                                        ? TypeKind.TIMESTAMP
-                                        : call.getType(1).kind())
-                        .doubleValue());
+                .withJava(DateTimeFunctions::computeDatePart);
         registry.define("date_trunc(text, T) -> T" + TIMESTAMPS)
                 .withTimeZone()
                 .withSqlRule(site -> DateTimeField.findField(site.findText(0))
@@ -186,6 +181,24 @@ final class DateTimeFunctions {
         return kind == TypeKind.INTERVAL
                 ? field.extractFromInterval(call.getInterval(1))
                 : field.extractFromTimestamp(call.getTimestamp(1), kind, call.getCalendarZone(1));
+    }
+
+    /** Rounds after the same steps as PostgreSQL, which computes {@code date_part} in double precision. */
+    private static double computeDatePart(Arguments call) {
+        DateTimeField field = parseField(call);
+        if (field == DateTimeField.EPOCH && call.getValue(1) instanceof Interval interval) {
+            double secondsPerDay = (double) MICROS_PER_DAY / MICROS_PER_SECOND;
+            return (double) interval.microseconds() / MICROS_PER_SECOND
+                    + secondsPerDay * 365.25 * (double) (interval.months() / Intervals.MONTHS_PER_YEAR)
+                    + secondsPerDay * Intervals.DAYS_PER_MONTH * (interval.months() % Intervals.MONTHS_PER_YEAR)
+                    + secondsPerDay * interval.days();
+        }
+        TypeKind kind = call.getType(1).kind();
+        BigDecimal value = extractField(call, kind == TypeKind.DATE ? TypeKind.TIMESTAMP : kind);
+        long unscaledValue = value.unscaledValue().longValueExact();
+        long fractionMicros = field == DateTimeField.EPOCH ? 0 : unscaledValue % MICROS_PER_SECOND;
+        double divisor = Math.powExact(10, value.scale());
+        return (double) (unscaledValue - fractionMicros) / divisor + (double) fractionMicros / divisor;
     }
 
     private static DateTimeField parseField(Arguments call) {

@@ -53,7 +53,9 @@ final class DateTimeParsing {
                 continue;
             }
             readField(element.keyword());
-            index = Math.min(text.length(), index + element.ordinalSuffix().length());
+            if (isNumeric(element.keyword()) && !element.keyword().equals("TZM")) {
+                element.ordinalSuffix().chars().forEach(_ -> skipCharacter());
+            }
             if (!isFixedFormat) {
                 extraSkipCount = skipSpaces();
             }
@@ -92,10 +94,12 @@ final class DateTimeParsing {
             case "DD" -> fields.setField(Field.DAY, readNumber(2));
             case "DDD", "IDDD" -> fields.setField(Field.DAY_OF_YEAR, readNumber(3));
             case "D" -> fields.setField(Field.DAY_OF_WEEK, readNumber(1));
-            case "ID" -> fields.setField(Field.DAY_OF_WEEK, Math.min(readNumber(1), 7) % 7 + 1);
+            case "ID" -> fields.setField(Field.DAY_OF_WEEK, readNumber(1), day -> day < 7 ? day + 1 : 1);
             case "DAY", "DY" ->
                 fields.setField(
-                        Field.DAY_OF_WEEK, (readName(listNames(DayOfWeek.values(), keyword.equals("DY"))) + 1) % 7 + 1);
+                        Field.DAY_OF_WEEK,
+                        (readName(listNames(DayOfWeek.values(), keyword.equals("DY"))) + 1) % 7,
+                        day -> day + 1);
             case "J" -> fields.setField(Field.JULIAN_DAY, readNumber(1));
             case "AD", "BC" -> fields.setField(Field.ERA, readName(List.of("AD", "BC")));
             case "A.D.", "B.C." -> fields.setField(Field.ERA, readName(List.of("A.D.", "B.C.")));
@@ -119,9 +123,9 @@ final class DateTimeParsing {
             case "MI" -> fields.setField(Field.MINUTE, readNumber(2));
             case "SS" -> fields.setField(Field.SECOND, readNumber(2));
             case "SSSS", "SSSSS" -> fields.setField(Field.SECOND_OF_DAY, readNumber(keyword.length()));
-            case "MS" -> fields.setField(Field.MILLISECOND, readFraction(3, 3));
-            case "US" -> fields.setField(Field.MICROSECOND, readFraction(6, 6));
-            case "TZM" -> fields.setField(Field.OFFSET_MINUTE, readNumber(2));
+            case "MS" -> readFraction(Field.MILLISECOND, 3, 3);
+            case "US" -> readFraction(Field.MICROSECOND, 6, 6);
+            case "TZM" -> fields.setOffsetMinute(readNumber(2));
             case "TZ", "OF", "TZH" -> {
                 if (!keyword.equals("TZ") || !readAbbreviation()) {
                     readOffset(!keyword.equals("TZH"));
@@ -130,7 +134,7 @@ final class DateTimeParsing {
             default -> {
                 int precision = Integer.parseInt(keyword.substring("FF".length()));
                 fields.setPrecision(precision);
-                fields.setField(Field.MICROSECOND, readFraction(precision, 6));
+                readFraction(Field.MICROSECOND, precision, 6);
             }
         }
     }
@@ -170,6 +174,12 @@ final class DateTimeParsing {
         } else if (!isFixedFormat && extraSkipCount > 0) {
             extraSkipCount--;
         } else {
+            skipCharacter();
+        }
+    }
+
+    private void skipCharacter() {
+        if (index < text.length()) {
             index = text.offsetByCodePoints(index, 1);
         }
     }
@@ -199,8 +209,11 @@ final class DateTimeParsing {
             return false;
         }
         DateTimePattern next = elements.get(elementIndex + 1);
-        return switch (next.keyword()) {
-            case "" -> !next.text().isEmpty() && isDigit(next.text().charAt(0));
+        return next.keyword().isEmpty() ? isDigit(next.text().charAt(0)) : isNumeric(next.keyword());
+    }
+
+    private static boolean isNumeric(String keyword) {
+        return switch (keyword) {
             case "AD",
                     "BC",
                     "A.D.",
@@ -241,10 +254,11 @@ final class DateTimeParsing {
         }
     }
 
-    /** Returns a decimal fraction in units of 10 to the power of minus {@code scale}. */
-    private int readFraction(int width, int scale) {
+    /** Sets {@code field} to a decimal fraction in units of 10 to the power of minus {@code scale}. */
+    private void readFraction(Field field, int width, int scale) {
         int start = index;
-        return readNumber(width) * Math.powExact(10, Math.max(0, scale - (index - start)));
+        fields.setField(
+                field, readNumber(width), digits -> digits * Math.powExact(10, Math.max(0, scale - (index - start))));
     }
 
     private static List<String> listNames(Enum<?>[] constants, boolean abbreviated) {
@@ -292,7 +306,7 @@ final class DateTimeParsing {
         fields.setField(Field.OFFSET_HOUR, readNumber(2));
         if (acceptsMinutes && peekCharacter() == ':') {
             index++;
-            fields.setField(Field.OFFSET_MINUTE, readNumber(2));
+            fields.setOffsetMinute(readNumber(2));
         }
     }
 

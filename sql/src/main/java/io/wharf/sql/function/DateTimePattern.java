@@ -22,8 +22,8 @@ record DateTimePattern(String text, String keyword, boolean padded, String ordin
             "A\\.[DM]\\.|B\\.C\\.|P\\.M\\.|AD|AM|BC|PM|CC|DAY|DDD|DD|DY|D|FF[1-6]|FX|HH24|HH12|HH|IDDD|ID|IW|IYYY|IYY|IY|I|J|MI|MM|MONTH|MON|MS"
                     + "|OF|Q|RM|SSSSS?|SS|TZH|TZM|TZ|US|WW|W|Y,YYY|YYYY|YYY|YY|Y";
     private static final Pattern ELEMENT = Pattern.compile(
-            "(FM|fm|TM|tm)?(Day|Dy|Month|Mon|" + KEYWORDS + "|" + KEYWORDS.toLowerCase(Locale.ROOT)
-                    + ")(?:(TH|th)|SP)?|\"((?:\\\\.|[^\"])*+)\"?|\\\\(\")|(.)",
+            "(FM|fm|TM|tm)?+(?:(Day|Dy|Month|Mon|" + KEYWORDS + "|" + KEYWORDS.toLowerCase(Locale.ROOT)
+                    + ")(?:(TH|th)|SP)?|\"((?:\\\\.|[^\"])*+)\"?|\\\\(\")|(.|\\z))",
             Pattern.DOTALL);
     private static final Cache<String, List<DateTimePattern>> PATTERNS =
             CacheBuilder.newBuilder().maximumSize(256).build();
@@ -35,6 +35,7 @@ record DateTimePattern(String text, String keyword, boolean padded, String ordin
                         _ -> ELEMENT.matcher(pattern)
                                 .results()
                                 .map(DateTimePattern::createElement)
+                                .filter(element -> !element.text.isEmpty())
                                 .toList());
     }
 
@@ -50,8 +51,8 @@ record DateTimePattern(String text, String keyword, boolean padded, String ordin
                     false);
         }
         String text = match.group(4) != null
-                ? match.group(4).replaceAll("\\\\(.)", "$1")
-                : Objects.requireNonNullElse(match.group(5), match.group());
+                ? match.group(4).replaceAll("(?s)\\\\(.)", "$1")
+                : Objects.requireNonNullElse(match.group(5), match.group(6));
         return new DateTimePattern(text, "", true, "", match.group(4) != null);
     }
 }

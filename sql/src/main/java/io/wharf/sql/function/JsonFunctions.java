@@ -66,9 +66,20 @@ final class JsonFunctions {
     private void defineAccessor(
             Registry registry, String jsonName, String textName, String parameter, Definition.JavaForm accessor) {
         String parameters = "(" + type + ", " + parameter + ") -> ";
-        registry.define(jsonName + parameters + type).withJava(accessor);
+        Definition.JavaForm checkedAccessor = addEscapeCheck(accessor);
+        registry.define(jsonName + parameters + type).withJava(checkedAccessor);
         registry.define(textName + parameters + "text")
-                .withJava(call -> JsonValues.convertToText((String) accessor.compute(call)));
+                .withJava(call -> JsonValues.convertToText((String) checkedAccessor.compute(call)));
+    }
+
+    /** PostgreSQL unescapes every string of a json argument, not only those of the result. jsonb is checked on input. */
+    private Definition.JavaForm addEscapeCheck(Definition.JavaForm form) {
+        return type.equals("jsonb")
+                ? form
+                : call -> {
+                    JsonValues.checkEscapes(call.getText(0));
+                    return form.compute(call);
+                };
     }
 
     private void defineConstructors(Registry registry) {
@@ -143,10 +154,11 @@ final class JsonFunctions {
             String containerType,
             String columnType,
             Function<JsonValues.Child, @Nullable String> column) {
+        Definition.JavaForm form = call -> JsonValues.listChildren(call.getText(0), containerType).stream()
+                .map(column)
+                .toList();
         setColumns
                 .define(type + nameSuffix + "(" + type + ") -> " + columnType + "[]")
-                .withJava(call -> JsonValues.listChildren(call.getText(0), containerType).stream()
-                        .map(column)
-                        .toList());
+                .withJava(nameSuffix.equals("_array_elements.value") ? form : addEscapeCheck(form));
     }
 }

@@ -11,6 +11,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,18 @@ final class JsonValues {
     /** A member of an object, or with an empty key an element of an array. */
     record Child(String key, String json) {}
 
+    private static final Pattern STRING = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
+
     private JsonValues() {}
+
+    /** Throws if a string anywhere in the valid JSON {@code json} has an escape that no text value can hold. */
+    static void checkEscapes(String json) {
+        if (json.contains("\\u")) {
+            STRING.matcher(json)
+                    .results()
+                    .forEach(string -> JsonCursor.unquoteString(json, string.start(), string.end()));
+        }
+    }
 
     static boolean hasType(String json, String typeName) {
         return JsonText.getTypeName(json).equals(typeName);

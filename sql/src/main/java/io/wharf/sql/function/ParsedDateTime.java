@@ -19,6 +19,7 @@ import java.time.temporal.JulianFields;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 
 /** Combines the fields that {@link DateTimeParsing} reads. As in PostgreSQL, a date or time field of 0 counts as absent. */
 final class ParsedDateTime {
@@ -47,10 +48,12 @@ final class ParsedDateTime {
         OFFSET_MINUTE
     }
 
+    private static final char NO_OFFSET = 0;
+
     private final String text;
     private final Map<Field, Integer> values = new EnumMap<>(Field.class);
     private ZoneReference zone;
-    private char offsetSign = '+';
+    private char offsetSign = NO_OFFSET;
     private int yearDigitCount;
     private int precision = 6;
     private boolean usesTwelveHourClock;
@@ -81,8 +84,23 @@ final class ParsedDateTime {
         values.put(Field.YEAR, year + (year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000));
     }
 
+    /** As in PostgreSQL, it is {@code parsedValue} that must equal an earlier value of {@code field}. */
+    void setField(Field field, int parsedValue, IntUnaryOperator normalization) {
+        setField(field, parsedValue);
+        values.put(field, normalization.applyAsInt(parsedValue));
+    }
+
+    void setOffsetMinute(int minute) {
+        setField(Field.OFFSET_MINUTE, minute);
+        if (offsetSign == NO_OFFSET) {
+            offsetSign = '+';
+        }
+    }
+
+    /** {@code zone} overrides an earlier offset. */
     void setZone(ZoneReference zone) {
         this.zone = zone;
+        offsetSign = NO_OFFSET;
     }
 
     void setOffsetSign(char offsetSign) {
@@ -111,7 +129,10 @@ final class ParsedDateTime {
     }
 
     long computeDate() {
-        return DateTimes.checkDate(resolveDateTime().toLocalDate().toEpochDay());
+        LocalDate date = resolveDateTime().toLocalDate();
+        // The offset has no effect on a date, but must be in range.
+        resolveZone();
+        return DateTimes.checkDate(date.toEpochDay());
     }
 
     long computeTimestamp() {
@@ -131,7 +152,7 @@ final class ParsedDateTime {
     }
 
     private ZoneReference resolveZone() {
-        if (!values.containsKey(Field.OFFSET_HOUR) && !values.containsKey(Field.OFFSET_MINUTE)) {
+        if (offsetSign == NO_OFFSET) {
             return zone;
         }
         String offset =
@@ -179,24 +200,26 @@ final class ParsedDateTime {
     }
 
     private LocalDate resolveDate() {
+        int year = resolveYear();
         LocalDate base = hasField(Field.JULIAN_DAY)
                 ? LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, getField(Field.JULIAN_DAY, 0))
-                : LocalDate.ofYearDay(resolveYear(), 1);
+                : LocalDate.ofYearDay(year, 1);
         boolean isComplete = hasField(Field.JULIAN_DAY);
         int dayOfYear = getField(Field.DAY_OF_YEAR, 0);
         if (hasField(Field.WEEK_OF_YEAR)) {
-            dayOfYear = getFirstDay(Field.WEEK_OF_YEAR);
             if (usesIsoWeeks) {
-                base = getIsoDate(base.getYear(), dayOfYear)
+                base = getIsoDate(base.getYear(), getFirstDay(Field.WEEK_OF_YEAR))
                         .plusDays(Math.floorMod(getField(Field.DAY_OF_WEEK, 2) - 2, 7));
                 isComplete = true;
+            } else {
+                dayOfYear = getFirstDay(Field.WEEK_OF_YEAR);
             }
         }
         int day = hasField(Field.WEEK_OF_MONTH)
                 ? getFirstDay(Field.WEEK_OF_MONTH)
                 : getField(Field.DAY, base.getDayOfMonth());
         int month = getField(Field.MONTH, base.getMonthValue());
-        if (dayOfYear == 0 || isComplete || (month > 1 && day > 1)) {
+        if (dayOfYear == 0 || (month > 1 && day > 1)) {
             // Without a year, PostgreSQL checks only that the day is at most 31.
             return hasField(Field.YEAR) || hasField(Field.CENTURY) || isComplete || day < 1 || day > 31
                     ? LocalDate.of(base.getYear(), month, day)

@@ -66,7 +66,9 @@ class BinderTest {
         storeDefinitions("'2024-01-01 00:00+00'");
         Command expected = catalog.bindStatement(sql, sessionZone).command();
         storeDefinitions("'2024-01-01'");
-        assertThat(catalog.bindStatement(sql, sessionZone).command()).extracting(BinderTest::listConstants).isEqualTo(listConstants(expected));
+        assertThat(catalog.bindStatement(sql, sessionZone).command())
+                .extracting(BinderTest::listConstants)
+                .isEqualTo(listConstants(expected));
     }
 
     private static List<Expression> listConstants(Command command) {
@@ -83,10 +85,13 @@ class BinderTest {
 
     /** Stores {@code literal} unchanged in a default, a check and a view. */
     private void storeDefinitions(String literal) {
-        List<ColumnDefinition> columns = List.of(new ColumnDefinition(1, "z", SqlType.of(TypeKind.TIMESTAMPTZ), false, literal, null));
+        List<ColumnDefinition> columns =
+                List.of(new ColumnDefinition(1, "z", SqlType.of(TypeKind.TIMESTAMPTZ), false, literal, null));
         List<CheckConstraint> checks = List.of(new CheckConstraint("c", "z >= " + literal, List.of(1)));
-        catalog.putRelation(new TableDefinition(1, "public", "stored", columns, List.of(), 2, checks, List.of(), null, List.of(), Map.of()));
-        catalog.putRelation(new ViewDefinition(2, "public", "stored_view", columns, "SELECT timestamptz " + literal, List.of(), Map.of()));
+        catalog.putRelation(new TableDefinition(
+                1, "public", "stored", columns, List.of(), 2, checks, List.of(), null, List.of(), Map.of()));
+        catalog.putRelation(new ViewDefinition(
+                2, "public", "stored_view", columns, "SELECT timestamptz " + literal, List.of(), Map.of()));
     }
 
     @ParameterizedTest
