@@ -187,9 +187,10 @@ final class DateTimeFunctions {
     private static double computeDatePart(Arguments call) {
         DateTimeField field = parseField(call);
         if (field == DateTimeField.EPOCH && call.getValue(1) instanceof Interval interval) {
+            int years = interval.months() / Intervals.MONTHS_PER_YEAR;
             double secondsPerDay = (double) MICROS_PER_DAY / MICROS_PER_SECOND;
             return (double) interval.microseconds() / MICROS_PER_SECOND
-                    + secondsPerDay * 365.25 * (double) (interval.months() / Intervals.MONTHS_PER_YEAR)
+                    + secondsPerDay * 365.25 * years
                     + secondsPerDay * Intervals.DAYS_PER_MONTH * (interval.months() % Intervals.MONTHS_PER_YEAR)
                     + secondsPerDay * interval.days();
         }

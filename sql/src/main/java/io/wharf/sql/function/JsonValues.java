@@ -75,7 +75,7 @@ final class JsonValues {
     }
 
     static @Nullable String findPath(String json, List<?> path) {
-        String current = json;
+        String current = json.strip();
         for (Object step : path) {
             if (current == null || step == null) {
                 return null;

@@ -115,7 +115,7 @@ final class StringFunctions {
                 .withSql("right({0}, {1})", "{1} < 0")
                 .withJava(call -> sliceText(
                         call.getText(0),
-                        (call.getLong(1) < 0 ? 0 : countCodePoints(call.getText(0))) - call.getLong(1),
+                        checkPosition((call.getLong(1) < 0 ? 0 : countCodePoints(call.getText(0))) - call.getLong(1)),
                         Long.MAX_VALUE));
         registry.define("split_part(text, text, int4) -> text")
                 .withSql(
@@ -149,11 +149,8 @@ final class StringFunctions {
             if (call.getLong(2) < 1) {
                 throw new WharfException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
             }
-            long start = call.getLong(2) - 1;
-            return sliceText(call.getText(0), 0, start)
-                    + call.getText(1)
-                    + sliceText(
-                            call.getText(0), start + call.getInt(3, countCodePoints(call.getText(1))), Long.MAX_VALUE);
+            long endPosition = checkPosition(call.getLong(2) + call.getInt(3, countCodePoints(call.getText(1))));
+            return sliceText(call.getText(0), 0, call.getLong(2) - 1) + call.getText(1) + sliceText(call.getText(0), endPosition - 1, Long.MAX_VALUE);
         });
     }
 
@@ -256,5 +253,12 @@ final class StringFunctions {
             }
         });
         return result.toString();
+    }
+
+    private static long checkPosition(long position) {
+        if (position > Integer.MAX_VALUE) {
+            throw Results.createOverflow(SqlType.INTEGER);
+        }
+        return position;
     }
 }
