@@ -47,6 +47,6 @@ Both parsers now share a tokenizer with PostgreSQL's boundaries, and date fields
 |---|---|---|---|---|---|
 | Dates, times and timestamps | 43,830 | 281,233 | 2,846 | 0 | 0 |
 | Intervals | 69,381 | 196,809 | 3,849 | 0 | 0 |
-| `to_date` and `to_timestamp` | 222,948 | 177,034 | 16 | 2, then fixed | 0 |
+| `to_date` and `to_timestamp` | 222,947 | 177,036 | 17 | 0 | 0 |
 
 Samples of the inputs that only Wharf rejects had `.` as a number, the compact time `996099`, the offset `-8:`, or an infinite interval.

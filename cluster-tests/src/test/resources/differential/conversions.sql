@@ -82,5 +82,5 @@ SELECT json '{"a": "\ud83dX"}' -> 'a';
 SELECT json '{"a": 1, "b": "\u0000"}' ->> 'a';
 SELECT json_object_keys('{"a": "\ude04"}');
 SELECT json_array_elements('["\ude04"]'), json '{"a": "\\u0000\"\ud83d\ude04"}' -> 'a';
-SELECT (json ' [1] ' #> '{}')::text, json ' "a" ' #>> '{}';
+SELECT (json ' [1] ' #> '{}')::text, json ' "a" ' #>> '{}', json ' 1 ' #>> '{}';
 SELECT overlay('a' placing 'b' from 1 for 2147483647);

@@ -26,6 +26,12 @@ public record CsvDialect(
     private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
     private static final Pattern YEAR_LAST_DATE =
             Pattern.compile("(\\d{1,2})[./-](\\d{1,2})[./-](\\d{2,4})(?!\\d)(.*)");
+    private static final Pattern ABBREVIATION_PERIOD = Pattern.compile("\\.(?<=[A-Za-z]{3}\\.)(?![A-Za-z\\d])");
+    /** A weekday or time before a delimited date, which COPY accepts only after it. */
+    private static final Pattern PREFIXED_DATE = Pattern.compile(
+            "^((?:[a-z]++,? )?(?:\\d++:[\\d:.]++(?: ?[ap]m)?,? )?)(?<= )(\\d++[./-]\\w++[./-]\\d++)(.*)",
+            Pattern.CASE_INSENSITIVE);
+
     private static final Pattern POINT_NUMBER =
             Pattern.compile("[+-]?([1-9]\\d{0,2}([,\\h'’]\\d{3})++|\\d*)(\\.\\d*)?([eE][+-]?\\d+)?");
     private static final Pattern COMMA_NUMBER =
@@ -56,13 +62,17 @@ public record CsvDialect(
                 "the decimal mark of \"" + value + "\" is unknown; add --decimal-mark point or --decimal-mark comma");
     }
 
-    private String convertDate(String value) {
+    private String convertDate(String field) {
+        String value = PREFIXED_DATE
+                .matcher(ABBREVIATION_PERIOD.matcher(field).replaceAll(""))
+                .replaceFirst("$2$3 $1")
+                .strip();
         Matcher date = YEAR_LAST_DATE.matcher(value);
         if (!date.matches()) {
             return value;
         }
         if (dateOrder == null) {
-            throw new UsageException("the order of day and month in \"" + value
+            throw new UsageException("the order of day and month in \"" + field
                     + "\" is unknown; add --date-order dmy or --date-order mdy");
         }
         return date.replaceFirst(dateOrder == DateOrder.DMY ? "$2/$1/$3$4" : "$1/$2/$3$4");

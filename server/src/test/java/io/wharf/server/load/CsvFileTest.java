@@ -50,6 +50,13 @@ class CsvFileTest {
     }
 
     @Test
+    void convertsDateSpellingsThatCopyRejects() throws IOException {
+        CsvDialect dialect = new CsvDialect(StandardCharsets.UTF_8, CsvDialect.DateOrder.DMY, null);
+        assertThat(readRows("day\nDec. 5 2023\nThu 01.02.2024\n10:00 PM 2023-03-12", dialect))
+                .containsExactly(List.of("Dec 5 2023"), List.of("02/01/2024 Thu"), List.of("2023-03-12 10:00 PM"));
+    }
+
+    @Test
     void ambiguousValuesNeedAnOption() throws IOException {
         String content = "cost;day\n1.234;01.02.2024 10:00\n";
         assertThatThrownBy(

@@ -75,7 +75,8 @@ final class JsonValues {
     }
 
     static @Nullable String findPath(String json, List<?> path) {
-        String current = json.strip();
+        // For an empty path, PostgreSQL keeps the white space before a scalar.
+        String current = hasType(json, "object") || hasType(json, "array") ? json.strip() : json.stripTrailing();
         for (Object step : path) {
             if (current == null || step == null) {
                 return null;

@@ -150,7 +150,9 @@ final class StringFunctions {
                 throw new WharfException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
             }
             long endPosition = checkPosition(call.getLong(2) + call.getInt(3, countCodePoints(call.getText(1))));
-            return sliceText(call.getText(0), 0, call.getLong(2) - 1) + call.getText(1) + sliceText(call.getText(0), endPosition - 1, Long.MAX_VALUE);
+            return sliceText(call.getText(0), 0, call.getLong(2) - 1)
+                    + call.getText(1)
+                    + sliceText(call.getText(0), endPosition - 1, Long.MAX_VALUE);
         });
     }
 
