@@ -184,7 +184,11 @@ class TransactionalAccessTest extends AccessTestBase {
                 expandNames("ALTER TABLE IF EXISTS absent OWNER TO admin; ALTER TABLE fin.ledger OWNER TO :second"));
         first.expectError("TABLE fin.ledger", "42501");
         second.execute("ALTER TABLE fin.ledger ADD note text");
-        local.execute(expandNames("REASSIGN OWNED BY :first TO :second; ALTER DATABASE :database OWNER TO :second"));
+        local.execute(expandNames("ALTER DATABASE :database OWNER TO :first"));
+        local.expectError(expandNames("BEGIN; REASSIGN OWNED BY :first TO :second"), "25001");
+        local.execute("ROLLBACK");
+        local.execute(expandNames("REASSIGN OWNED BY :first TO :second"));
+        first.expectError(expandNames("GRANT CREATE ON DATABASE :database TO PUBLIC"), "42501");
         first.expectError("CREATE TABLE fin.other (id int)", "42501");
         second.execute("DROP SCHEMA fin CASCADE; CREATE TABLE public.own (id int)");
     }
@@ -195,8 +199,7 @@ class TransactionalAccessTest extends AccessTestBase {
                 "CREATE SCHEMA fin; CREATE TABLE fin.ledger (id int); ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC");
         local.execute(expandNames("GRANT SELECT ON accounts TO :first; CREATE VIEW dependent AS TABLE fin.ledger"));
         local.expectError(expandNames("DROP OWNED BY :first"), "2BP01");
-        local.execute(expandNames(
-                "DROP OWNED BY :first CASCADE; REVOKE ALL ON DATABASE :database FROM :first; DROP ROLE :first"));
+        local.execute(expandNames("DROP OWNED BY :first CASCADE; DROP ROLE :first"));
         assertThat(local.query(
                         "SELECT table_name FROM information_schema.tables WHERE table_schema IN ('fin', 'public')"))
                 .containsExactly("accounts");

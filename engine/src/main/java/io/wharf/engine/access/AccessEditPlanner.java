@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /** Authorizes one {@link AccessEdit}, and translates it to the schema changes that it makes in one catalog. */
 final class AccessEditPlanner {
@@ -96,7 +95,7 @@ final class AccessEditPlanner {
     private void changeDefaultPrivileges(AccessEdit.ChangeDefaultPrivileges edit) {
         ResolvedGrant grant = ResolvedGrant.resolveChange(edit.change(), Securable.Kind.TABLE, user);
         edit.schemaNames().forEach(this::requireSchema);
-        for (String roleId : resolveOwnRoleIds(edit.roleNames())) {
+        for (String roleId : user.resolveOwnRoleIds(edit.roleNames())) {
             List<AccessKey.DefaultPrivileges> keys = edit.schemaNames().isEmpty()
                     ? List.of(new AccessKey.DefaultPrivileges(roleId, null))
                     : edit.schemaNames().stream()
@@ -136,28 +135,25 @@ final class AccessEditPlanner {
     }
 
     /** As in PostgreSQL, the former owner keeps no privilege. */
-    private static AccessList transferList(AccessList list, Role owner) {
+    static AccessList transferList(AccessList list, Role owner) {
         return removeGrantees(list, list.owner() == null ? Set.of() : Set.of(list.owner()))
                 .withOwner(owner.id());
     }
 
-    private static AccessList removeGrantees(AccessList list, Set<String> granteeIds) {
+    static AccessList removeGrantees(AccessList list, Set<String> granteeIds) {
         return new ResolvedGrant(false, Set.of(Privilege.values()), List.copyOf(granteeIds)).updateList(list, Set.of());
     }
 
     private void reassignOwned(AccessEdit.ReassignOwned edit) {
-        Set<String> roleIds = resolveOwnRoleIds(edit.roleNames());
+        Set<String> roleIds = user.resolveOwnRoleIds(edit.roleNames());
         Role owner = user.resolveOwnRole(edit.ownerName());
         List<String> schemaNames = listOwnedSchemas(roleIds);
         schemaNames.forEach(name -> transferSchema(name, owner));
         listOwnedRelations(roleIds).forEach(relation -> updateRelation(relation, list -> transferList(list, owner)));
-        if (user.getPolicy().accessLists().values().stream().anyMatch(list -> roleIds.contains(list.owner()))) {
-            notices.add("REASSIGN OWNED does not change the owners of databases: use ALTER DATABASE ... OWNER TO");
-        }
     }
 
     private void dropOwned(AccessEdit.DropOwned edit) {
-        Set<String> roleIds = resolveOwnRoleIds(edit.roleNames());
+        Set<String> roleIds = user.resolveOwnRoleIds(edit.roleNames());
         Map<AccessKey, AccessList> lists = new HashMap<>(catalog.getAccessLists());
         database.listObjects(catalog).forEach((key, object) -> lists.put(key, object.getOwnList(user.getPolicy())));
         lists.forEach((key, list) -> {
@@ -184,10 +180,6 @@ final class AccessEditPlanner {
         }
         relationIds.forEach(id -> drops.add(new SchemaChange.DropRelation(id)));
         schemaNames.forEach(name -> drops.add(new SchemaChange.DropSchema(name)));
-        if (user.getPolicy().accessLists().values().stream()
-                .anyMatch(list -> roleIds.stream().anyMatch(list.privilegesByGrantee()::containsKey))) {
-            notices.add("DROP OWNED does not revoke privileges on databases and compute groups: use REVOKE");
-        }
     }
 
     private List<String> listOwnedSchemas(Set<String> roleIds) {
@@ -226,12 +218,6 @@ final class AccessEditPlanner {
         if (session.isTemporary(name)) {
             user.requireSuperuser("change the owner or grants of a temporary schema");
         }
-    }
-
-    private Set<String> resolveOwnRoleIds(List<String> names) {
-        return names.stream()
-                .map(name -> user.resolveOwnRole(name).id())
-                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private void requireSchema(String name) {

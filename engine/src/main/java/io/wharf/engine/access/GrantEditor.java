@@ -4,10 +4,14 @@ import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Topology;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessList;
 import io.wharf.sql.command.AccessCommand;
+import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.PrivilegeChange;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Executes GRANT, REVOKE and OWNER TO on databases and compute groups, which their owner or a superuser may do. */
 public final class GrantEditor {
@@ -50,6 +54,22 @@ public final class GrantEditor {
         String ownerId = user.resolveOwnRole(command.ownerName()).id();
         policies.updatePolicy(policy -> policy.putAccessList(
                 database.key(), database.getAccessList(policy).withOwner(ownerId)));
+    }
+
+    /** Returns {@code policy} after what REASSIGN OWNED or DROP OWNED does to databases and compute groups. */
+    public static AccessPolicy editOwnedObjects(AccessPolicy policy, Principal user, AccessEdit edit) {
+        Map<String, AccessList> lists = new TreeMap<>(policy.accessLists());
+        lists.replaceAll((_, list) -> switch (edit) {
+            case AccessEdit.ReassignOwned reassign
+            when user.resolveOwnRoleIds(reassign.roleNames()).contains(list.owner()) -> {
+                user.requireDatabaseCreation();
+                yield AccessEditPlanner.transferList(list, user.resolveOwnRole(reassign.ownerName()));
+            }
+            case AccessEdit.DropOwned drop
+            when user.isOwner(list) -> AccessEditPlanner.removeGrantees(list, user.resolveOwnRoleIds(drop.roleNames()));
+            default -> list;
+        });
+        return new AccessPolicy(policy.roles(), lists);
     }
 
     private void changePrivileges(PrivilegeChange change, List<Securable> objects) {

@@ -8,7 +8,9 @@ import io.wharf.data.AccessList;
 import io.wharf.data.Privilege;
 import io.wharf.sql.command.AccessEdit;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One role's rights under one policy. A failed check is error 42501. */
@@ -60,6 +62,11 @@ public final class Principal {
         return role;
     }
 
+    /** The result accepts null in {@code contains}, which is the owner of an object that has none. */
+    Set<String> resolveOwnRoleIds(List<String> names) {
+        return names.stream().map(name -> resolveOwnRole(name).id()).collect(Collectors.toCollection(HashSet::new));
+    }
+
     public boolean isSuperuser() {
         return superuser;
     }
@@ -70,7 +77,11 @@ public final class Principal {
     }
 
     boolean isOwner(Securable object) {
-        return superuser || granteeIds.contains(object.getAccessList(policy).owner());
+        return isOwner(object.getAccessList(policy));
+    }
+
+    boolean isOwner(AccessList accessList) {
+        return superuser || granteeIds.contains(accessList.owner());
     }
 
     public void requireOwnership(Securable object) {

@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
@@ -15,12 +16,14 @@ import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.RoleEditor;
 import io.wharf.engine.access.Securable;
 import io.wharf.sql.command.AccessCommand;
+import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Executes the statements that change the shared catalog. They take effect at once, outside any transaction. */
 final class ClusterCommands {
@@ -59,6 +62,16 @@ final class ClusterCommands {
                 runCommand(grant.change().getCommandTag(), () -> editGrants().changeGroupPrivileges(grant));
             default -> throw new IllegalArgumentException("command is not a cluster command: " + command);
         };
+    }
+
+    /** Executes the part of the staged {@code edit} that concerns databases and compute groups, if it has one. */
+    void editOwnedObjects(AccessEdit edit) {
+        Principal user = session.access.getPrincipal();
+        UnaryOperator<AccessPolicy> update = policy -> GrantEditor.editOwnedObjects(policy, user, edit);
+        if (!update.apply(user.getPolicy()).equals(user.getPolicy())) {
+            var _ = runCommand(
+                    edit.getCommandTag() + " on a database or compute group", () -> policies.updatePolicy(update));
+        }
     }
 
     private String runCommand(String commandTag, Runnable action) {

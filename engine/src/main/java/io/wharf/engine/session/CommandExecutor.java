@@ -210,6 +210,9 @@ final class CommandExecutor {
                 transaction.stageStatement(statement, endsTransaction);
             }
         }
+        if (plan.getCommand() instanceof AccessEdit edit) {
+            new ClusterCommands(session).editOwnedObjects(edit);
+        }
         if (endsTransaction) {
             session.transactions.commitTransaction();
         }
