@@ -29,3 +29,5 @@ These were made by reasoning. No alternative was built or timed.
   columns of a node as used, unless the node is of a kind that is known not to use them by position.
 - `GRANT ... ON t TO r; GRANT r TO u` in one query string worked before, and would have become error 25001. A role statement now
   commits an implicit transaction that holds only grants.
+- The JSON did not record whether a grant preceded `DROP COLUMN`, and the first migration assumed that it did, which leaked the column
+  through `AS OF`. A list from the JSON now hides every column that is dropped when it is read or migrated.

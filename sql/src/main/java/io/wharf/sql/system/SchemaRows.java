@@ -111,6 +111,8 @@ final class SchemaRows {
                                 oid,
                                 "qualified_name",
                                 qualifyName(relation, name),
+                                "column_names",
+                                columns.stream().map(ColumnDefinition::name).toList(),
                                 "is_visible",
                                 isVisible(relation),
                                 "display_name",
@@ -221,7 +223,12 @@ final class SchemaRows {
             case TableDefinition table -> {
                 long sizeBytes =
                         SystemCatalog.isSystemSchema(table.schemaName()) ? 0 : cluster.getTableSizeBytes(table);
-                addClass(table, oid, table.name(), table.columns(), Map.of("size_bytes", sizeBytes))
+                addClass(
+                                table,
+                                oid,
+                                table.name(),
+                                table.columns(),
+                                Map.of("size_bytes", sizeBytes, "sequence_names", listSequenceNames(table)))
                         .putAll(Map.of(
                                 "relkind",
                                 "r",
@@ -246,6 +253,14 @@ final class SchemaRows {
                 }
             }
         }
+    }
+
+    private List<String> listSequenceNames(TableDefinition table) {
+        return table.columns().stream()
+                .map(column -> table.findIdentity(column).isPresent()
+                        ? qualifyName(table, sequenceNames.getName(table, column))
+                        : "")
+                .toList();
     }
 
     private void addSequence(TableDefinition table, ColumnDefinition column, Identity identity) {

@@ -30,9 +30,8 @@ PREPARE wharf_get_column (oid, text) AS
 SELECT coalesce((SELECT min(attnum)::int FROM pg_attribute WHERE attrelid = $1 AND $2 IN (attname, attnum::text) AND NOT attisdropped),
                 CASE WHEN $1 IN (SELECT oid FROM pg_class) AND $2 !~ '^-?\d+$' THEN wharf_reject_name('column', $2)::int END);
 PREPARE pg_get_serial_sequence (oid, text) AS
-SELECT CASE WHEN wharf_get_column($1, $2) > 0 THEN (
-    SELECT qualified_name FROM pg_sequence JOIN wharf_objects ON oid = seqrelid JOIN pg_depend ON objid = seqrelid
-    JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid WHERE attrelid = $1 AND attname = $2) END;
+SELECT nullif(sequence_names[coalesce(array_position(column_names, $2), wharf_reject_name('column', $2)::int)], '')
+FROM wharf_objects WHERE oid = $1;
 
 PREPARE col_description (oid, int) AS SELECT description FROM pg_description WHERE objoid = $1 AND objsubid = $2;
 PREPARE obj_description (oid) AS SELECT col_description($1, 0);

@@ -54,9 +54,10 @@ CREATE TABLE pg_sequence (
     seqcache bigint DEFAULT 1, seqcycle bool DEFAULT false);
 CREATE TABLE pg_get_keywords (word text);
 -- What the catalog functions look up about a relation or constraint. display_name is its text as a regclass.
+-- sequence_names has an element for each of column_names, which is empty if the column has no sequence.
 CREATE TABLE wharf_objects (
     oid oid, qualified_name text, display_name text, is_visible bool, definition text, size_bytes bigint DEFAULT 0,
-    index_columns text[]);
+    index_columns text[], column_names text[], sequence_names text[]);
 
 -- Supplied through ClusterInformation.listRows.
 CREATE TABLE pg_database (
