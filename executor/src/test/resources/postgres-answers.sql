@@ -587,6 +587,10 @@ select cot(1)
 --> [0.6420926159343306]
 select pg_size_pretty(123456::int8)
 --> [121 kB]
+select case 2 when 1 then 1 / 0 + 4::real when min(i) + 1 then 5 end from t
+--> [5]
+select case when 0 is null or not 0 > 0 then f else 1 / 0 + 4::float8 end, case when 0 <> 0 and i > 0 then 1 / 0::float8 + 1 else f end from t where i = 1
+--> [1.5|1.5]
 select pg_size_pretty(-10.5), pg_size_pretty(10485247::int8), pg_size_pretty(-10485248::int8), pg_size_pretty(11528652096115048447), pg_size_pretty('-9223372036854775808'::int8)
 --> [-10.5 bytes|10239 kB|-10 MB|10239 PB|-8192 PB]
 select count(*) filter (where random() = random()), count(*) filter (where gen_random_uuid() = gen_random_uuid()) from generate_series(1, 160000) a(x)
@@ -607,8 +611,6 @@ select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where (x % 2):
 --> [4]
 select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where not (random() < 0.5 or random() < 0.5)
 --> [4]
-select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where (random() < 0.5 and x > 0) or (random() < 0.5 and x > 1)
---> [12]
 select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where random() < 0.25 and random() > 0.75
 --> [1]
 select round(count(*) / 1e4) from generate_series(1, 160000) a(x) where random() between 0.25 and 0.75

@@ -1,13 +1,13 @@
 package io.wharf.executor.bulk;
 
 import io.wharf.data.SqlType;
+import io.wharf.executor.pruning.ConstantFolder;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Specializes the expressions of a write for the rows that matched a target row, or for those that did not. */
@@ -27,42 +27,17 @@ final class BranchSimplifier {
 
     private Expression simplifyNode(Expression node) {
         return switch (node) {
-            case Expression.IsNull test when test.equals(unmatchedTest) -> createBoolean(!matched);
-            case Expression.Not(Expression.Constant(var _, Boolean value)) -> createBoolean(!value);
-            case Expression.And and when and.operands().contains(Expressions.FALSE) -> Expressions.FALSE;
-            case Expression.And and when and.operands().stream().allMatch(Expressions.TRUE::equals) -> Expressions.TRUE;
-            // An operand after the first may raise an error on purpose, as the test of a CHECK constraint does.
-            case Expression.Or or when or.operands().getFirst().equals(Expressions.TRUE) -> Expressions.TRUE;
-            case Expression.Case choice -> simplifyCase(choice);
+            case Expression.IsNull test when test.equals(unmatchedTest) -> matched ? Expressions.FALSE : Expressions.TRUE;
             // The local executor does not compare jsonb, and DuckDB would cost milliseconds for each batch.
             case Expression.Comparison(var operator, var left, var right)
             when left.type().equals(SqlType.JSONB) ->
                 new Expression.Comparison(operator, createEqualityKey(left), createEqualityKey(right));
-            default -> node;
+            default -> ConstantFolder.foldConditional(node);
         };
-    }
-
-    private static Expression simplifyCase(Expression.Case choice) {
-        List<Expression.When> whens = new ArrayList<>();
-        Expression otherwise = choice.otherwise();
-        for (Expression.When when : choice.whens()) {
-            if (when.condition().equals(Expressions.TRUE)) {
-                otherwise = when.result();
-                break;
-            }
-            if (!when.condition().equals(Expressions.FALSE)) {
-                whens.add(when);
-            }
-        }
-        return whens.isEmpty() ? otherwise : new Expression.Case(choice.type(), whens, otherwise);
     }
 
     private static Expression createEqualityKey(Expression json) {
         return new Expression.Call(
                 FunctionCatalog.resolveScalar("wharf_jsonb_equality_key", List.of(SqlType.JSONB)), List.of(json));
-    }
-
-    private static Expression createBoolean(boolean value) {
-        return value ? Expressions.TRUE : Expressions.FALSE;
     }
 }

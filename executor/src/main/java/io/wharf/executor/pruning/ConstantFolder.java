@@ -3,6 +3,7 @@ package io.wharf.executor.pruning;
 import io.wharf.common.WharfException;
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.Values;
 import io.wharf.sql.function.CastFunctions;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
@@ -11,12 +12,13 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces parameters by their values, and calls and casts of constants by their results, for one execution. */
+/** Replaces parameters by their values, and operations on constants by their results, for one execution. */
 public final class ConstantFolder {
     private final List<@Nullable Object> parameters;
     private final SessionContext session;
@@ -47,8 +49,49 @@ public final class ConstantFolder {
             when areConstants(array.elements()) ->
                 new Expression.Constant(array.type(), Arrays.asList(getValues(array.elements())));
             case Expression.ArrayComparison comparison -> foldArrayComparison(comparison);
-            default -> expression;
+            case Expression.Comparison(ComparisonOperator operator, Expression.Constant left, Expression.Constant right)
+            when left.value() != null && right.value() != null && left.type().elementType() == null && !left.type().equals(SqlType.JSONB) ->
+                createBoolean(operator.acceptsOrder(Values.compareValues(left.value(), right.value())));
+            case Expression.IsNull(Expression.Constant operand) -> createBoolean(operand.value() == null);
+            // DuckDB raises the errors of some constant expressions while it plans, even in an unreachable branch.
+            default -> foldConditional(expression);
         };
+    }
+
+    /** Simplifies {@code node} if it is a NOT, AND, OR or CASE with constant conditions. */
+    public static Expression foldConditional(Expression node) {
+        return switch (node) {
+            case Expression.Not(Expression.Constant(var _, Boolean value)) -> createBoolean(!value);
+            case Expression.And and when and.operands().contains(Expressions.FALSE) -> Expressions.FALSE;
+            case Expression.And and when and.operands().stream().allMatch(Expressions.TRUE::equals) -> Expressions.TRUE;
+            // An operand after the first may raise an error on purpose, as the test of a CHECK constraint does.
+            case Expression.Or or -> or.operands().stream()
+                    .dropWhile(Expressions.FALSE::equals)
+                    .findFirst()
+                    .map(operand -> operand.equals(Expressions.TRUE) ? operand : node)
+                    .orElse(Expressions.FALSE);
+            case Expression.Case choice -> simplifyCase(choice);
+            default -> node;
+        };
+    }
+
+    private static Expression simplifyCase(Expression.Case choice) {
+        List<Expression.When> whens = new ArrayList<>();
+        Expression otherwise = choice.otherwise();
+        for (Expression.When when : choice.whens()) {
+            if (when.condition().equals(Expressions.TRUE)) {
+                otherwise = when.result();
+                break;
+            }
+            if (!(when.condition() instanceof Expression.Constant)) {
+                whens.add(when);
+            }
+        }
+        return whens.isEmpty() ? otherwise : new Expression.Case(choice.type(), whens, otherwise);
+    }
+
+    private static Expression createBoolean(boolean value) {
+        return new Expression.Constant(SqlType.BOOLEAN, value);
     }
 
     /** A call that fails stays in the plan, because it may be in a branch that no row takes. */
