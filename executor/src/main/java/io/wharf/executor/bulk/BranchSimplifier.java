@@ -27,7 +27,8 @@ final class BranchSimplifier {
 
     private Expression simplifyNode(Expression node) {
         return switch (node) {
-            case Expression.IsNull test when test.equals(unmatchedTest) -> matched ? Expressions.FALSE : Expressions.TRUE;
+            case Expression.IsNull test
+            when test.equals(unmatchedTest) -> matched ? Expressions.FALSE : Expressions.TRUE;
             // The local executor does not compare jsonb, and DuckDB would cost milliseconds for each batch.
             case Expression.Comparison(var operator, var left, var right)
             when left.type().equals(SqlType.JSONB) ->

@@ -50,7 +50,10 @@ public final class ConstantFolder {
                 new Expression.Constant(array.type(), Arrays.asList(getValues(array.elements())));
             case Expression.ArrayComparison comparison -> foldArrayComparison(comparison);
             case Expression.Comparison(ComparisonOperator operator, Expression.Constant left, Expression.Constant right)
-            when left.value() != null && right.value() != null && left.type().elementType() == null && !left.type().equals(SqlType.JSONB) ->
+            when left.value() != null
+                    && right.value() != null
+                    && left.type().elementType() == null
+                    && !left.type().equals(SqlType.JSONB) ->
                 createBoolean(operator.acceptsOrder(Values.compareValues(left.value(), right.value())));
             case Expression.IsNull(Expression.Constant operand) -> createBoolean(operand.value() == null);
             // DuckDB raises the errors of some constant expressions while it plans, even in an unreachable branch.
@@ -65,11 +68,12 @@ public final class ConstantFolder {
             case Expression.And and when and.operands().contains(Expressions.FALSE) -> Expressions.FALSE;
             case Expression.And and when and.operands().stream().allMatch(Expressions.TRUE::equals) -> Expressions.TRUE;
             // An operand after the first may raise an error on purpose, as the test of a CHECK constraint does.
-            case Expression.Or or -> or.operands().stream()
-                    .dropWhile(Expressions.FALSE::equals)
-                    .findFirst()
-                    .map(operand -> operand.equals(Expressions.TRUE) ? operand : node)
-                    .orElse(Expressions.FALSE);
+            case Expression.Or or ->
+                or.operands().stream()
+                        .dropWhile(Expressions.FALSE::equals)
+                        .findFirst()
+                        .map(operand -> operand.equals(Expressions.TRUE) ? operand : node)
+                        .orElse(Expressions.FALSE);
             case Expression.Case choice -> simplifyCase(choice);
             default -> node;
         };

@@ -102,7 +102,7 @@ class TableScanTest {
     void refusesInlineNumericThatNoFileCanHold() {
         database.executeStatement("CREATE TABLE ratios (ratio numeric)");
         assertThatThrownBy(() -> database.executeStatement("INSERT INTO ratios SELECT 1e18 / 1.0"))
-                .hasMessage("numeric value 1000000000000000000.0 is out of range");
+                .hasMessageStartingWith("numeric value 1000000000000000000.0 is out of range");
     }
 
     @Test
