@@ -255,7 +255,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx4g ${wharf.extraTestArguments}</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED -Xmx4g ${wharf.extraTestArguments}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- The slowest packages (simulation, process) come first, so that parallel forks finish together. -->
           <runOrder>reversealphabetical</runOrder>

@@ -2,10 +2,12 @@ package io.wharf.pgwire;
 
 import io.wharf.common.admission.SessionScheduler;
 import io.wharf.common.admission.SessionThread;
+import io.wharf.common.admission.SocketPoller;
 import io.wharf.engine.api.SqlService;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,7 +27,7 @@ public final class ProtocolServer implements AutoCloseable {
 
     private final SqlService service;
     private final ProtocolOptions options;
-    private final ServerSocket serverSocket = new ServerSocket();
+    private final ServerSocket serverSocket = ServerSocketChannel.open().socket();
     private final ConnectionRegistry registry;
     private final ExecutorService connectionThreads = Executors.newThreadPerTaskExecutor(
             task -> new SessionThread(SessionScheduler.getShared()).createThread(task));
@@ -92,8 +94,10 @@ public final class ProtocolServer implements AutoCloseable {
     }
 
     private void serveClient(Socket socket) {
-        try (socket) {
-            new ClientConnection(new Transport(socket, options), service, registry).serveClient();
+        try (socket;
+                SocketPoller.Registration registration =
+                        SessionThread.getCurrent().registerSocket(socket.getChannel())) {
+            new ClientConnection(new Transport(socket, registration, options), service, registry).serveClient();
         } catch (IOException exception) {
             LOG.debug("connection from {} failed", socket.getRemoteSocketAddress(), exception);
         }

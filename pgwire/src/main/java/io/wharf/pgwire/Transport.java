@@ -2,6 +2,7 @@ package io.wharf.pgwire;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.admission.SocketPoller;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -19,22 +20,30 @@ final class Transport {
     private static final long NO_DEADLINE = 0;
 
     private final Socket socket;
+    private final SocketPoller.Registration registration;
     private final ProtocolOptions options;
+    private final InputStream socketInput;
     private InputStream input;
     private OutputStream output;
     private boolean encrypted;
     private boolean authenticated;
     private volatile long deadlineNanos;
+    private int idleTimeoutMillis;
+
+    /** Whether the last read took all input that had arrived. */
+    private boolean drained;
 
     /** The socket's own flag is set only after a blocked read has returned. */
     private volatile boolean readingStopped;
 
-    Transport(Socket socket, ProtocolOptions options) throws IOException {
+    Transport(Socket socket, SocketPoller.Registration registration, ProtocolOptions options) throws IOException {
+        this.registration = registration;
         this.socket = socket;
         this.options = options;
         socket.setTcpNoDelay(true);
         socket.setKeepAlive(true);
-        input = socket.getInputStream();
+        socketInput = socket.getInputStream();
+        input = socketInput;
         output = socket.getOutputStream();
         deadlineNanos = System.nanoTime() + options.authenticationTimeout().toNanos();
     }
@@ -54,6 +63,7 @@ final class Transport {
             input = tlsSocket.getInputStream();
             output = tlsSocket.getOutputStream();
             encrypted = true;
+            drained = false;
         } catch (IOException exception) {
             throw closeAfterFailure(exception);
         }
@@ -67,7 +77,8 @@ final class Transport {
     /** Makes a read that waits for {@code timeoutMillis} fail with 25P03. 0 removes the timeout. */
     void setIdleTimeout(long timeoutMillis) {
         try {
-            socket.setSoTimeout(Math.clamp(timeoutMillis, 0, Integer.MAX_VALUE));
+            idleTimeoutMillis = Math.clamp(timeoutMillis, 0, Integer.MAX_VALUE);
+            socket.setSoTimeout(idleTimeoutMillis);
         } catch (IOException exception) {
             throw closeAfterFailure(exception);
         }
@@ -76,7 +87,9 @@ final class Transport {
     /** Blocks until it has read at least one byte, and returns the count. */
     int readBytes(byte[] bytes, int offset, int maxLength) {
         try {
+            awaitInput();
             int count = input.read(bytes, offset, maxLength);
+            drained = !encrypted && count < maxLength;
             if (count < 0) {
                 throw readingStopped
                         ? new WharfException(
@@ -94,9 +107,24 @@ final class Transport {
         }
     }
 
+    /** A read that blocks is also correct, but costs a failed system call and a hand-off from the JDK's poller thread. */
+    private void awaitInput() throws IOException {
+        boolean mayHaveInput = registration.consumeEvent() || !drained;
+        if (mayHaveInput && (hasInput() || (encrypted && hasInput(socketInput)))) {
+            return;
+        }
+        if (!registration.awaitEvent(idleTimeoutMillis)) {
+            throw new SocketTimeoutException("no input within " + idleTimeoutMillis + " ms");
+        }
+    }
+
     boolean hasInput() {
+        return hasInput(input);
+    }
+
+    private boolean hasInput(InputStream stream) {
         try {
-            return !socket.isInputShutdown() && input.available() > 0;
+            return !socket.isInputShutdown() && stream.available() > 0;
         } catch (IOException exception) {
             throw closeAfterFailure(exception);
         }
@@ -136,6 +164,7 @@ final class Transport {
 
     /** May be called from any thread. */
     void closeSocket() {
+        registration.close();
         try {
             socket.close();
         } catch (IOException exception) {

@@ -1,111 +1,157 @@
 package io.wharf.common.admission;
 
 import java.time.Duration;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Platform threads that run virtual threads, earliest deadline first. Nothing preempts a virtual thread, so the pool adds a
- * carrier for each one that runs for long, and the kernel then shares the cores between them. Thread-safe.
+ * carrier for each one that runs for long, and the kernel then shares the cores between them. Idle carriers wait on the
+ * sockets themselves, so a request wakes one thread. See journal/connection-model.md. Thread-safe.
  */
 final class CarrierPool {
     /** A request is slow once it has run for this long. */
     static final Duration TIME_SLICE = Duration.ofMillis(10);
 
+    /** Busy carriers poll the sockets this often, so that a request waits in the queue, where its delay is measured. */
+    private static final long POLL_PERIOD_NANOS = Duration.ofMillis(1).toNanos() / 2;
+
+    /** An idle carrier checks this often whether it is surplus. */
+    private static final int IDLE_TIMEOUT_MILLIS = 1000;
+
     private static final int MIN_SPARE_CARRIER_COUNT = 4;
 
+    private record Task(Runnable continuation, long deadlineNanos) implements Comparable<Task> {
+        @Override
+        public int compareTo(Task other) {
+            return Long.signum(deadlineNanos - other.deadlineNanos);
+        }
+    }
+
     private final class Carrier extends Thread {
+        private final Epoll.Events events = new Epoll.Events();
         private volatile boolean busy;
         private volatile long startNanos;
 
-        Carrier(Runnable worker) {
-            super(null, worker, name, 0, false);
+        Carrier() {
+            super(null, null, name, 0, false);
             setDaemon(true);
         }
 
         @Override
         public void run() {
-            carriers.add(this);
             try {
-                super.run();
+                while (carriers.size() <= targetCarrierCount || !tryRetireCarrier(this)) {
+                    runNextTask();
+                }
             } finally {
                 carriers.remove(this);
+                wakeCarrier();
             }
         }
-    }
 
-    private final class Task implements Runnable, Comparable<Task> {
-        private final Runnable continuation;
-        private final long deadlineNanos;
-
-        Task(Runnable continuation, long deadlineNanos) {
-            this.continuation = continuation;
-            this.deadlineNanos = deadlineNanos;
+        private void runNextTask() {
+            if (getWaitingCount() == 0) {
+                idleCount.incrementAndGet();
+                int eventCount = epoll.awaitEvents(events, getWaitingCount() == 0 ? IDLE_TIMEOUT_MILLIS : 0);
+                idleCount.decrementAndGet();
+                dispatchEvents(events, eventCount);
+            } else {
+                pollSocketsIfDue(events);
+            }
+            Task task = tasks.poll();
+            if (task != null) {
+                waitingCount.decrementAndGet();
+                wakeCarrier();
+                startNanos = System.nanoTime();
+                busy = true;
+                task.continuation.run();
+                busy = false;
+            }
         }
 
-        @Override
-        public int compareTo(Task other) {
-            return Long.signum(deadlineNanos - other.deadlineNanos);
-        }
-
-        @Override
-        public void run() {
-            waitingCount.decrementAndGet();
-            Carrier carrier = (Carrier) Thread.currentThread();
-            carrier.startNanos = System.nanoTime();
-            carrier.busy = true;
-            continuation.run();
-            carrier.busy = false;
+        /** Returns whether this carrier is about to take a task from the queue of {@code pool}. */
+        private boolean isPolling(CarrierPool pool) {
+            return !busy && pool.equals(CarrierPool.this);
         }
     }
 
     private final String name;
     private final int coreCount;
+    private final Epoll epoll = new Epoll();
+    private final Epoll.Events monitorEvents = new Epoll.Events();
+    private final SocketPoller poller = new SocketPoller(epoll);
     private final Set<Carrier> carriers = ConcurrentHashMap.newKeySet();
+    private final Queue<Task> tasks = new PriorityBlockingQueue<>();
     private final AtomicInteger waitingCount = new AtomicInteger();
-    private final ThreadPoolExecutor executor;
+    private final AtomicInteger idleCount = new AtomicInteger();
+    private volatile int targetCarrierCount;
+    private volatile long lastPollNanos = System.nanoTime();
 
     CarrierPool(String name, int coreCount) {
         this.name = name;
         this.coreCount = coreCount;
-        this.executor = new ThreadPoolExecutor(
-                coreCount,
-                coreCount,
-                1,
-                TimeUnit.MINUTES,
-                new PriorityBlockingQueue<>(),
-                worker -> new Carrier(worker));
-        executor.prestartAllCoreThreads();
+        adjustCarrierCount();
+    }
+
+    SocketPoller getPoller() {
+        return poller;
     }
 
     void submitContinuation(Runnable continuation, long deadlineNanos) {
+        tasks.add(new Task(continuation, deadlineNanos));
         waitingCount.incrementAndGet();
-        executor.execute(new Task(continuation, deadlineNanos));
+        if (!(Thread.currentThread() instanceof Carrier carrier && carrier.isPolling(this))) {
+            wakeCarrier();
+        }
     }
 
     int getWaitingCount() {
-        return waitingCount.get();
+        // A task can be taken before it is counted.
+        return Math.max(0, waitingCount.get());
     }
 
     /** One thread calls this once in each {@link #TIME_SLICE}. */
-    void adjustCarrierCount() {
+    void monitorCarriers() {
+        adjustCarrierCount();
+        pollSocketsIfDue(monitorEvents);
+    }
+
+    private void wakeCarrier() {
+        if (waitingCount.get() > 0 && idleCount.get() > 0) {
+            epoll.wakeThread();
+        }
+    }
+
+    private void pollSocketsIfDue(Epoll.Events events) {
+        if (idleCount.get() == 0 && System.nanoTime() - lastPollNanos >= POLL_PERIOD_NANOS) {
+            dispatchEvents(events, epoll.awaitEvents(events, 0));
+        }
+    }
+
+    private void dispatchEvents(Epoll.Events events, int eventCount) {
+        lastPollNanos = System.nanoTime();
+        poller.dispatchEvents(events, eventCount);
+    }
+
+    private synchronized boolean tryRetireCarrier(Carrier carrier) {
+        return carriers.size() > targetCarrierCount && carriers.remove(carrier);
+    }
+
+    private synchronized void adjustCarrierCount() {
         long slowStartNanos = System.nanoTime() - TIME_SLICE.toNanos();
         int occupiedCount = 0;
         for (Carrier carrier : carriers) {
             occupiedCount += carrier.busy && carrier.startNanos - slowStartNanos < 0 ? 1 : 0;
         }
-        int size = coreCount + Math.min(occupiedCount, Math.max(MIN_SPARE_CARRIER_COUNT, coreCount));
-        if (size > executor.getCorePoolSize()) {
-            executor.setMaximumPoolSize(size);
-            executor.setCorePoolSize(size);
-            executor.prestartAllCoreThreads();
-        } else if (size < executor.getCorePoolSize()) {
-            executor.setCorePoolSize(size);
-            executor.setMaximumPoolSize(size);
+        targetCarrierCount = coreCount + Math.min(occupiedCount, Math.max(MIN_SPARE_CARRIER_COUNT, coreCount));
+        while (carriers.size() < targetCarrierCount) {
+            Carrier carrier = new Carrier();
+            carriers.add(carrier);
+            carrier.start();
         }
     }
 }

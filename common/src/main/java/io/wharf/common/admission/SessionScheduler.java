@@ -53,8 +53,8 @@ public final class SessionScheduler {
                         Thread.ofPlatform().name("session-monitor").daemon().factory())
                 .scheduleWithFixedDelay(
                         () -> {
-                            fastPool.adjustCarrierCount();
-                            slowPool.adjustCarrierCount();
+                            fastPool.monitorCarriers();
+                            slowPool.monitorCarriers();
                         },
                         periodNanos,
                         periodNanos,
@@ -64,6 +64,10 @@ public final class SessionScheduler {
     /** Returns the scheduler of this process. It never stops, because the threads that a session starts may outlive it. */
     public static SessionScheduler getShared() {
         return SHARED.get();
+    }
+
+    SocketPoller getPoller() {
+        return fastPool.getPoller();
     }
 
     DelayLimits getLimits() {

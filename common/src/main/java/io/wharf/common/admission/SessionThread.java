@@ -1,8 +1,11 @@
 package io.wharf.common.admission;
 
 import io.wharf.common.WharfException;
+import java.io.IOException;
 import java.lang.reflect.Constructor;
+import java.nio.channels.SocketChannel;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,9 @@ public final class SessionThread {
     /** The task that runs this thread, as opposed to those of the threads that it starts. */
     private volatile @Nullable Runnable ownContinuation;
 
-    private volatile @Nullable Thread carrier;
+    /** The carrier that runs this thread, or null while it waits. */
+    private final AtomicReference<@Nullable Thread> carrier = new AtomicReference<>();
+
     private volatile boolean awaitsRequest = true;
     /** The run time of the request, without the intervals that ended by blocking. */
     private volatile long runNanos;
@@ -48,6 +53,11 @@ public final class SessionThread {
     /** Returns the instance whose thread is the caller. */
     public static SessionThread getCurrent() {
         return CURRENT.get();
+    }
+
+    /** Makes the carriers poll {@code socket}, until the result is closed. */
+    public SocketPoller.Registration registerSocket(SocketChannel socket) throws IOException {
+        return scheduler.getPoller().registerSocket(socket);
     }
 
     /** Returns whether to admit the request that has just arrived. */
@@ -141,7 +151,7 @@ public final class SessionThread {
                     arrivalNanos);
         } else {
             // A thread that yields is submitted by its own carrier.
-            if (Thread.currentThread().equals(carrier)) {
+            if (Thread.currentThread().equals(carrier.get())) {
                 updateRunTime();
             }
             scheduler.submitStartedRequest(() -> runInterval(continuation), arrivalNanos, runNanos, expectedNanos);
@@ -149,9 +159,10 @@ public final class SessionThread {
     }
 
     private void runInterval(Runnable continuation) {
-        carrier = Thread.currentThread();
+        carrier.set(Thread.currentThread());
         intervalStartNanos = System.nanoTime();
         continuation.run();
+        carrier.compareAndSet(Thread.currentThread(), null);
     }
 
     /** The JDK has no public way to give a virtual thread a scheduler. This one needs {@code --add-opens java.base/java.lang}. */
