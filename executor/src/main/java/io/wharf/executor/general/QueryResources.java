@@ -46,6 +46,7 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
     private final Map<Long, StreamedRelation> streamedRelationsById = new HashMap<>();
     private final Map<Long, DownloadWindow> windowsByPassId = new HashMap<>();
     private boolean closed;
+    private volatile boolean hasSideEffects;
 
     QueryResources(Lane lane, SharedVectors vectors) {
         this.lane = lane;
@@ -82,15 +83,22 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
 
     /** Returns the SQL that evaluates {@code call} on {@code arguments}. */
     String addJavaCall(JavaCall call, List<String> arguments, SessionContext session) {
-        evaluatorsByCallbackIndex.put(
-                callbacks.size(), rows -> call.evaluateBatch(rows, PrintedQuery.FIRST_ARGUMENT_INDEX, session));
+        boolean isVolatile = Expressions.getVolatility(call.body()) == Volatility.VOLATILE;
+        evaluatorsByCallbackIndex.put(callbacks.size(), rows -> {
+            if (isVolatile) {
+                hasSideEffects = true;
+            }
+            return call.evaluateBatch(rows, PrintedQuery.FIRST_ARGUMENT_INDEX, session);
+        });
         return addCallback(
-                new PrintedQuery.Signature(
-                        call.argumentTypes(),
-                        call.body().type(),
-                        Expressions.getVolatility(call.body()) == Volatility.VOLATILE),
+                new PrintedQuery.Signature(call.argumentTypes(), call.body().type(), isVolatile),
                 new PrintedQuery.JavaExpression(call, session.getTimeZone().getId()),
                 arguments);
+    }
+
+    /** Returns whether the query has run a volatile function that needs the session, such as an identity generator. */
+    boolean hasSideEffects() {
+        return hasSideEffects;
     }
 
     /** Returns the SQL that tests whether the row at {@code positionSql} of the entry {@code fileIndexSql} of {@code files} is live. */

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class ResultStream implements RowStream {
     private @Nullable WharfException abortReason;
     private boolean timedOut;
     private volatile long deadlineNanos = NO_DEADLINE;
+    private volatile BooleanSupplier hasSideEffects = () -> false;
     private long lastReadNanos;
 
     ResultStream(Lane lane, Cancellation cancellation) {
@@ -51,7 +53,8 @@ final class ResultStream implements RowStream {
     /**
      * Starts the query that {@code printer} returns and reads its first batches. A failure closes the stream.
      *
-     * @param timeout how long this may take, not counting the wait for a permit or for the worker's start; null for no limit
+     * @param timeout how long this may take, not counting the wait for a permit or for the worker's start; null for no limit.
+     *     It no longer applies after a side effect, which a restart would repeat
      */
     void startQuery(
             Function<QueryResources, String> printer,
@@ -61,6 +64,7 @@ final class ResultStream implements RowStream {
         Supplier<WorkerMessage> prepareRequest = () -> {
             QueryResources resources = new QueryResources(lane, new SharedVectors());
             releaseActions.push(resources::close);
+            hasSideEffects = resources::hasSideEffects;
             PrintedQuery query = resources.createQuery(printer.apply(resources), types);
             WorkerConnection acquired = lane.acquireConnection(this, cancellation);
             deadlineNanos = timeout == null ? NO_DEADLINE : System.nanoTime() + timeout.toNanos();
@@ -101,7 +105,9 @@ final class ResultStream implements RowStream {
     /** Closes the connection, which interrupts DuckDB, if the query is cancelled or past its deadline. */
     synchronized void interruptIfDue() {
         if (connection != null) {
-            timedOut |= deadlineNanos != NO_DEADLINE && System.nanoTime() - deadlineNanos > 0;
+            timedOut |= deadlineNanos != NO_DEADLINE
+                    && System.nanoTime() - deadlineNanos > 0
+                    && !hasSideEffects.getAsBoolean();
             if (timedOut || cancellation.isCancelled()) {
                 connection.close();
             }

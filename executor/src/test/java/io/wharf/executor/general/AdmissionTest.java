@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.reflect.Reflection;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.DelayLimits;
+import io.wharf.data.SessionContext;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.executor.FixedSession;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +97,27 @@ class AdmissionTest {
                 "SELECT count(*) FROM generate_series(1, 300) a, generate_series(1, 300) b, generate_series(1, 300) c WHERE md5((a * b * c % 11)::text) < '' AND a < 50";
         assertThat(database.explainQuery(sql).getFirst()).contains("light");
         assertThat(database.runQuery(sql)).isEqualTo("0");
+    }
+
+    @Test
+    void doesNotRestartLightQueryAfterSideEffect(@TempDir Path directory) {
+        Duration lightTimeout = Duration.ofSeconds(1);
+        database.close();
+        database = createDatabase(directory, lightTimeout);
+        assertThat(database.runQuery("SELECT random(1, 1)"))
+                .as("warm-up of the worker's callbacks")
+                .isEqualTo("1");
+        AtomicInteger changeCount = new AtomicInteger();
+        database.setSession(Reflection.newProxy(SessionContext.class, (_, method, arguments) -> {
+            if (!method.getName().equals("changeSetting")) {
+                return method.invoke(new FixedSession(ZoneOffset.UTC), arguments);
+            }
+            changeCount.incrementAndGet();
+            Thread.sleep(lightTimeout.multipliedBy(2));
+            return null;
+        }));
+        database.runQuery("SELECT set_config('application_name', 'test', false)");
+        assertThat(changeCount).hasValue(1);
     }
 
     @Test

@@ -147,6 +147,10 @@ final class TestDatabase implements AutoCloseable {
         return String.join("; ", rows);
     }
 
+    void setSession(SessionContext session) {
+        this.session = session;
+    }
+
     List<String> explainQuery(String sql, Object... parameters) {
         return prepareQuery(sql).explainPlan(createContext(Arrays.asList(parameters), new Cancellation()));
     }
