@@ -1,5 +1,6 @@
 package io.wharf.bench.harness;
 
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
@@ -14,6 +15,10 @@ public final class Clock {
     public static long getNanos() {
         return System.nanoTime() - ORIGIN;
     }
+
+public static long getSeconds() {
+return TimeUnit.NANOSECONDS.toSeconds(getNanos());
+}
 
     public static double getSecondsSince(long startNanos) {
         return (getNanos() - startNanos) / 1e9;

@@ -1,5 +1,8 @@
 package io.wharf.bench.harness;
 
+import java.util.ArrayList;
+import java.util.stream.LongStream;
+import com.google.common.util.concurrent.AtomicLongMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +22,6 @@ public final class LatencyRecorder {
     public static final Duration LATENCY_LIMIT = Duration.ofMillis(200);
 
     private static final int WINDOW_SECONDS = 10;
-    private static final int TREND_SECONDS = 300;
 
     /** Latencies in microseconds. */
     private static final class Sample {
@@ -60,11 +62,15 @@ public final class LatencyRecorder {
             double maxMillis,
             long missCount) {}
 
+/** The p99 of the requests that were scheduled in a window, and the rate of those that succeeded in it. */
+public record Window(long startSecond, double p99Millis, long responsesPerSecond) {}
+
     private final Timeline timeline;
     private final Findings findings;
     private final String groupName;
     private final Map<Key, Sample> samples = new ConcurrentHashMap<>();
     private final Map<Second, Sample> secondSamples = new ConcurrentHashMap<>();
+private final AtomicLongMap<Long> responseCounts = AtomicLongMap.create();
     private volatile boolean stopped;
 
     public LatencyRecorder(String groupName, Timeline timeline, Findings findings) {
@@ -78,9 +84,14 @@ public final class LatencyRecorder {
     }
 
     void recordResponse(String shape, long scheduledTime, boolean missed) {
+recordLatency(shape, scheduledTime, missed);
+responseCounts.incrementAndGet(Clock.getSeconds());
+}
+
+private void recordLatency(String shape, long scheduledTime, boolean missed) {
         long latency = Math.max(Clock.getNanos() - scheduledTime, missed ? LATENCY_LIMIT.toNanos() : 0);
         String phase = timeline.getPhase(scheduledTime);
-        if (!stopped && !phase.equals(Timeline.UNMEASURED)) {
+        if (!stopped) {
             Second second = new Second(phase, TimeUnit.NANOSECONDS.toSeconds(scheduledTime));
             samples.computeIfAbsent(new Key(phase, shape), _ -> new Sample()).addLatency(latency / 1000, missed);
             secondSamples.computeIfAbsent(second, _ -> new Sample()).addLatency(latency / 1000, missed);
@@ -90,7 +101,7 @@ public final class LatencyRecorder {
     void recordFailure(String shape, long scheduledTime, String message) {
         if (!stopped) {
             findings.reportFailure(groupName, (shape + " " + message).strip());
-            recordResponse(shape, scheduledTime, true);
+            recordLatency(shape, scheduledTime, true);
         }
     }
 
@@ -116,7 +127,7 @@ public final class LatencyRecorder {
     public Map<String, Summary> summarizeShapes(List<String> phases) {
         Map<String, Summary> summaries = new TreeMap<>();
         for (Key sampleKey : samples.keySet()) {
-            if (!sampleKey.shape().isEmpty()) {
+            if (!sampleKey.shape().isEmpty() && !sampleKey.phase().equals(Timeline.UNMEASURED)) {
                 summaries.computeIfAbsent(
                         sampleKey.shape(),
                         shape -> summarizeSamples(phases, key -> key.shape().equals(shape)));
@@ -127,36 +138,38 @@ public final class LatencyRecorder {
 
     /** Returns the highest p99 of any 10 consecutive seconds of {@code phases}, or of all of them if they are shorter. */
     public double findWorstWindowMillis(List<String> phases) {
-        NavigableMap<Long, Sample> seconds = mergeSeconds(phases);
+        NavigableMap<Long, Sample> seconds = mergeSeconds(phases::contains);
         long worstMicros = 0;
         for (long start : seconds.keySet()) {
             if (start == seconds.firstKey() || start + WINDOW_SECONDS - 1 <= seconds.lastKey()) {
-                Sample window = new Sample();
-                seconds.subMap(start, start + WINDOW_SECONDS).values().forEach(window::addSample);
-                worstMicros = Math.max(worstMicros, window.histogram.getValueAtPercentile(99));
+worstMicros = Math.max(worstMicros, computeWindowP99Micros(seconds, start));
             }
         }
         return worstMicros / 1e3;
     }
 
-    /** Adds a row to the report's trend table for each whole five minutes of {@code phases}. */
-    public void reportTrend(Report report, List<String> phases) {
-        NavigableMap<Long, Sample> seconds = mergeSeconds(phases);
-        for (long offset = 0; offset + TREND_SECONDS <= seconds.size(); offset += TREND_SECONDS) {
-            long start = seconds.firstKey() + offset;
-            Sample interval = new Sample();
-            seconds.subMap(start, start + TREND_SECONDS).values().forEach(interval::addSample);
-            report.addRow(
-                    "trend",
-                    "%s, from minute %d".formatted(groupName, TimeUnit.SECONDS.toMinutes(offset)),
-                    interval.summarizeSample(TREND_SECONDS));
+    /** Returns each whole window of 10 s between two seconds of {@link Clock}, whatever their phases are. */
+    public List<Window> listWindows(long startSecond, long endSecond) {
+        NavigableMap<Long, Sample> seconds = mergeSeconds(_ -> true);
+        List<Window> windows = new ArrayList<>();
+        for (long start = startSecond; start + WINDOW_SECONDS <= endSecond; start += WINDOW_SECONDS) {
+            long responseCount =
+                    LongStream.range(start, start + WINDOW_SECONDS).map(responseCounts::get).sum();
+            windows.add(new Window(start, computeWindowP99Micros(seconds, start) / 1e3, responseCount / WINDOW_SECONDS));
         }
+        return windows;
     }
 
-    private NavigableMap<Long, Sample> mergeSeconds(List<String> phases) {
+    private static long computeWindowP99Micros(NavigableMap<Long, Sample> seconds, long start) {
+        Sample window = new Sample();
+        seconds.subMap(start, start + WINDOW_SECONDS).values().forEach(window::addSample);
+        return window.histogram.getValueAtPercentile(99);
+    }
+
+    private NavigableMap<Long, Sample> mergeSeconds(Predicate<String> phaseFilter) {
         NavigableMap<Long, Sample> seconds = new TreeMap<>();
         secondSamples.forEach((second, sample) -> {
-            if (phases.contains(second.phase())) {
+            if (phaseFilter.test(second.phase())) {
                 seconds.computeIfAbsent(second.index(), _ -> new Sample()).addSample(sample);
             }
         });

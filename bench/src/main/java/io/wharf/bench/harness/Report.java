@@ -14,6 +14,8 @@ public final class Report {
     private static final ObjectMapper MAPPER =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
     private static final String PROBLEMS = "problems";
+private static final String WINDOWS = "windows";
+private static final int WINDOWS_PER_LINE = 12;
 
     private final ObjectNode root = MAPPER.createObjectNode();
 
@@ -25,6 +27,11 @@ public final class Report {
     public void addRow(String table, String label, Object figures) {
         root.withObjectProperty(table).set(label, MAPPER.valueToTree(figures));
     }
+
+/** Adds a figure that has one value for each window of time. */
+public void addSeries(String name, List<? extends Number> values) {
+addRow(WINDOWS, name, values);
+}
 
     void addProblem(String description) {
         root.withArrayProperty(PROBLEMS).add(description);
@@ -39,7 +46,9 @@ public final class Report {
         StringBuilder tables = new StringBuilder();
         StringBuilder values = new StringBuilder("\n");
         root.forEachEntry((name, node) -> {
-            if (node.isObject()) {
+            if (name.equals(WINDOWS)) {
+appendSeries(tables, node);
+} else if (node.isObject()) {
                 appendTable(tables, name, node);
             } else if (node.isArray()) {
                 node.forEach(problem -> values.append(problem.asText()).append('\n'));
@@ -58,6 +67,17 @@ public final class Report {
         table.forEachEntry(
                 (label, row) -> appendLine(text, "  " + label, columns, column -> formatCell(row.path(column))));
     }
+
+private static void appendSeries(StringBuilder text, JsonNode series) {
+for (int start = 0; start < series.elements().next().size(); start += WINDOWS_PER_LINE) {
+text.append('\n');
+for (Map.Entry<String, JsonNode> entry : series.properties()) {
+text.append("window %-22s".formatted(formatHeader(entry.getKey())));
+entry.getValue().valueStream().skip(start).limit(WINDOWS_PER_LINE).forEach(value -> text.append(String.format(Locale.ROOT, " %6.0f", value.asDouble())));
+text.append('\n');
+}
+}
+}
 
     private static void appendLine(
             StringBuilder text, String label, List<String> columns, UnaryOperator<String> formatColumn) {

@@ -1,5 +1,6 @@
 package io.wharf.bench.mixed;
 
+import io.wharf.bench.model.CheckQueue;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
@@ -37,16 +38,20 @@ public final class DashboardLoad {
     private final Run run;
     private final DashboardQueries queries;
     private final AnswerChecker checker;
+private final CheckQueue checks;
     private final List<Client> clients;
     private final LatencyRecorder recorder;
     private final Histogram stalenessMicros = new ConcurrentHistogram(2);
     private final AtomicLong requestCount = new AtomicLong();
+private volatile long stalenessStartTime = Clock.NEVER;
+private volatile long stalenessEndTime = Clock.NEVER;
 
     public DashboardLoad(
             Run run, String database, TableModel model, HotKeys hotKeys, int connectionCount, int reachedRowCount) {
         this.run = run;
         this.queries = new DashboardQueries(model, hotKeys, reachedRowCount);
         this.checker = new AnswerChecker(model);
+this.checks = new CheckQueue(model, run.findings());
         this.clients = Client.connectClients(run.target(), Group.DASHBOARDS, database, connectionCount);
         this.recorder = run.createRecorder(Group.DASHBOARDS.getName());
     }
@@ -82,11 +87,15 @@ public final class DashboardLoad {
         return new Load(clients, schedule, _ -> createRequest(), recorder);
     }
 
-    /** Forgets the staleness of the answers so far. */
-    public void resetStaleness() {
-        stalenessMicros.reset();
-    }
+    public void startStalenessRecording() {
+stalenessStartTime = Clock.getNanos();
+}
 
+public void stopStalenessRecording() {
+stalenessEndTime = Clock.getNanos();
+}
+
+/** Requires that {@link #closeClients} has returned. */
     public void reportStaleness(String label) {
         run.report()
                 .addRow(
@@ -98,8 +107,10 @@ public final class DashboardLoad {
                                 stalenessMicros.getMaxValue() / 1e3));
     }
 
+/** Closes the connections, and waits for the checks of their answers. */
     public void closeClients() {
         Tasks.runConcurrently(clients, Client::close);
+checks.close();
     }
 
     private SplittableRandom createRandom() {
@@ -123,20 +134,25 @@ public final class DashboardLoad {
         Answer answer = client.sendRequest(connection -> Answer.runQuery(connection, shape.sql(), query.parameters()));
         Observation observation = Observation.finishQuery(sendTime, Observation.PROMISED_STALENESS);
         long responseMicros = WallClock.getCurrentMicros();
-        return () -> {
+        // A counter's upper bound grows with time, so its check cannot wait in the queue.
+        Verdict counterVerdict = query.scanCount() == null || answer.rows().isEmpty()
+                ? null
+                : query.scanCount().checkValue(answer.rows().getFirst()[shape.keys().size()], observation);
+        return () -> checks.addCheck(shape, observation, () -> {
             Verdict verdict = checkAnswer(shape, query, answer, observation, sendMicros, responseMicros);
-            if (query.scanCount() != null && verdict.problem() == null) {
-                verdict = verdict.combineWith(query.scanCount()
-                        .checkValue(answer.rows().getFirst()[shape.keys().size()], observation));
+            if (counterVerdict != null) {
+                verdict = verdict.combineWith(counterVerdict);
             }
-            stalenessMicros.recordValue(verdict.stalenessNanos() / 1000);
+            if (sendTime >= stalenessStartTime && sendTime < stalenessEndTime) {
+                stalenessMicros.recordValue(verdict.stalenessNanos() / 1000);
+            }
             run.findings()
                     .reportAnswer(
                             shape.name(),
                             verdict.problem() == null
                                     ? null
                                     : verdict.problem() + "; parameters " + query.parameters() + "; " + answer);
-        };
+        });
     }
 
     /** An empty answer has no {@code now()}. It is checked with the latest possible value, whose window is the smallest. */

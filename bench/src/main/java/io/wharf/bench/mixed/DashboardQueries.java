@@ -1,5 +1,6 @@
 package io.wharf.bench.mixed;
 
+import io.wharf.bench.model.Windows;
 import static io.wharf.bench.mixed.DashboardShapes.CARRIER_SERVICES;
 import static io.wharf.bench.mixed.DashboardShapes.CUSTOMER_CARRIERS;
 import static io.wharf.bench.mixed.DashboardShapes.CUSTOMER_HOURS;
@@ -58,7 +59,8 @@ final class DashboardQueries {
     private static final int WATCH_LIST_SIZE = 10;
 
     private final TableModel model;
-    private final HotKeys hotKeys;
+    private final Windows windows;
+private final HotKeys hotKeys;
     private final int firstPosition;
     private final List<Template> templates;
     private final List<Template> weightedTemplates;
@@ -67,6 +69,7 @@ final class DashboardQueries {
     DashboardQueries(TableModel model, HotKeys hotKeys, int reachedRowCount) {
         this.firstPosition = Math.max(0, model.getDataset().getHistoryEnd() - reachedRowCount);
         this.model = model;
+this.windows = new Windows(model);
         this.hotKeys = hotKeys;
         List<Template> lookups = List.of(
                 new Template(
@@ -80,9 +83,9 @@ final class DashboardQueries {
                         4,
                         random -> lookUpRows(random.ints(WATCH_LIST_SIZE, firstPosition, getNow())
                                 .toArray())));
-        List<Template> windows =
-                model.getDataset().isRealistic() ? new WindowQueries(model).listTemplates() : listBaselineWindows();
-        this.templates = Stream.concat(lookups.stream(), windows.stream()).toList();
+        List<Template> windowTemplates =
+                model.getDataset().isRealistic() ? new WindowQueries(windows).listTemplates() : listBaselineWindows();
+        this.templates = Stream.concat(lookups.stream(), windowTemplates.stream()).toList();
         this.weightedTemplates = templates.stream()
                 .flatMap(template -> Collections.nCopies(template.weight(), template).stream())
                 .toList();
@@ -90,16 +93,16 @@ final class DashboardQueries {
 
     private List<Template> listBaselineWindows() {
         return List.of(
-                new Template(CUSTOMER_TOTALS, 10, random -> selectCustomerWindow(random, getNow(), DAY)),
-                new Template(CUSTOMER_STATUSES, 8, this::selectCustomerPastDay),
-                new Template(CUSTOMER_HOURS, 6, random -> selectCustomerWindow(random, getNow(), DAY / 4)),
-                new Template(CUSTOMER_CARRIERS, 5, this::selectCustomerPastDay),
-                new Template(CUSTOMER_LATEST, 10, random -> selectCustomerWindow(random, getNow(), DAY)),
-                new Template(CUSTOMER_TOP_CHARGES, 5, this::selectCustomerPastDay),
-                new Template(RECENT_STATUSES, 6, random -> selectWindow(getNow() - random.nextInt(MINUTE), 5 * MINUTE)),
-                new Template(RECENT_REGIONS, 4, _ -> selectWindow(getNow() / (5 * MINUTE) * (5 * MINUTE), 5 * MINUTE)),
-                new Template(RECENT_TOP_CUSTOMERS, 3, _ -> selectWindow(getNow(), MINUTE)),
-                new Template(RECENT_HEAVIEST, 3, _ -> selectWindow(getNow(), 5 * MINUTE)),
+                new Template(CUSTOMER_TOTALS, 10, random -> selectCustomerWindow(CUSTOMER_TOTALS, random, getNow(), DAY)),
+                new Template(CUSTOMER_STATUSES, 8, random -> selectCustomerPastDay(CUSTOMER_STATUSES, random)),
+                new Template(CUSTOMER_HOURS, 6, random -> selectCustomerWindow(CUSTOMER_HOURS, random, getNow(), DAY / 4)),
+                new Template(CUSTOMER_CARRIERS, 5, random -> selectCustomerPastDay(CUSTOMER_CARRIERS, random)),
+                new Template(CUSTOMER_LATEST, 10, random -> selectCustomerWindow(CUSTOMER_LATEST, random, getNow(), DAY)),
+                new Template(CUSTOMER_TOP_CHARGES, 5, random -> selectCustomerPastDay(CUSTOMER_TOP_CHARGES, random)),
+                new Template(RECENT_STATUSES, 6, random -> selectWindow(RECENT_STATUSES, getNow() - random.nextInt(MINUTE), 5 * MINUTE)),
+                new Template(RECENT_REGIONS, 4, _ -> selectWindow(RECENT_REGIONS, getNow() / (5 * MINUTE) * (5 * MINUTE), 5 * MINUTE)),
+                new Template(RECENT_TOP_CUSTOMERS, 3, _ -> selectWindow(RECENT_TOP_CUSTOMERS, getNow(), MINUTE)),
+                new Template(RECENT_HEAVIEST, 3, _ -> selectWindow(RECENT_HEAVIEST, getNow(), 5 * MINUTE)),
                 new Template(CARRIER_SERVICES, 4, this::selectCarrierWindow));
     }
 
@@ -134,24 +137,24 @@ final class DashboardQueries {
     }
 
     /** Selects a calendar day, so that busy customers repeat their parameters. */
-    private Query selectCustomerPastDay(SplittableRandom random) {
+    private Query selectCustomerPastDay(Shape shape, SplittableRandom random) {
         int firstDay = Math.ceilDiv(model.getIndexedStart(), DAY);
         int dayEnd = (firstDay + random.nextInt(Math.max(1, getNow() / DAY - firstDay)) + 1) * DAY;
-        return selectCustomerWindow(random, Math.min(dayEnd, getNow()), DAY);
+        return selectCustomerWindow(shape, random, Math.min(dayEnd, getNow()), DAY);
     }
 
-    private Query selectCustomerWindow(SplittableRandom random, int end, int length) {
+    private Query selectCustomerWindow(Shape shape, SplittableRandom random, int end, int length) {
         int customerId = drawCustomer(random);
         return new Query(
                 List.of(customerId, Dataset.getTime(end - length), Dataset.getTime(end)),
-                model.selectCustomerRows(customerId, end - length, end),
+                _ -> windows.selectCustomerPositionRange(shape, customerId, end - length, end), false,
                 null);
     }
 
-    private static Query selectWindow(int end, int length) {
+    private Query selectWindow(Shape shape, int end, int length) {
         return new Query(
                 List.of(Dataset.getTime(end - length), Dataset.getTime(end)),
-                Selection.selectRange(end - length, end),
+                _ -> windows.selectPositionRange(shape, end - length, end), false,
                 null);
     }
 

@@ -29,10 +29,9 @@ public final class IngestLoad {
 
     private static final int ROW_COUNT = Dataset.BATCH_ROW_COUNT;
     private static final double UPSERT_FRACTION = 0.2;
-    /** A higher load gets more upsert connections, so that their number does not limit it. */
+    /** A higher load gets more connections, so that their number does not limit it. */
     private static final double LOAD_MULTIPLE_PER_POOL = 3;
 
-    /** This bounds the commits of unknown order, among which the checker has to search for a snapshot. */
     private static final int INSERT_CONNECTION_COUNT = 20;
     /** Upserts have their own connections, so that inserts do not queue behind upserts that wait for row locks. */
     private static final int UPSERT_CONNECTION_COUNT = 10;
@@ -58,7 +57,7 @@ public final class IngestLoad {
                         : Stream.of(UpsertForm.VALUES))
                 .map(form -> new UpsertStatement(form, form.formatStatement(columnTypes)))
                 .toList();
-        this.insertClients = Client.connectClients(run.target(), Group.INGEST, database, INSERT_CONNECTION_COUNT);
+        this.insertClients = Client.connectClients(run.target(), Group.INGEST, database, poolCount * INSERT_CONNECTION_COUNT);
         this.upsertClients =
                 Client.connectClients(run.target(), Group.INGEST, database, poolCount * UPSERT_CONNECTION_COUNT);
         this.recorder = run.createRecorder(Group.INGEST.getName());

@@ -150,13 +150,15 @@ public final class MixedCommand extends WorkloadCommand {
             Load scans = science.startLoad();
             List<Load> lightLoads = otherDatabases.startLoads();
             load.startLoads();
-            runMergePhases(run, tables, model);
+            run.report().addValue("merge_start_second", load.getElapsedSeconds() + beforeSeconds);
+runMergePhases(run, tables, model);
             load.stopDashboards();
-            load.getDashboards().reportStaleness("dashboards, open loop");
             runHarderForms(run, load.getDashboards());
             scans.cancelLoad();
             Load.stopLoads(lightLoads);
             load.close();
+load.getDashboards().reportStaleness("dashboards, open loop");
+load.reportWindows();
             reportLatencies(run, load.getRecorders(), List.of(science.getRecorder(), otherDatabases.getRecorder()));
             load.reconcileTable();
             otherDatabases.reconcileShipments();
@@ -244,7 +246,6 @@ public final class MixedCommand extends WorkloadCommand {
         }
         double worseP99Millis = 0;
         for (LatencyRecorder recorder : scored) {
-            recorder.reportTrend(report, SCORED_PHASES);
             LatencyRecorder.Summary summary = recorder.summarizePhases(SCORED_PHASES);
             report.addRow(
                     "from_merge_start",

@@ -72,8 +72,8 @@ final class WindowQueries {
 
     private final Windows windows;
 
-    WindowQueries(TableModel model) {
-        this.windows = new Windows(model);
+    WindowQueries(Windows windows) {
+        this.windows = windows;
     }
 
     List<Template> listTemplates() {

@@ -5,15 +5,20 @@ import io.wharf.bench.shipments.Shipment;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
 /** Checks that the answer of a dashboard query is exactly that of one recent snapshot. Thread-safe. */
 public final class AnswerChecker {
-    /** Most snapshots are this recent, and a search among them has few candidate commits. */
-    private static final Duration FIRST_STALENESS_LIMIT = Duration.ofMillis(20);
+    private record Attempt(Duration maxStaleness, SnapshotSearch.Mode mode) {}
 
-    private static final int STALENESS_LIMIT_FACTOR = 8;
+    /** The searches in ascending order of cost. Most snapshots are recent, so that few commits are candidates. */
+    private static final List<Attempt> ATTEMPTS = List.of(
+            new Attempt(Duration.ofMillis(20), SnapshotSearch.Mode.QUICK),
+            new Attempt(Duration.ofMillis(160), SnapshotSearch.Mode.QUICK),
+            new Attempt(Duration.ofMillis(1000), SnapshotSearch.Mode.QUICK),
+            new Attempt(Observation.PROMISED_STALENESS, SnapshotSearch.Mode.EXHAUSTIVE));
 
     private final TableModel model;
 
@@ -26,35 +31,36 @@ public final class AnswerChecker {
         if (problem != null) {
             return Verdict.createWrong(problem);
         }
-        for (long limit = FIRST_STALENESS_LIMIT.toNanos();
-                limit < observation.maxStalenessNanos();
-                limit *= STALENESS_LIMIT_FACTOR) {
+        for (int index = 0; ; index++) {
+            Attempt attempt = ATTEMPTS.get(index);
+            long limit = Math.min(attempt.maxStaleness().toNanos(), observation.maxStalenessNanos());
             Verdict verdict = checkRows(
                     shape,
                     selection,
                     answer,
-                    new Observation(observation.sendTime(), observation.responseTime(), limit));
-            if (verdict.problem() == null) {
+                    new Observation(observation.sendTime(), observation.responseTime(), limit),
+                    attempt.mode());
+            if (verdict.problem() == null || index == ATTEMPTS.size() - 1) {
                 return verdict;
             }
         }
-        return checkRows(shape, selection, answer, observation);
     }
 
     /** The returned rows must be exact, and nothing that a limit cut off may sort before the last of them. */
-    private Verdict checkRows(Shape shape, Selection selection, Answer answer, Observation observation) {
+    private Verdict checkRows(Shape shape, Selection selection, Answer answer, Observation observation, SnapshotSearch.Mode mode) {
+int sentEnd = model.findSentEnd(observation.responseTime());
         int finishedEnd = model.findFinishedEnd(observation.sendTime() - observation.maxStalenessNanos());
         if (answer.rows().size() < shape.limit()) {
-            Contributions contributions = new Contributions(model, shape, finishedEnd);
+            Contributions contributions = new Contributions(model, shape, finishedEnd, sentEnd);
             selection.visitRows(contributions);
-            return contributions.findSnapshot(answer, observation).verdict();
+            return contributions.findSnapshot(answer, observation, mode).verdict();
         }
         long[] returnedKeys =
                 answer.rows().stream().mapToLong(shape::hashKeys).sorted().toArray();
         Predicate<Shipment> returned = row -> Arrays.binarySearch(returnedKeys, shape.hashKeys(row)) >= 0;
         long threshold = answer.rows().getLast()[shape.sortColumn()];
         if (shape.sums().isEmpty()) {
-            Contributions contributions = new Contributions(model, shape, finishedEnd) {
+            Contributions contributions = new Contributions(model, shape, finishedEnd, sentEnd) {
                 @Override
                 long computeFingerprint(Shipment row) {
                     long sortValue = shape.getSortValue(row);
@@ -69,9 +75,9 @@ public final class AnswerChecker {
                 }
             };
             selection.visitRows(contributions);
-            return contributions.findSnapshot(answer, observation).verdict();
+            return contributions.findSnapshot(answer, observation, mode).verdict();
         }
-        Contributions contributions = new Contributions(model, shape, finishedEnd) {
+        Contributions contributions = new Contributions(model, shape, finishedEnd, sentEnd) {
             @Override
             long computeFingerprint(Shipment row) {
                 return returned.test(row) ? super.computeFingerprint(row) : 0;
@@ -84,7 +90,7 @@ public final class AnswerChecker {
         };
         Selection groups = selection.selectLeadingGroups(threshold);
         groups.visitRows(contributions);
-        SnapshotSearch.Result result = contributions.findSnapshot(answer, observation);
+        SnapshotSearch.Result result = contributions.findSnapshot(answer, observation, mode);
         return result.verdict().problem() == null
                         && findMaxOmittedSum(shape, groups, returned, contributions, result.visible()) > threshold
                 ? Verdict.createWrong("it omits a group that sorts before its last row")

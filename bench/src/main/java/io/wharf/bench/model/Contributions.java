@@ -11,16 +11,18 @@ class Contributions implements Selection.Visitor {
     private final TableModel model;
     private final Shape shape;
     private final int finishedEnd;
+private final int sentEnd;
     private final Shipment row;
     private final Map<Commit, long[]> batchSums = new HashMap<>();
     private long certainSum;
     private long mergeSum;
 
-    /** The snapshot must hold every acknowledged batch before the position {@code finishedEnd}. */
-    Contributions(TableModel model, Shape shape, int finishedEnd) {
+    /** The snapshot must hold every acknowledged batch before the position {@code finishedEnd}, and none from {@code sentEnd}. */
+    Contributions(TableModel model, Shape shape, int finishedEnd, int sentEnd) {
         this.model = model;
         this.shape = shape;
         this.finishedEnd = finishedEnd;
+this.sentEnd = sentEnd;
         this.row = new Shipment(model.getDataset());
     }
 
@@ -30,6 +32,7 @@ class Contributions implements Selection.Visitor {
 
     @Override
     public void visitRow(int position) {
+if (position >= sentEnd) {return;}
         long before = row.moveToRow(position, Dataset.Stage.BEFORE_MERGE) ? computeFingerprint(row) : 0;
         addSum(isCertain(position, position) ? null : model.findBatchCommit(position), before);
         if (model.getDataset().findMerge(position) == Dataset.Merge.MAIN) {
@@ -40,6 +43,7 @@ class Contributions implements Selection.Visitor {
 
     @Override
     public boolean visitBlock(Block block) {
+if (block.firstPosition >= sentEnd) {return true;}
         if (!isAtomic(block)) {
             return false;
         }
@@ -52,7 +56,7 @@ class Contributions implements Selection.Visitor {
 
     /** Returns whether the snapshot holds either all or none of the batches of {@code block}. */
     final boolean isAtomic(Block block) {
-        return isCertain(block.firstPosition, block.lastPosition)
+        return block.firstPosition >= sentEnd || isCertain(block.firstPosition, block.lastPosition)
                 || model.findBatchCommit(block.firstPosition) == model.findBatchCommit(block.lastPosition);
     }
 
@@ -62,12 +66,12 @@ class Contributions implements Selection.Visitor {
         other.batchSums.forEach((commit, sum) -> addSum(commit, sum[0]));
     }
 
-    final SnapshotSearch.Result findSnapshot(Answer answer, Observation observation) {
+    final SnapshotSearch.Result findSnapshot(Answer answer, Observation observation, SnapshotSearch.Mode mode) {
         SnapshotSearch search = new SnapshotSearch(observation);
         search.addContribution(null, certainSum);
         search.addContribution(model.getMergeCommit(), mergeSum);
         batchSums.forEach((commit, sum) -> search.addContribution(commit, sum[0]));
-        return search.findSnapshot(shape.computeFingerprint(answer));
+        return search.findSnapshot(shape.computeFingerprint(answer), mode);
     }
 
     private boolean isCertain(int firstPosition, int lastPosition) {

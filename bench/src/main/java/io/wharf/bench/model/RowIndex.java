@@ -7,35 +7,44 @@ import java.util.Arrays;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
-/** The positions of the rows with each value of a column, so that a check costs only the matching rows. One thread adds rows. */
+/**
+ * The positions of the rows with each value of a column, so that a check costs only the matching rows. Updates must not be
+ * concurrent with any other call.
+ */
 final class RowIndex {
     private static final class Positions extends RowSequence {
-        private volatile int[] values = {};
-        private volatile int size;
+        private int[] values = {};
+        private int size;
+        private int firstIndex;
 
         Positions() {
             super(SPARSE_LEAF_SIZE);
         }
 
-        void addPosition(int position) {
-            int index = size;
-            if (index == values.length) {
-                values = Arrays.copyOf(values, index + index / 4 + 4);
+        void addPosition(int position, int retainedStart) {
+            if (size == values.length) {
+                int droppedCount = findIndex(retainedStart) - firstIndex;
+                size -= droppedCount;
+                firstIndex += droppedCount;
+                values = Arrays.copyOfRange(values, droppedCount, droppedCount + size + size / 4 + 4);
             }
-            values[index] = position;
-            size = index + 1;
+            values[size++] = position;
+        }
+
+        @Override
+        int getFirstIndex() {
+            return firstIndex;
         }
 
         @Override
         int getPosition(int index) {
-            return values[index];
+            return values[index - firstIndex];
         }
 
         @Override
         int findIndex(int position) {
-            int end = size;
-            int index = Arrays.binarySearch(values, 0, end, position);
-            return index >= 0 ? index : -index - 1;
+            int index = Arrays.binarySearch(values, 0, size, position);
+            return firstIndex + (index >= 0 ? index : -index - 1);
         }
     }
 
@@ -51,9 +60,9 @@ final class RowIndex {
                 .toArray(Positions[]::new);
     }
 
-    /** Adds {@code row}, whose position follows all the earlier ones. */
-    void addRow(Shipment row) {
-        sequences[computeIndex(getValue.applyAsInt(row), row.getDelayClass())].addPosition(row.getPosition());
+    /** Adds {@code row}, whose position follows all the earlier ones. Rows before {@code retainedStart} may be dropped. */
+    void addRow(Shipment row, int retainedStart) {
+        sequences[computeIndex(getValue.applyAsInt(row), row.getDelayClass())].addPosition(row.getPosition(), retainedStart);
     }
 
     RowSequence getRows(int value, int delayClass) {

@@ -22,12 +22,12 @@ abstract class RowSequence {
     /** Returns the lowest index that follows all rows before {@code position}. */
     abstract int findIndex(int position);
 
-    /** Selects the rows at positions {@code start} to {@code end - 1}, one by one. */
-    Selection selectRows(int start, int end) {
-        return visitor -> visitRows(findIndex(start), findIndex(end), visitor);
+    /** Returns the lowest index whose row has not been dropped. */
+    int getFirstIndex() {
+        return 0;
     }
 
-    /** Selects the same rows as {@link #selectRows}, in blocks that are summarized for {@code shape}. */
+    /** Selects the rows at positions {@code start} to {@code end - 1}, in blocks that are summarized for {@code shape}. */
     Selection selectBlocks(Dataset dataset, Shape shape, int start, int end) {
         int startIndex = findIndex(start);
         int endIndex = findIndex(end);

@@ -25,14 +25,8 @@ public final class ScanChecker {
     public ScanChecker(TableModel model, Shape shape) {
         this.model = model;
         this.shape = shape;
-        this.coveredEnd = model.getDataset().getHistoryEnd();
         this.contributions = computeRange(0, 0);
-        IntStream.range(0, Math.ceilDiv(coveredEnd, PARALLEL_RANGE_ROWS))
-                .parallel()
-                .mapToObj(index -> computeRange(
-                        index * PARALLEL_RANGE_ROWS, Math.min(coveredEnd, (index + 1) * PARALLEL_RANGE_ROWS)))
-                .toList()
-                .forEach(contributions::addContributions);
+        coverRows(model.getDataset().getHistoryEnd());
     }
 
     public Shape getShape() {
@@ -56,6 +50,7 @@ public final class ScanChecker {
                 List.of());
         Observation observation = Observation.finishQuery(sendTime, Observation.PROMISED_STALENESS);
         return () -> {
+ CheckQueue.waitUntilCheckable(model, observation.responseTime());
             boolean scaled =
                     answer.rows().stream().allMatch(row -> row[row.length - 1] == factor * row[row.length - 2]);
             findings.reportAnswer(
@@ -68,14 +63,22 @@ public final class ScanChecker {
         if (problem != null) {
             return Verdict.createWrong(problem);
         }
-        int reservedEnd = model.getReservedEnd();
-        contributions.addContributions(computeRange(coveredEnd, reservedEnd));
-        coveredEnd = reservedEnd;
-        return contributions.findSnapshot(answer, observation).verdict();
+        coverRows(model.getReservedEnd());
+        return contributions.findSnapshot(answer, observation, SnapshotSearch.Mode.EXHAUSTIVE).verdict();
+    }
+
+    private void coverRows(int end) {
+        IntStream.range(0, Math.ceilDiv(end - coveredEnd, PARALLEL_RANGE_ROWS))
+                .parallel()
+                .map(index -> coveredEnd + index * PARALLEL_RANGE_ROWS)
+                .mapToObj(start -> computeRange(start, start + Math.min(end - start, PARALLEL_RANGE_ROWS)))
+                .toList()
+                .forEach(contributions::addContributions);
+        coveredEnd = end;
     }
 
     private Contributions computeRange(int start, int end) {
-        Contributions range = new Contributions(model, shape, model.getDataset().getHistoryEnd());
+        Contributions range = new Contributions(model, shape, model.getDataset().getHistoryEnd(), end);
         Selection.selectRange(start, end).visitRows(range);
         return range;
     }

@@ -1,5 +1,11 @@
 package io.wharf.bench.model;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import io.wharf.bench.harness.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,8 +18,23 @@ import org.jspecify.annotations.Nullable;
  * the response, and with each commit, all that were acknowledged before that one was sent.
  */
 final class SnapshotSearch {
-    /** The search is exponential in half the number of commits that were in flight together. */
-    private static final int MAX_CONCURRENT_COMMITS = 30;
+    /** How many sets a search tries. Every mode accepts only sets that are possible. */
+    enum Mode {
+        /** The sets that differ little from a prefix of the order of acknowledgement. */
+        QUICK,
+        /** Every possible set, as far as at most {@link SubsetSums#MAX_VALUE_COUNT} commits were in flight together. */
+        EXHAUSTIVE
+    }
+
+    /**
+     * The sets that hold a prefix of the order of acknowledgement, any of the next {@code width} commits, and at most one of
+     * the {@code outlierCount} commits after those.
+     */
+    private record Neighborhood(int width, int outlierCount) {}
+
+    private static final List<Neighborhood> NARROW_NEIGHBORHOODS = List.of(new Neighborhood(8, 32));
+    private static final List<Neighborhood> ALL_NEIGHBORHOODS = List.of(
+            new Neighborhood(8, 256), new Neighborhood(16, 128), new Neighborhood(SubsetSums.MAX_VALUE_COUNT, 0));
 
     private record Candidate(Commit commit, long sendTime, long acknowledgementTime, long contribution) {}
 
@@ -37,7 +58,7 @@ final class SnapshotSearch {
         }
     }
 
-    Result findSnapshot(long fingerprint) {
+    Result findSnapshot(long fingerprint, Mode mode) {
         long excess = certainSum - fingerprint;
         for (Candidate candidate : candidates) {
             excess += candidate.contribution();
@@ -53,37 +74,76 @@ final class SnapshotSearch {
         if (prefixExcess == 0) {
             return createResult(candidates.subList(prefixEnd, candidates.size()));
         }
+        for (Neighborhood neighborhood : mode == Mode.QUICK ? NARROW_NEIGHBORHOODS : ALL_NEIGHBORHOODS) {
+            List<Candidate> missing = searchNeighborhood(neighborhood, excess);
+            if (missing != null) {
+                return createResult(missing);
+            }
+        }
+        return mode == Mode.QUICK ? createFailure("the quick search found no snapshot") : searchAllSets(excess);
+    }
+
+    /** Returns the commits that a possible snapshot lacks, if their contributions add up to {@code excess}. */
+    private @Nullable List<Candidate> searchNeighborhood(Neighborhood neighborhood, long excess) {
+        int stride = neighborhood.width() / 4;
+        for (int end = candidates.size(); end > 0; excess -= candidates.get(--end).contribution()) {
+            if ((candidates.size() - end) % stride != 0) {
+                continue;
+            }
+            List<Candidate> window = candidates.subList(Math.max(0, end - neighborhood.width()), end);
+            List<Candidate> suffix = candidates.subList(end, candidates.size());
+            SubsetSums sums = computeSubsetSums(window);
+            for (int outlier = -1; outlier < Math.min(suffix.size(), neighborhood.outlierCount()); outlier++) {
+                int mask = sums.findSubset(outlier < 0 ? excess : excess + suffix.get(outlier).contribution());
+                if (mask != SubsetSums.NOT_FOUND) {
+                    List<Candidate> missing = listMissing(suffix, window, mask);
+                    if (outlier >= 0) {
+                        missing.remove(outlier);
+                    }
+                    if (isPossible(Set.copyOf(missing))) {
+                        return missing;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean isPossible(Set<Candidate> missing) {
+        long firstAcknowledgementTime =
+                missing.stream().mapToLong(Candidate::acknowledgementTime).min().orElse(Clock.NEVER);
+        return candidates.stream()
+                .allMatch(candidate -> candidate.sendTime() <= firstAcknowledgementTime || missing.contains(candidate));
+    }
+
+    private Result searchAllSets(long excess) {
         candidates.sort(Comparator.comparingLong(Candidate::sendTime));
+        int maxConcurrentCount = 0;
         // Each iteration assumes that the candidate before visibleEnd is the last-sent commit of the snapshot.
         for (int visibleEnd = candidates.size(); visibleEnd > 0; visibleEnd--) {
-            List<Candidate> concurrent = listConcurrent(visibleEnd - 1);
-            if (concurrent.size() > MAX_CONCURRENT_COMMITS && excess != 0) {
-                return new Result(
-                        Verdict.createWrong(
-                                "it cannot be checked, because " + concurrent.size() + " commits have no known order"),
-                        _ -> false);
-            }
-            List<Candidate> missing = findSubset(concurrent, excess);
-            if (missing != null) {
-                missing.addAll(candidates.subList(visibleEnd, candidates.size()));
-                return createResult(missing);
+            List<Candidate> concurrent = excess == 0 ? List.of() : listConcurrent(visibleEnd - 1);
+            maxConcurrentCount = Math.max(maxConcurrentCount, concurrent.size());
+            // Of too many concurrent commits, those that were sent first are assumed to be visible.
+            concurrent = concurrent.subList(Math.max(0, concurrent.size() - SubsetSums.MAX_VALUE_COUNT), concurrent.size());
+            int mask = computeSubsetSums(concurrent).findSubset(excess);
+            if (mask != SubsetSums.NOT_FOUND) {
+                return createResult(listMissing(candidates.subList(visibleEnd, candidates.size()), concurrent, mask));
             }
             excess -= candidates.get(visibleEnd - 1).contribution();
         }
-        return new Result(Verdict.createWrong("no snapshot that is recent enough has this answer"), _ -> false);
+        return createFailure(
+                maxConcurrentCount > SubsetSums.MAX_VALUE_COUNT
+                        ? "no snapshot was found, but the search is incomplete, because " + maxConcurrentCount
+                                + " commits have no known order"
+                        : "no snapshot that is recent enough has this answer");
+    }
+
+    private static Result createFailure(String problem) {
+        return new Result(Verdict.createWrong(problem), _ -> false);
     }
 
     private boolean isCertain(Commit commit) {
         return observation.getStaleness(commit.getAcknowledgementTime()) > observation.maxStalenessNanos();
-    }
-
-    private static boolean containsCommit(List<Candidate> items, Commit commit) {
-        for (Candidate item : items) {
-            if (item.commit() == commit) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private List<Candidate> listConcurrent(int lastIndex) {
@@ -102,51 +162,28 @@ final class SnapshotSearch {
         for (Candidate candidate : missing) {
             staleness = Math.max(staleness, observation.getStaleness(candidate.acknowledgementTime()));
         }
+        Supplier<Set<Commit>> visible = Suppliers.memoize(() -> {
+            Set<Commit> commits = new HashSet<>();
+            candidates.forEach(candidate -> commits.add(candidate.commit()));
+            missing.forEach(candidate -> commits.remove(candidate.commit()));
+            return commits;
+        });
         return new Result(
-                Verdict.judgeStaleness(staleness, observation),
-                commit ->
-                        isCertain(commit) || (containsCommit(candidates, commit) && !containsCommit(missing, commit)));
+                Verdict.judgeStaleness(staleness, observation), commit -> isCertain(commit) || visible.get().contains(commit));
     }
 
-    /** Returns a subset whose contributions add up to {@code sum}, by matching the subsets of the two halves. */
-    private static @Nullable List<Candidate> findSubset(List<Candidate> items, long sum) {
-        List<Candidate> subset = new ArrayList<>();
-        if (sum == 0) {
-            return subset;
-        }
-        int half = items.size() / 2;
-        long[] lowSums = computeSubsetSums(items.subList(0, half));
-        long[] highSums = computeSubsetSums(items.subList(half, items.size()));
-        // A chained hash table of lowSums. Its entries are masks plus one, and zero ends a chain.
-        int[] buckets = new int[2 * lowSums.length];
-        int[] nextEntries = new int[lowSums.length];
-        for (int mask = 0; mask < lowSums.length; mask++) {
-            int bucket = Long.hashCode(lowSums[mask]) & (buckets.length - 1);
-            nextEntries[mask] = buckets[bucket];
-            buckets[bucket] = mask + 1;
-        }
-        for (int highMask = 0; highMask < highSums.length; highMask++) {
-            long lowSum = sum - highSums[highMask];
-            int entry = buckets[Long.hashCode(lowSum) & (buckets.length - 1)];
-            while (entry != 0 && lowSums[entry - 1] != lowSum) {
-                entry = nextEntries[entry - 1];
-            }
-            if (entry != 0) {
-                for (int mask = highMask << half | (entry - 1); mask != 0; mask &= mask - 1) {
-                    subset.add(items.get(Integer.numberOfTrailingZeros(mask)));
-                }
-                return subset;
-            }
-        }
-        return null;
+    private static SubsetSums computeSubsetSums(List<Candidate> items) {
+        long[] contributions = new long[items.size()];
+        Arrays.setAll(contributions, index -> items.get(index).contribution());
+        return new SubsetSums(contributions);
     }
 
-    private static long[] computeSubsetSums(List<Candidate> items) {
-        long[] sums = new long[1 << items.size()];
-        for (int mask = 1; mask < sums.length; mask++) {
-            sums[mask] = sums[mask & (mask - 1)]
-                    + items.get(Integer.numberOfTrailingZeros(mask)).contribution();
+    /** Returns {@code suffix}, followed by the members of {@code window} whose bits are set in {@code mask}. */
+    private static List<Candidate> listMissing(List<Candidate> suffix, List<Candidate> window, int mask) {
+        List<Candidate> missing = new ArrayList<>(suffix);
+        for (int bits = mask; bits != 0; bits &= bits - 1) {
+            missing.add(window.get(Integer.numberOfTrailingZeros(bits)));
         }
-        return sums;
+        return missing;
     }
 }

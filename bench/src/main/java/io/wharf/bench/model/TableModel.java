@@ -1,5 +1,9 @@
 package io.wharf.bench.model;
 
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import io.wharf.bench.shipments.WallClock;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Dimensions;
@@ -19,10 +23,21 @@ public final class TableModel {
     /** The rows of one ingest commit, from position {@code start}. */
     public record Batch(int start, Commit commit) {}
 
+    /** Every batch before {@code finishedEnd} had been acknowledged or had failed, and none from {@code reservedEnd} existed. */
+    private record Progress(int finishedEnd, int reservedEnd) {}
+
     private static final int BATCH_ROW_COUNT = Dataset.BATCH_ROW_COUNT;
 
     /** Customer queries reach this far into the history, which bounds the client's memory. */
     private static final int MAX_INDEXED_HISTORY_ROWS = 20_000_000;
+
+    /** The baseline profile's customer queries reach this many of the newest rows. */
+    private static final int MAX_QUERIED_ROWS = 320_000_000;
+
+    /** What the indexes retain in each profile: the range of the queries, and a margin for the delay of their checks. */
+    private static final int RETAINED_ROW_COUNT = MAX_QUERIED_ROWS + 100_000_000;
+
+    private static final Duration RETENTION_PERIOD = Duration.ofMinutes(8);
 
     private final Dataset dataset;
     private final RowIndex customerIndex;
@@ -31,18 +46,18 @@ public final class TableModel {
     private final AtomicInteger acknowledgedEnd;
     private final NavigableSet<Integer> unfinishedStarts = new TreeSet<>();
     private final NavigableSet<Integer> failedStarts = new ConcurrentSkipListSet<>();
-    /** Maps a time to the position before which every batch had been acknowledged or had failed by then. */
-    private final NavigableMap<Long, Integer> finishedEnds = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Progress> progressByTime = new ConcurrentSkipListMap<>();
 
     private volatile Commit[] batchCommits = new Commit[1024];
     private volatile int batchCount;
+ private int indexedEnd;
 
     public TableModel(Dataset dataset) {
         this.dataset = dataset;
         this.customerIndex = new RowIndex(dataset, Shipment::getCustomerId, Dimensions.CUSTOMER_COUNT);
         this.carrierIndex = new RowIndex(dataset, Shipment::getCarrierId, Dimensions.CARRIER_COUNT);
         this.acknowledgedEnd = new AtomicInteger(dataset.getHistoryEnd());
-        indexRows(getIndexedStart(), dataset.getHistoryEnd());
+        this.indexedEnd = getIndexedStart();
     }
 
     public Dataset getDataset() {
@@ -62,7 +77,6 @@ public final class TableModel {
         }
         batchCommits[count] = batch.commit();
         dataset.getWallClock().addBatch();
-        indexRows(batch.start(), batch.start() + BATCH_ROW_COUNT);
         synchronized (unfinishedStarts) {
             unfinishedStarts.add(batch.start());
             batchCount = count + 1;
@@ -83,9 +97,9 @@ public final class TableModel {
         }
         synchronized (unfinishedStarts) {
             unfinishedStarts.remove(batch.start());
-            finishedEnds.put(
-                    finishedEnds.isEmpty() ? time : Math.max(time, finishedEnds.lastKey()),
-                    unfinishedStarts.isEmpty() ? getReservedEnd() : unfinishedStarts.first());
+            progressByTime.put(
+                    progressByTime.isEmpty() ? time : Math.max(time, progressByTime.lastKey()),
+                    new Progress(unfinishedStarts.isEmpty() ? getReservedEnd() : unfinishedStarts.first(), getReservedEnd()));
         }
     }
 
@@ -94,14 +108,10 @@ public final class TableModel {
         return acknowledgedEnd.get();
     }
 
-    /** Returns the lowest position that {@link #selectCustomerRows} covers. */
+    /** Returns the lowest position that a new query for a customer may select. */
     public int getIndexedStart() {
-        return Math.max(0, dataset.getHistoryEnd() - MAX_INDEXED_HISTORY_ROWS);
-    }
-
-    /** Selects a customer's rows without a delay at positions {@code start} to {@code end - 1}. */
-    public Selection selectCustomerRows(int customerId, int start, int end) {
-        return customerIndex.getRows(customerId, 0).selectRows(start, end);
+        return Math.max(
+                Math.max(0, dataset.getHistoryEnd() - MAX_INDEXED_HISTORY_ROWS), getAcknowledgedEnd() - MAX_QUERIED_ROWS);
     }
 
     RowIndex getCustomerIndex() {
@@ -119,8 +129,28 @@ public final class TableModel {
 
     /** Returns a position before which every batch had been acknowledged or had failed before {@code time}. */
     int findFinishedEnd(long time) {
-        Map.Entry<Long, Integer> entry = finishedEnds.lowerEntry(time);
-        return entry == null ? dataset.getHistoryEnd() : entry.getValue();
+        Map.Entry<Long, Progress> entry = progressByTime.lowerEntry(time);
+        return entry == null ? dataset.getHistoryEnd() : entry.getValue().finishedEnd();
+    }
+
+    /** Returns a position from which no batch had been sent by {@code time}. */
+    int findSentEnd(long time) {
+        Map.Entry<Long, Progress> entry = progressByTime.higherEntry(time);
+        int end = entry == null ? getReservedEnd() : entry.getValue().reservedEnd();
+        while (end > dataset.getHistoryEnd() && Objects.requireNonNull(findBatchCommit(end - 1)).getSendTime() > time) {
+            end -= BATCH_ROW_COUNT;
+        }
+        return end;
+    }
+
+    /** Returns the earliest send time of the batches that are in flight, or {@link Clock#NEVER}. */
+    long findOldestSendTime() {
+        synchronized (unfinishedStarts) {
+            return unfinishedStarts.stream()
+                    .mapToLong(start -> Objects.requireNonNull(findBatchCommit(start)).getSendTime())
+                    .min()
+                    .orElse(Clock.NEVER);
+        }
     }
 
     boolean hasFailedBatch(int firstPosition, int lastPosition) {
@@ -136,14 +166,25 @@ public final class TableModel {
                 : batchCommits[(position - dataset.getHistoryEnd()) / BATCH_ROW_COUNT];
     }
 
-    private void indexRows(int start, int end) {
+    /** Adds the reserved rows to the indexes, and drops expired state. It must not be concurrent with an {@link AnswerChecker}. */
+    void updateIndexes() {
+        int end = getReservedEnd();
+        int retainedStart = dataset.isRealistic()
+                ? dataset.getWallClock()
+                        .findPosition(WallClock.getCurrentMicros() - TimeUnit.MICROSECONDS.convert(RETENTION_PERIOD))
+                : end - RETAINED_ROW_COUNT;
         Shipment row = new Shipment(dataset);
-        for (int position = start; position < end; position++) {
+        for (int position = indexedEnd; position < end; position++) {
             row.moveToRow(position, Dataset.Stage.LOADED);
-            customerIndex.addRow(row);
+            customerIndex.addRow(row, retainedStart);
             if (dataset.isRealistic()) {
-                carrierIndex.addRow(row);
+                carrierIndex.addRow(row, retainedStart);
             }
+        }
+        indexedEnd = end;
+        Long expiredTime = progressByTime.lowerKey(Clock.getNanos() - RETENTION_PERIOD.toNanos());
+        if (expiredTime != null) {
+            progressByTime.headMap(expiredTime).clear();
         }
     }
 }

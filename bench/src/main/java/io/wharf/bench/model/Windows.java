@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 
-/** Selects the rows whose wall-clock {@code created_at} is at least a start time and below an end time. Thread-safe. */
+/**
+ * Selects the rows whose {@code created_at} is at least a start time and below an end time. Times are microseconds in the
+ * realistic profile, and positions in the baseline profile. Thread-safe.
+ */
 public final class Windows {
     /** An end time that no row reaches, and to which a delay can be added without overflow. */
     public static final long NO_END = Long.MAX_VALUE / 2;
@@ -14,15 +17,17 @@ public final class Windows {
     /** The rows without a delay. The indexes are shifted so that each leaf block is one ingest batch. */
     private static final class PunctualRows extends RowSequence {
         private final int shift;
+private final boolean hasDelays;
 
-        PunctualRows(int historyEnd) {
+        PunctualRows(Dataset dataset) {
             super(Dataset.BATCH_ROW_COUNT);
-            this.shift = Math.floorMod(-historyEnd, Dataset.BATCH_ROW_COUNT);
+            this.hasDelays = dataset.isRealistic();
+this.shift = Math.floorMod(-dataset.getHistoryEnd(), Dataset.BATCH_ROW_COUNT);
         }
 
         @Override
         int getPosition(int index) {
-            return WallClock.isDelayed(index - shift) ? -1 : index - shift;
+            return hasDelays && WallClock.isDelayed(index - shift) ? -1 : index - shift;
         }
 
         @Override
@@ -64,10 +69,18 @@ public final class Windows {
         this.dataset = model.getDataset();
         this.clock = dataset.getWallClock();
         this.revenueBounds = new RevenueBounds(dataset);
-        rowsByDelayClass.add(new PunctualRows(dataset.getHistoryEnd()));
+        rowsByDelayClass.add(new PunctualRows(dataset));
         for (int delayClass = 1; delayClass < WallClock.DELAY_CLASS_COUNT; delayClass++) {
             rowsByDelayClass.add(new DelayedRows(delayClass));
         }
+    }
+
+    public Selection selectPositionRange(Shape shape, int start, int end) {
+        return rowsByDelayClass.getFirst().selectBlocks(dataset, shape, Math.max(0, start), end);
+    }
+
+    public Selection selectCustomerPositionRange(Shape shape, int customerId, int start, int end) {
+        return model.getCustomerIndex().getRows(customerId, 0).selectBlocks(dataset, shape, start, end);
     }
 
     public Selection selectAllRows(Shape shape, long startMicros) {
