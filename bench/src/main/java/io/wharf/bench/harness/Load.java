@@ -35,11 +35,16 @@ public final class Load {
             Schedule schedule,
             Function<Client, Request> createRequest,
             LatencyRecorder recorder) {
+this(clients, schedule, createRequest, recorder, Thread.ofPlatform().daemon());
+}
+
+/** Starts the load, with a thread of {@code threadBuilder} for each connection. */
+public Load(List<Client> clients, Schedule schedule, Function<Client, Request> createRequest, LatencyRecorder recorder, Thread.Builder threadBuilder) {
         this.clients = clients;
         this.schedule = schedule;
         this.createRequest = createRequest;
         this.recorder = recorder;
-        this.workers = Tasks.startConcurrently(clients, this::runWorker);
+        this.workers = Tasks.startConcurrently(clients, this::runWorker, threadBuilder);
     }
 
     /** Stops all the loads at the same instant, and waits a bounded time for the requests scheduled before it. */

@@ -83,8 +83,9 @@ this.checks = new CheckQueue(model, run.findings());
         return !clients.getFirst().isClosed();
     }
 
+/** Only this load uses virtual threads, so that no other group's work delays it inside the client. */
     public Load startLoad(Schedule schedule) {
-        return new Load(clients, schedule, _ -> createRequest(), recorder);
+        return new Load(clients, schedule, _ -> createRequest(), recorder, Thread.ofVirtual());
     }
 
     public void startStalenessRecording() {
