@@ -121,7 +121,7 @@ public final class Client implements AutoCloseable {
                 try (Statement statement = connection.createStatement()) {
                     // A text that is sent once must not stay on the server as a named statement.
                     statement.unwrap(PGStatement.class).setPrepareThreshold(0);
-statement.setEscapeProcessing(false);
+                    statement.setEscapeProcessing(false);
                     return statement.executeLargeUpdate(sql);
                 }
             }

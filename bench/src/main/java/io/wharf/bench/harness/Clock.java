@@ -1,7 +1,7 @@
 package io.wharf.bench.harness;
 
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** A monotonic clock that starts near zero, so that {@link #NEVER} is later than all its times. */
@@ -16,9 +16,9 @@ public final class Clock {
         return System.nanoTime() - ORIGIN;
     }
 
-public static long getSeconds() {
-return TimeUnit.NANOSECONDS.toSeconds(getNanos());
-}
+    public static long getSeconds() {
+        return TimeUnit.NANOSECONDS.toSeconds(getNanos());
+    }
 
     public static double getSecondsSince(long startNanos) {
         return (getNanos() - startNanos) / 1e9;

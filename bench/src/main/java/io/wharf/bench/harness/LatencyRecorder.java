@@ -1,9 +1,8 @@
 package io.wharf.bench.harness;
 
-import java.util.ArrayList;
-import java.util.stream.LongStream;
 import com.google.common.util.concurrent.AtomicLongMap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -62,15 +62,15 @@ public final class LatencyRecorder {
             double maxMillis,
             long missCount) {}
 
-/** The p99 of the requests that were scheduled in a window, and the rate of those that succeeded in it. */
-public record Window(long startSecond, double p99Millis, long responsesPerSecond) {}
+    /** The p99 of the requests that were scheduled in a window, and the rate of those that succeeded in it. */
+    public record Window(long startSecond, double p99Millis, long responsesPerSecond) {}
 
     private final Timeline timeline;
     private final Findings findings;
     private final String groupName;
     private final Map<Key, Sample> samples = new ConcurrentHashMap<>();
     private final Map<Second, Sample> secondSamples = new ConcurrentHashMap<>();
-private final AtomicLongMap<Long> responseCounts = AtomicLongMap.create();
+    private final AtomicLongMap<Long> responseCounts = AtomicLongMap.create();
     private volatile boolean stopped;
 
     public LatencyRecorder(String groupName, Timeline timeline, Findings findings) {
@@ -84,11 +84,11 @@ private final AtomicLongMap<Long> responseCounts = AtomicLongMap.create();
     }
 
     void recordResponse(String shape, long scheduledTime, boolean missed) {
-recordLatency(shape, scheduledTime, missed);
-responseCounts.incrementAndGet(Clock.getSeconds());
-}
+        recordLatency(shape, scheduledTime, missed);
+        responseCounts.incrementAndGet(Clock.getSeconds());
+    }
 
-private void recordLatency(String shape, long scheduledTime, boolean missed) {
+    private void recordLatency(String shape, long scheduledTime, boolean missed) {
         long latency = Math.max(Clock.getNanos() - scheduledTime, missed ? LATENCY_LIMIT.toNanos() : 0);
         String phase = timeline.getPhase(scheduledTime);
         if (!stopped) {
@@ -142,7 +142,7 @@ private void recordLatency(String shape, long scheduledTime, boolean missed) {
         long worstMicros = 0;
         for (long start : seconds.keySet()) {
             if (start == seconds.firstKey() || start + WINDOW_SECONDS - 1 <= seconds.lastKey()) {
-worstMicros = Math.max(worstMicros, computeWindowP99Micros(seconds, start));
+                worstMicros = Math.max(worstMicros, computeWindowP99Micros(seconds, start));
             }
         }
         return worstMicros / 1e3;
@@ -153,9 +153,11 @@ worstMicros = Math.max(worstMicros, computeWindowP99Micros(seconds, start));
         NavigableMap<Long, Sample> seconds = mergeSeconds(_ -> true);
         List<Window> windows = new ArrayList<>();
         for (long start = startSecond; start + WINDOW_SECONDS <= endSecond; start += WINDOW_SECONDS) {
-            long responseCount =
-                    LongStream.range(start, start + WINDOW_SECONDS).map(responseCounts::get).sum();
-            windows.add(new Window(start, computeWindowP99Micros(seconds, start) / 1e3, responseCount / WINDOW_SECONDS));
+            long responseCount = LongStream.range(start, start + WINDOW_SECONDS)
+                    .map(responseCounts::get)
+                    .sum();
+            windows.add(
+                    new Window(start, computeWindowP99Micros(seconds, start) / 1e3, responseCount / WINDOW_SECONDS));
         }
         return windows;
     }

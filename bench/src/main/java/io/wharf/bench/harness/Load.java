@@ -35,11 +35,16 @@ public final class Load {
             Schedule schedule,
             Function<Client, Request> createRequest,
             LatencyRecorder recorder) {
-this(clients, schedule, createRequest, recorder, Thread.ofPlatform().daemon());
-}
+        this(clients, schedule, createRequest, recorder, Thread.ofPlatform().daemon());
+    }
 
-/** Starts the load, with a thread of {@code threadBuilder} for each connection. */
-public Load(List<Client> clients, Schedule schedule, Function<Client, Request> createRequest, LatencyRecorder recorder, Thread.Builder threadBuilder) {
+    /** Starts the load, with a thread of {@code threadBuilder} for each connection. */
+    public Load(
+            List<Client> clients,
+            Schedule schedule,
+            Function<Client, Request> createRequest,
+            LatencyRecorder recorder,
+            Thread.Builder threadBuilder) {
         this.clients = clients;
         this.schedule = schedule;
         this.createRequest = createRequest;

@@ -14,8 +14,8 @@ public final class Report {
     private static final ObjectMapper MAPPER =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
     private static final String PROBLEMS = "problems";
-private static final String WINDOWS = "windows";
-private static final int WINDOWS_PER_LINE = 12;
+    private static final String WINDOWS = "windows";
+    private static final int WINDOWS_PER_LINE = 12;
 
     private final ObjectNode root = MAPPER.createObjectNode();
 
@@ -28,10 +28,10 @@ private static final int WINDOWS_PER_LINE = 12;
         root.withObjectProperty(table).set(label, MAPPER.valueToTree(figures));
     }
 
-/** Adds a figure that has one value for each window of time. */
-public void addSeries(String name, List<? extends Number> values) {
-addRow(WINDOWS, name, values);
-}
+    /** Adds a figure that has one value for each window of time. */
+    public void addSeries(String name, List<? extends Number> values) {
+        addRow(WINDOWS, name, values);
+    }
 
     void addProblem(String description) {
         root.withArrayProperty(PROBLEMS).add(description);
@@ -47,8 +47,8 @@ addRow(WINDOWS, name, values);
         StringBuilder values = new StringBuilder("\n");
         root.forEachEntry((name, node) -> {
             if (name.equals(WINDOWS)) {
-appendSeries(tables, node);
-} else if (node.isObject()) {
+                appendSeries(tables, node);
+            } else if (node.isObject()) {
                 appendTable(tables, name, node);
             } else if (node.isArray()) {
                 node.forEach(problem -> values.append(problem.asText()).append('\n'));
@@ -68,16 +68,20 @@ appendSeries(tables, node);
                 (label, row) -> appendLine(text, "  " + label, columns, column -> formatCell(row.path(column))));
     }
 
-private static void appendSeries(StringBuilder text, JsonNode series) {
-for (int start = 0; start < series.elements().next().size(); start += WINDOWS_PER_LINE) {
-text.append('\n');
-for (Map.Entry<String, JsonNode> entry : series.properties()) {
-text.append("window %-22s".formatted(formatHeader(entry.getKey())));
-entry.getValue().valueStream().skip(start).limit(WINDOWS_PER_LINE).forEach(value -> text.append(String.format(Locale.ROOT, " %6.0f", value.asDouble())));
-text.append('\n');
-}
-}
-}
+    private static void appendSeries(StringBuilder text, JsonNode series) {
+        for (int start = 0; start < series.elements().next().size(); start += WINDOWS_PER_LINE) {
+            text.append('\n');
+            for (Map.Entry<String, JsonNode> entry : series.properties()) {
+                text.append("window %-22s".formatted(formatHeader(entry.getKey())));
+                entry.getValue()
+                        .valueStream()
+                        .skip(start)
+                        .limit(WINDOWS_PER_LINE)
+                        .forEach(value -> text.append(String.format(Locale.ROOT, " %6.0f", value.asDouble())));
+                text.append('\n');
+            }
+        }
+    }
 
     private static void appendLine(
             StringBuilder text, String label, List<String> columns, UnaryOperator<String> formatColumn) {

@@ -19,14 +19,13 @@ public final class Tasks {
 
     /** Starts a thread for each item. The future completes when all have ended, with a failure if there was one. */
     public static <T> CompletableFuture<Void> startConcurrently(List<T> items, Action<T> action) {
-return startConcurrently(items, action, Thread.ofPlatform().daemon());
-}
+        return startConcurrently(items, action, Thread.ofPlatform().daemon());
+    }
 
-static <T> CompletableFuture<Void> startConcurrently(List<T> items, Action<T> action, Thread.Builder threadBuilder) {
+    static <T> CompletableFuture<Void> startConcurrently(
+            List<T> items, Action<T> action, Thread.Builder threadBuilder) {
         return CompletableFuture.allOf(items.stream()
-                .map(item -> CompletableFuture.runAsync(
-                        () -> runAction(action, item),
-                        threadBuilder::start))
+                .map(item -> CompletableFuture.runAsync(() -> runAction(action, item), threadBuilder::start))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -1,6 +1,5 @@
 package io.wharf.bench.mixed;
 
-import io.wharf.bench.model.CheckQueue;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
@@ -12,6 +11,7 @@ import io.wharf.bench.harness.Schedule;
 import io.wharf.bench.harness.Tasks;
 import io.wharf.bench.model.Answer;
 import io.wharf.bench.model.AnswerChecker;
+import io.wharf.bench.model.CheckQueue;
 import io.wharf.bench.model.HotKeys;
 import io.wharf.bench.model.Observation;
 import io.wharf.bench.model.Shape;
@@ -38,20 +38,20 @@ public final class DashboardLoad {
     private final Run run;
     private final DashboardQueries queries;
     private final AnswerChecker checker;
-private final CheckQueue checks;
+    private final CheckQueue checks;
     private final List<Client> clients;
     private final LatencyRecorder recorder;
     private final Histogram stalenessMicros = new ConcurrentHistogram(2);
     private final AtomicLong requestCount = new AtomicLong();
-private volatile long stalenessStartTime = Clock.NEVER;
-private volatile long stalenessEndTime = Clock.NEVER;
+    private volatile long stalenessStartTime = Clock.NEVER;
+    private volatile long stalenessEndTime = Clock.NEVER;
 
     public DashboardLoad(
             Run run, String database, TableModel model, HotKeys hotKeys, int connectionCount, int reachedRowCount) {
         this.run = run;
         this.queries = new DashboardQueries(model, hotKeys, reachedRowCount);
         this.checker = new AnswerChecker(model);
-this.checks = new CheckQueue(model, run.findings());
+        this.checks = new CheckQueue(model, run.findings());
         this.clients = Client.connectClients(run.target(), Group.DASHBOARDS, database, connectionCount);
         this.recorder = run.createRecorder(Group.DASHBOARDS.getName());
     }
@@ -83,20 +83,20 @@ this.checks = new CheckQueue(model, run.findings());
         return !clients.getFirst().isClosed();
     }
 
-/** Only this load uses virtual threads, so that no other group's work delays it inside the client. */
+    /** Only this load uses virtual threads, so that no other group's work delays it inside the client. */
     public Load startLoad(Schedule schedule) {
         return new Load(clients, schedule, _ -> createRequest(), recorder, Thread.ofVirtual());
     }
 
     public void startStalenessRecording() {
-stalenessStartTime = Clock.getNanos();
-}
+        stalenessStartTime = Clock.getNanos();
+    }
 
-public void stopStalenessRecording() {
-stalenessEndTime = Clock.getNanos();
-}
+    public void stopStalenessRecording() {
+        stalenessEndTime = Clock.getNanos();
+    }
 
-/** Requires that {@link #closeClients} has returned. */
+    /** Requires that {@link #closeClients} has returned. */
     public void reportStaleness(String label) {
         run.report()
                 .addRow(
@@ -108,10 +108,10 @@ stalenessEndTime = Clock.getNanos();
                                 stalenessMicros.getMaxValue() / 1e3));
     }
 
-/** Closes the connections, and waits for the checks of their answers. */
+    /** Closes the connections, and waits for the checks of their answers. */
     public void closeClients() {
         Tasks.runConcurrently(clients, Client::close);
-checks.close();
+        checks.close();
     }
 
     private SplittableRandom createRandom() {
@@ -138,7 +138,8 @@ checks.close();
         // A counter's upper bound grows with time, so its check cannot wait in the queue.
         Verdict counterVerdict = query.scanCount() == null || answer.rows().isEmpty()
                 ? null
-                : query.scanCount().checkValue(answer.rows().getFirst()[shape.keys().size()], observation);
+                : query.scanCount()
+                        .checkValue(answer.rows().getFirst()[shape.keys().size()], observation);
         return () -> checks.addCheck(shape, observation, () -> {
             Verdict verdict = checkAnswer(shape, query, answer, observation, sendMicros, responseMicros);
             if (counterVerdict != null) {

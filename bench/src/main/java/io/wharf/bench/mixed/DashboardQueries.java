@@ -1,6 +1,5 @@
 package io.wharf.bench.mixed;
 
-import io.wharf.bench.model.Windows;
 import static io.wharf.bench.mixed.DashboardShapes.CARRIER_SERVICES;
 import static io.wharf.bench.mixed.DashboardShapes.CUSTOMER_CARRIERS;
 import static io.wharf.bench.mixed.DashboardShapes.CUSTOMER_HOURS;
@@ -22,6 +21,7 @@ import io.wharf.bench.model.HotKeys;
 import io.wharf.bench.model.Selection;
 import io.wharf.bench.model.Shape;
 import io.wharf.bench.model.TableModel;
+import io.wharf.bench.model.Windows;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Dimensions;
 import io.wharf.bench.shipments.Shipment;
@@ -60,7 +60,7 @@ final class DashboardQueries {
 
     private final TableModel model;
     private final Windows windows;
-private final HotKeys hotKeys;
+    private final HotKeys hotKeys;
     private final int firstPosition;
     private final List<Template> templates;
     private final List<Template> weightedTemplates;
@@ -69,7 +69,7 @@ private final HotKeys hotKeys;
     DashboardQueries(TableModel model, HotKeys hotKeys, int reachedRowCount) {
         this.firstPosition = Math.max(0, model.getDataset().getHistoryEnd() - reachedRowCount);
         this.model = model;
-this.windows = new Windows(model);
+        this.windows = new Windows(model);
         this.hotKeys = hotKeys;
         List<Template> lookups = List.of(
                 new Template(
@@ -85,7 +85,8 @@ this.windows = new Windows(model);
                                 .toArray())));
         List<Template> windowTemplates =
                 model.getDataset().isRealistic() ? new WindowQueries(windows).listTemplates() : listBaselineWindows();
-        this.templates = Stream.concat(lookups.stream(), windowTemplates.stream()).toList();
+        this.templates =
+                Stream.concat(lookups.stream(), windowTemplates.stream()).toList();
         this.weightedTemplates = templates.stream()
                 .flatMap(template -> Collections.nCopies(template.weight(), template).stream())
                 .toList();
@@ -93,14 +94,23 @@ this.windows = new Windows(model);
 
     private List<Template> listBaselineWindows() {
         return List.of(
-                new Template(CUSTOMER_TOTALS, 10, random -> selectCustomerWindow(CUSTOMER_TOTALS, random, getNow(), DAY)),
+                new Template(
+                        CUSTOMER_TOTALS, 10, random -> selectCustomerWindow(CUSTOMER_TOTALS, random, getNow(), DAY)),
                 new Template(CUSTOMER_STATUSES, 8, random -> selectCustomerPastDay(CUSTOMER_STATUSES, random)),
-                new Template(CUSTOMER_HOURS, 6, random -> selectCustomerWindow(CUSTOMER_HOURS, random, getNow(), DAY / 4)),
+                new Template(
+                        CUSTOMER_HOURS, 6, random -> selectCustomerWindow(CUSTOMER_HOURS, random, getNow(), DAY / 4)),
                 new Template(CUSTOMER_CARRIERS, 5, random -> selectCustomerPastDay(CUSTOMER_CARRIERS, random)),
-                new Template(CUSTOMER_LATEST, 10, random -> selectCustomerWindow(CUSTOMER_LATEST, random, getNow(), DAY)),
+                new Template(
+                        CUSTOMER_LATEST, 10, random -> selectCustomerWindow(CUSTOMER_LATEST, random, getNow(), DAY)),
                 new Template(CUSTOMER_TOP_CHARGES, 5, random -> selectCustomerPastDay(CUSTOMER_TOP_CHARGES, random)),
-                new Template(RECENT_STATUSES, 6, random -> selectWindow(RECENT_STATUSES, getNow() - random.nextInt(MINUTE), 5 * MINUTE)),
-                new Template(RECENT_REGIONS, 4, _ -> selectWindow(RECENT_REGIONS, getNow() / (5 * MINUTE) * (5 * MINUTE), 5 * MINUTE)),
+                new Template(
+                        RECENT_STATUSES,
+                        6,
+                        random -> selectWindow(RECENT_STATUSES, getNow() - random.nextInt(MINUTE), 5 * MINUTE)),
+                new Template(
+                        RECENT_REGIONS,
+                        4,
+                        _ -> selectWindow(RECENT_REGIONS, getNow() / (5 * MINUTE) * (5 * MINUTE), 5 * MINUTE)),
                 new Template(RECENT_TOP_CUSTOMERS, 3, _ -> selectWindow(RECENT_TOP_CUSTOMERS, getNow(), MINUTE)),
                 new Template(RECENT_HEAVIEST, 3, _ -> selectWindow(RECENT_HEAVIEST, getNow(), 5 * MINUTE)),
                 new Template(CARRIER_SERVICES, 4, this::selectCarrierWindow));
@@ -147,14 +157,16 @@ this.windows = new Windows(model);
         int customerId = drawCustomer(random);
         return new Query(
                 List.of(customerId, Dataset.getTime(end - length), Dataset.getTime(end)),
-                _ -> windows.selectCustomerPositionRange(shape, customerId, end - length, end), false,
+                _ -> windows.selectCustomerPositionRange(shape, customerId, end - length, end),
+                false,
                 null);
     }
 
     private Query selectWindow(Shape shape, int end, int length) {
         return new Query(
                 List.of(Dataset.getTime(end - length), Dataset.getTime(end)),
-                _ -> windows.selectPositionRange(shape, end - length, end), false,
+                _ -> windows.selectPositionRange(shape, end - length, end),
+                false,
                 null);
     }
 

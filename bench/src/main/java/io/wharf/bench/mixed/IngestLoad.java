@@ -57,7 +57,8 @@ public final class IngestLoad {
                         : Stream.of(UpsertForm.VALUES))
                 .map(form -> new UpsertStatement(form, form.formatStatement(columnTypes)))
                 .toList();
-        this.insertClients = Client.connectClients(run.target(), Group.INGEST, database, poolCount * INSERT_CONNECTION_COUNT);
+        this.insertClients =
+                Client.connectClients(run.target(), Group.INGEST, database, poolCount * INSERT_CONNECTION_COUNT);
         this.upsertClients =
                 Client.connectClients(run.target(), Group.INGEST, database, poolCount * UPSERT_CONNECTION_COUNT);
         this.recorder = run.createRecorder(Group.INGEST.getName());

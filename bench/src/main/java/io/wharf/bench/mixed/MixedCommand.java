@@ -151,14 +151,14 @@ public final class MixedCommand extends WorkloadCommand {
             List<Load> lightLoads = otherDatabases.startLoads();
             load.startLoads();
             run.report().addValue("merge_start_second", load.getElapsedSeconds() + beforeSeconds);
-runMergePhases(run, tables, model);
+            runMergePhases(run, tables, model);
             load.stopDashboards();
             runHarderForms(run, load.getDashboards());
             scans.cancelLoad();
             Load.stopLoads(lightLoads);
             load.close();
-load.getDashboards().reportStaleness("dashboards, open loop");
-load.reportWindows();
+            load.getDashboards().reportStaleness("dashboards, open loop");
+            load.reportWindows();
             reportLatencies(run, load.getRecorders(), List.of(science.getRecorder(), otherDatabases.getRecorder()));
             load.reconcileTable();
             otherDatabases.reconcileShipments();

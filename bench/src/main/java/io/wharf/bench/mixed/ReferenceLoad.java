@@ -60,10 +60,10 @@ public final class ReferenceLoad implements AutoCloseable {
     private final List<Load> ingestLoads = new ArrayList<>();
     private final List<Load> dashboardLoads = new ArrayList<>();
 
-/** The open loop starts at a whole second of {@link Clock}, the unit in which latencies are recorded. */
-private long startSecond;
+    /** The open loop starts at a whole second of {@link Clock}, the unit in which latencies are recorded. */
+    private long startSecond;
 
-private long endSecond;
+    private long endSecond;
 
     /** Opens the connections, and prepares the dashboards' statements. */
     public ReferenceLoad(Run run, String database, Options options, TableModel model, int mergedHotKeyCount) {
@@ -94,8 +94,8 @@ private long endSecond;
     public void startLoads() {
         run.printProgress("Warming up at %,.0f rows/s and %,.0f queries/s"
                 .formatted(options.multiple * ROWS_PER_SECOND, options.multiple * QUERIES_PER_SECOND));
-startSecond = Clock.getSeconds() + 1;
-Clock.sleep(Duration.ofSeconds(startSecond).minusNanos(Clock.getNanos()));
+        startSecond = Clock.getSeconds() + 1;
+        Clock.sleep(Duration.ofSeconds(startSecond).minusNanos(Clock.getNanos()));
         ingestLoads.addAll(ingest.startLoads(options.multiple * ROWS_PER_SECOND));
         if (dimensions != null) {
             ingestLoads.add(dimensions.startLoad(ingest.getRecorder()));
@@ -107,26 +107,32 @@ Clock.sleep(Duration.ofSeconds(startSecond).minusNanos(Clock.getNanos()));
     }
 
     /** Returns the time since the start of the warm-up. */
-public long getElapsedSeconds() {
-return Clock.getSeconds() - startSecond;
-}
+    public long getElapsedSeconds() {
+        return Clock.getSeconds() - startSecond;
+    }
 
-/** Reports each window of the open loop, from the start of the warm-up. Requires that the load has stopped. */
-public void reportWindows() {
-List<LatencyRecorder.Window> writes = ingest.getRecorder().listWindows(startSecond, endSecond);
-List<LatencyRecorder.Window> reads = dashboards.getRecorder().listWindows(startSecond, endSecond);
-run.report().addSeries("from_second", Lists.transform(writes, window -> window.startSecond() - startSecond));
-run.report().addSeries("ingest_p99_millis", Lists.transform(writes, LatencyRecorder.Window::p99Millis));
-run.report().addSeries("ingest_requests_per_second", Lists.transform(writes, LatencyRecorder.Window::responsesPerSecond));
-run.report().addSeries("dashboards_p99_millis", Lists.transform(reads, LatencyRecorder.Window::p99Millis));
-run.report().addSeries("dashboards_requests_per_second", Lists.transform(reads, LatencyRecorder.Window::responsesPerSecond));
-}
+    /** Reports each window of the open loop, from the start of the warm-up. Requires that the load has stopped. */
+    public void reportWindows() {
+        List<LatencyRecorder.Window> writes = ingest.getRecorder().listWindows(startSecond, endSecond);
+        List<LatencyRecorder.Window> reads = dashboards.getRecorder().listWindows(startSecond, endSecond);
+        run.report().addSeries("from_second", Lists.transform(writes, window -> window.startSecond() - startSecond));
+        run.report().addSeries("ingest_p99_millis", Lists.transform(writes, LatencyRecorder.Window::p99Millis));
+        run.report()
+                .addSeries(
+                        "ingest_requests_per_second",
+                        Lists.transform(writes, LatencyRecorder.Window::responsesPerSecond));
+        run.report().addSeries("dashboards_p99_millis", Lists.transform(reads, LatencyRecorder.Window::p99Millis));
+        run.report()
+                .addSeries(
+                        "dashboards_requests_per_second",
+                        Lists.transform(reads, LatencyRecorder.Window::responsesPerSecond));
+    }
 
-public void stopDashboards() {
-endSecond = Clock.getSeconds();
+    public void stopDashboards() {
+        endSecond = Clock.getSeconds();
         Load.stopLoads(dashboardLoads);
         dashboardLoads.clear();
-dashboards.stopStalenessRecording();
+        dashboards.stopStalenessRecording();
     }
 
     /** Stops the load, and compares the table with the model. */

@@ -47,8 +47,9 @@ public final class AnswerChecker {
     }
 
     /** The returned rows must be exact, and nothing that a limit cut off may sort before the last of them. */
-    private Verdict checkRows(Shape shape, Selection selection, Answer answer, Observation observation, SnapshotSearch.Mode mode) {
-int sentEnd = model.findSentEnd(observation.responseTime());
+    private Verdict checkRows(
+            Shape shape, Selection selection, Answer answer, Observation observation, SnapshotSearch.Mode mode) {
+        int sentEnd = model.findSentEnd(observation.responseTime());
         int finishedEnd = model.findFinishedEnd(observation.sendTime() - observation.maxStalenessNanos());
         if (answer.rows().size() < shape.limit()) {
             Contributions contributions = new Contributions(model, shape, finishedEnd, sentEnd);

@@ -41,8 +41,8 @@ final class BlockTree {
         int leafEnd = endIndex / leafSize;
         sequence.visitRows(startIndex, leafIndex * leafSize, visitor);
         while (leafIndex < leafEnd) {
-            int height =
-                    Integer.numberOfTrailingZeros(leafIndex | Integer.highestOneBit(leafEnd - leafIndex)) / FAN_OUT_BITS;
+            int height = Integer.numberOfTrailingZeros(leafIndex | Integer.highestOneBit(leafEnd - leafIndex))
+                    / FAN_OUT_BITS;
             visitSubtree(height, leafIndex >> (height * FAN_OUT_BITS), visitor);
             leafIndex += 1 << (height * FAN_OUT_BITS);
         }

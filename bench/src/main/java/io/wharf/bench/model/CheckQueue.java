@@ -67,7 +67,9 @@ public final class CheckQueue implements AutoCloseable {
             Map<String, List<PendingCheck>> checksByShape = new HashMap<>();
             while (!pendingChecks.isEmpty() && pendingChecks.element().responseTime() <= checkableTime) {
                 PendingCheck pending = pendingChecks.remove();
-                checksByShape.computeIfAbsent(pending.shapeName(), _ -> new ArrayList<>()).add(pending);
+                checksByShape
+                        .computeIfAbsent(pending.shapeName(), _ -> new ArrayList<>())
+                        .add(pending);
             }
             model.updateIndexes();
             List.copyOf(checksByShape.values()).parallelStream().forEach(checks -> checks.forEach(this::runCheck));

@@ -11,7 +11,7 @@ class Contributions implements Selection.Visitor {
     private final TableModel model;
     private final Shape shape;
     private final int finishedEnd;
-private final int sentEnd;
+    private final int sentEnd;
     private final Shipment row;
     private final Map<Commit, long[]> batchSums = new HashMap<>();
     private long certainSum;
@@ -22,7 +22,7 @@ private final int sentEnd;
         this.model = model;
         this.shape = shape;
         this.finishedEnd = finishedEnd;
-this.sentEnd = sentEnd;
+        this.sentEnd = sentEnd;
         this.row = new Shipment(model.getDataset());
     }
 
@@ -32,7 +32,9 @@ this.sentEnd = sentEnd;
 
     @Override
     public void visitRow(int position) {
-if (position >= sentEnd) {return;}
+        if (position >= sentEnd) {
+            return;
+        }
         long before = row.moveToRow(position, Dataset.Stage.BEFORE_MERGE) ? computeFingerprint(row) : 0;
         addSum(isCertain(position, position) ? null : model.findBatchCommit(position), before);
         if (model.getDataset().findMerge(position) == Dataset.Merge.MAIN) {
@@ -43,7 +45,9 @@ if (position >= sentEnd) {return;}
 
     @Override
     public boolean visitBlock(Block block) {
-if (block.firstPosition >= sentEnd) {return true;}
+        if (block.firstPosition >= sentEnd) {
+            return true;
+        }
         if (!isAtomic(block)) {
             return false;
         }
@@ -56,7 +60,8 @@ if (block.firstPosition >= sentEnd) {return true;}
 
     /** Returns whether the snapshot holds either all or none of the batches of {@code block}. */
     final boolean isAtomic(Block block) {
-        return block.firstPosition >= sentEnd || isCertain(block.firstPosition, block.lastPosition)
+        return block.firstPosition >= sentEnd
+                || isCertain(block.firstPosition, block.lastPosition)
                 || model.findBatchCommit(block.firstPosition) == model.findBatchCommit(block.lastPosition);
     }
 

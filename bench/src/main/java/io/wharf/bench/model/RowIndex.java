@@ -62,7 +62,8 @@ final class RowIndex {
 
     /** Adds {@code row}, whose position follows all the earlier ones. Rows before {@code retainedStart} may be dropped. */
     void addRow(Shipment row, int retainedStart) {
-        sequences[computeIndex(getValue.applyAsInt(row), row.getDelayClass())].addPosition(row.getPosition(), retainedStart);
+        sequences[computeIndex(getValue.applyAsInt(row), row.getDelayClass())].addPosition(
+                row.getPosition(), retainedStart);
     }
 
     RowSequence getRows(int value, int delayClass) {

@@ -50,7 +50,7 @@ public final class ScanChecker {
                 List.of());
         Observation observation = Observation.finishQuery(sendTime, Observation.PROMISED_STALENESS);
         return () -> {
- CheckQueue.waitUntilCheckable(model, observation.responseTime());
+            CheckQueue.waitUntilCheckable(model, observation.responseTime());
             boolean scaled =
                     answer.rows().stream().allMatch(row -> row[row.length - 1] == factor * row[row.length - 2]);
             findings.reportAnswer(
@@ -64,7 +64,9 @@ public final class ScanChecker {
             return Verdict.createWrong(problem);
         }
         coverRows(model.getReservedEnd());
-        return contributions.findSnapshot(answer, observation, SnapshotSearch.Mode.EXHAUSTIVE).verdict();
+        return contributions
+                .findSnapshot(answer, observation, SnapshotSearch.Mode.EXHAUSTIVE)
+                .verdict();
     }
 
     private void coverRows(int end) {

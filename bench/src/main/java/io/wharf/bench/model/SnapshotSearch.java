@@ -1,15 +1,15 @@
 package io.wharf.bench.model;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Arrays;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import io.wharf.bench.harness.Clock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +86,9 @@ final class SnapshotSearch {
     /** Returns the commits that a possible snapshot lacks, if their contributions add up to {@code excess}. */
     private @Nullable List<Candidate> searchNeighborhood(Neighborhood neighborhood, long excess) {
         int stride = neighborhood.width() / 4;
-        for (int end = candidates.size(); end > 0; excess -= candidates.get(--end).contribution()) {
+        for (int end = candidates.size();
+                end > 0;
+                excess -= candidates.get(--end).contribution()) {
             if ((candidates.size() - end) % stride != 0) {
                 continue;
             }
@@ -94,7 +96,8 @@ final class SnapshotSearch {
             List<Candidate> suffix = candidates.subList(end, candidates.size());
             SubsetSums sums = computeSubsetSums(window);
             for (int outlier = -1; outlier < Math.min(suffix.size(), neighborhood.outlierCount()); outlier++) {
-                int mask = sums.findSubset(outlier < 0 ? excess : excess + suffix.get(outlier).contribution());
+                int mask = sums.findSubset(
+                        outlier < 0 ? excess : excess + suffix.get(outlier).contribution());
                 if (mask != SubsetSums.NOT_FOUND) {
                     List<Candidate> missing = listMissing(suffix, window, mask);
                     if (outlier >= 0) {
@@ -124,7 +127,8 @@ final class SnapshotSearch {
             List<Candidate> concurrent = excess == 0 ? List.of() : listConcurrent(visibleEnd - 1);
             maxConcurrentCount = Math.max(maxConcurrentCount, concurrent.size());
             // Of too many concurrent commits, those that were sent first are assumed to be visible.
-            concurrent = concurrent.subList(Math.max(0, concurrent.size() - SubsetSums.MAX_VALUE_COUNT), concurrent.size());
+            concurrent =
+                    concurrent.subList(Math.max(0, concurrent.size() - SubsetSums.MAX_VALUE_COUNT), concurrent.size());
             int mask = computeSubsetSums(concurrent).findSubset(excess);
             if (mask != SubsetSums.NOT_FOUND) {
                 return createResult(listMissing(candidates.subList(visibleEnd, candidates.size()), concurrent, mask));
@@ -169,7 +173,8 @@ final class SnapshotSearch {
             return commits;
         });
         return new Result(
-                Verdict.judgeStaleness(staleness, observation), commit -> isCertain(commit) || visible.get().contains(commit));
+                Verdict.judgeStaleness(staleness, observation),
+                commit -> isCertain(commit) || visible.get().contains(commit));
     }
 
     private static SubsetSums computeSubsetSums(List<Candidate> items) {

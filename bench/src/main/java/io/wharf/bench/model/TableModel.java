@@ -1,20 +1,20 @@
 package io.wharf.bench.model;
 
-import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import io.wharf.bench.shipments.WallClock;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Dimensions;
 import io.wharf.bench.shipments.Shipment;
+import io.wharf.bench.shipments.WallClock;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ public final class TableModel {
 
     private volatile Commit[] batchCommits = new Commit[1024];
     private volatile int batchCount;
- private int indexedEnd;
+    private int indexedEnd;
 
     public TableModel(Dataset dataset) {
         this.dataset = dataset;
@@ -99,7 +99,9 @@ public final class TableModel {
             unfinishedStarts.remove(batch.start());
             progressByTime.put(
                     progressByTime.isEmpty() ? time : Math.max(time, progressByTime.lastKey()),
-                    new Progress(unfinishedStarts.isEmpty() ? getReservedEnd() : unfinishedStarts.first(), getReservedEnd()));
+                    new Progress(
+                            unfinishedStarts.isEmpty() ? getReservedEnd() : unfinishedStarts.first(),
+                            getReservedEnd()));
         }
     }
 
@@ -111,7 +113,8 @@ public final class TableModel {
     /** Returns the lowest position that a new query for a customer may select. */
     public int getIndexedStart() {
         return Math.max(
-                Math.max(0, dataset.getHistoryEnd() - MAX_INDEXED_HISTORY_ROWS), getAcknowledgedEnd() - MAX_QUERIED_ROWS);
+                Math.max(0, dataset.getHistoryEnd() - MAX_INDEXED_HISTORY_ROWS),
+                getAcknowledgedEnd() - MAX_QUERIED_ROWS);
     }
 
     RowIndex getCustomerIndex() {
@@ -137,7 +140,8 @@ public final class TableModel {
     int findSentEnd(long time) {
         Map.Entry<Long, Progress> entry = progressByTime.higherEntry(time);
         int end = entry == null ? getReservedEnd() : entry.getValue().reservedEnd();
-        while (end > dataset.getHistoryEnd() && Objects.requireNonNull(findBatchCommit(end - 1)).getSendTime() > time) {
+        while (end > dataset.getHistoryEnd()
+                && Objects.requireNonNull(findBatchCommit(end - 1)).getSendTime() > time) {
             end -= BATCH_ROW_COUNT;
         }
         return end;
@@ -147,7 +151,8 @@ public final class TableModel {
     long findOldestSendTime() {
         synchronized (unfinishedStarts) {
             return unfinishedStarts.stream()
-                    .mapToLong(start -> Objects.requireNonNull(findBatchCommit(start)).getSendTime())
+                    .mapToLong(start ->
+                            Objects.requireNonNull(findBatchCommit(start)).getSendTime())
                     .min()
                     .orElse(Clock.NEVER);
         }

@@ -17,12 +17,12 @@ public final class Windows {
     /** The rows without a delay. The indexes are shifted so that each leaf block is one ingest batch. */
     private static final class PunctualRows extends RowSequence {
         private final int shift;
-private final boolean hasDelays;
+        private final boolean hasDelays;
 
         PunctualRows(Dataset dataset) {
             super(Dataset.BATCH_ROW_COUNT);
             this.hasDelays = dataset.isRealistic();
-this.shift = Math.floorMod(-dataset.getHistoryEnd(), Dataset.BATCH_ROW_COUNT);
+            this.shift = Math.floorMod(-dataset.getHistoryEnd(), Dataset.BATCH_ROW_COUNT);
         }
 
         @Override

@@ -1,8 +1,5 @@
 package io.wharf.bench.model;
 
-import java.util.stream.Stream;
-import io.wharf.bench.shipments.Hashing;
-import io.wharf.bench.shipments.WallClock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,8 +8,10 @@ import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.Target;
 import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.Hashing;
 import io.wharf.bench.shipments.Profile;
 import io.wharf.bench.shipments.Shipment;
+import io.wharf.bench.shipments.WallClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,12 +46,13 @@ class AnswerCheckerTest {
     /** Batches 0 and 1 overlap, batch 2 follows both, and batch 3 is never sent. The MERGE is in flight throughout. */
     @BeforeEach
     void sendWrites() {
-List<TableModel.Batch> batches = Stream.generate(model::addBatch).limit(4).toList();
-commitBatch(batches.get(0), 10, 12);
-commitBatch(batches.get(1), 11, 13);
-commitBatch(batches.get(2), 14, 15);
+        List<TableModel.Batch> batches =
+                Stream.generate(model::addBatch).limit(4).toList();
+        commitBatch(batches.get(0), 10, 12);
+        commitBatch(batches.get(1), 11, 13);
+        commitBatch(batches.get(2), 14, 15);
         model.getMergeCommit().markSent(SECOND);
-model.updateIndexes();
+        model.updateIndexes();
     }
 
     @Test
@@ -119,55 +120,63 @@ model.updateIndexes();
         }
     }
 
-@Test
-void findsOnlyPossibleSnapshotsAmongManyConcurrentCommits() {
-IntPredicate reordered = index -> index < 60 || (index < 70 && index % 3 == 1) || index == 110;
-assertThat(searchConcurrentCommits(reordered).problem()).isNull();
-assertThat(searchConcurrentCommits(index -> index < 60 || (index < 82 && index % 2 == 1)).problem()).isNull();
-assertThat(searchConcurrentCommits(index -> index != 139).problem()).isNotNull();
-}
+    @Test
+    void findsOnlyPossibleSnapshotsAmongManyConcurrentCommits() {
+        IntPredicate reordered = index -> index < 60 || (index < 70 && index % 3 == 1) || index == 110;
+        assertThat(searchConcurrentCommits(reordered).problem()).isNull();
+        assertThat(searchConcurrentCommits(index -> index < 60 || (index < 82 && index % 2 == 1))
+                        .problem())
+                .isNull();
+        assertThat(searchConcurrentCommits(index -> index != 139).problem()).isNotNull();
+    }
 
-/** Commits 0 to 139 are concurrent and are acknowledged in that order. Commit 140 is sent after all of them. */
-private static Verdict searchConcurrentCommits(IntPredicate visible) {
-SnapshotSearch search = new SnapshotSearch(new Observation(1000, 1001, SECOND));
-long fingerprint = 0;
-for (int index = 0; index <= 140; index++) {
-Commit commit = new Commit();
-commit.markSent(index == 140 ? 400 : 140 - index);
-commit.markAcknowledged(index == 140 ? 401 : 200 + index);
-long contribution = Hashing.combineHash(1, index);
-search.addContribution(commit, contribution);
-fingerprint += visible.test(index) ? contribution : 0;
-}
-return search.findSnapshot(fingerprint, SnapshotSearch.Mode.EXHAUSTIVE).verdict();
-}
+    /** Commits 0 to 139 are concurrent and are acknowledged in that order. Commit 140 is sent after all of them. */
+    private static Verdict searchConcurrentCommits(IntPredicate visible) {
+        SnapshotSearch search = new SnapshotSearch(new Observation(1000, 1001, SECOND));
+        long fingerprint = 0;
+        for (int index = 0; index <= 140; index++) {
+            Commit commit = new Commit();
+            commit.markSent(index == 140 ? 400 : 140 - index);
+            commit.markAcknowledged(index == 140 ? 401 : 200 + index);
+            long contribution = Hashing.combineHash(1, index);
+            search.addContribution(commit, contribution);
+            fingerprint += visible.test(index) ? contribution : 0;
+        }
+        return search.findSnapshot(fingerprint, SnapshotSearch.Mode.EXHAUSTIVE).verdict();
+    }
 
-@Test
-void keepsBlocksExactWhileAnIndexDropsOldRows() {
-RowIndex index = new RowIndex(dataset, _ -> 0, 0);
-Shipment row = new Shipment(dataset);
-for (int position = 0; position < 100_000; position++) {
-row.moveToRow(position, Dataset.Stage.LOADED);
-int start = position - 10_000;
-int end = position + 1;
-index.addRow(row, start);
-if (end % 12_500 == 0) {
-List<long[]> rows = computeRows(TOTALS, Dataset.Stage.AFTER_MERGE, other -> other >= start && other < end && !WallClock.isDelayed(other));
-assertThat(checkRows(TOTALS, index.getRows(0, 0).selectBlocks(dataset, TOTALS, start, end), rows, 5).problem()).isNull();
-}
-}
-assertThat(index.getRows(0, 0).getFirstIndex()).isGreaterThan(80_000);
-}
+    @Test
+    void keepsBlocksExactWhileAnIndexDropsOldRows() {
+        RowIndex index = new RowIndex(dataset, _ -> 0, 0);
+        Shipment row = new Shipment(dataset);
+        for (int position = 0; position < 100_000; position++) {
+            row.moveToRow(position, Dataset.Stage.LOADED);
+            int start = position - 10_000;
+            int end = position + 1;
+            index.addRow(row, start);
+            if (end % 12_500 == 0) {
+                List<long[]> rows = computeRows(
+                        TOTALS,
+                        Dataset.Stage.AFTER_MERGE,
+                        other -> other >= start && other < end && !WallClock.isDelayed(other));
+                assertThat(checkRows(TOTALS, index.getRows(0, 0).selectBlocks(dataset, TOTALS, start, end), rows, 5)
+                                .problem())
+                        .isNull();
+            }
+        }
+        assertThat(index.getRows(0, 0).getFirstIndex()).isGreaterThan(80_000);
+    }
 
-@Test
-void rejectsACounterValueWhoseAcknowledgementTimeWasDropped() {
-Counter counter = new Counter();
-counter.addSentCount(1000);
-LongStream.range(0, 1000).forEach(second -> counter.markAcknowledged(second * SECOND));
-Observation observation = new Observation(1000 * SECOND, 1001 * SECOND, 2 * SECOND);
-assertThat(LongStream.range(0, 1002).filter(value -> counter.checkValue(value, observation).problem() == null))
-.containsExactly(998L, 999L, 1000L);
-}
+    @Test
+    void rejectsACounterValueWhoseAcknowledgementTimeWasDropped() {
+        Counter counter = new Counter();
+        counter.addSentCount(1000);
+        LongStream.range(0, 1000).forEach(second -> counter.markAcknowledged(second * SECOND));
+        Observation observation = new Observation(1000 * SECOND, 1001 * SECOND, 2 * SECOND);
+        assertThat(LongStream.range(0, 1002)
+                        .filter(value -> counter.checkValue(value, observation).problem() == null))
+                .containsExactly(998L, 999L, 1000L);
+    }
 
     @Test
     void rejectsLostAndRepeatedIncrements() {
