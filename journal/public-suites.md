@@ -26,7 +26,7 @@ reordered, nor can the operands of `OR`. In an `UNSPECIFIED` result, a wrong val
 |---|---|
 | `random() < 0.5 AND random() < 0.5` returned half of the rows, because DuckDB merges equal conditions | Each volatile condition is printed inside a lambda with a unique argument. Doing so only in filters missed `NOT (a OR a)` and select lists |
 | `pg_size_pretty` dropped fractions, and wrapped around above 2^63 | Decimal arithmetic |
-| Under load, the serial values of a new table started at 16,385 or 20,002 | The `INSERT` had exceeded the light timeout and run again. A query is no longer restarted after a side effect. Sending all such queries to the heavy lane was not built: small inserts would run at idle priority |
+| Under load, the serial values of a new table started at 16,385 or 20,002 | Incomplete. The light timeout no longer restarts a query after a side effect, but the next run still skipped 2,048 and 8,192 values. The cause is unknown; a lost worker and a lack of memory also restart a query. Sending all such queries to the heavy lane was not built: small inserts would run at idle priority |
 | `CASE WHEN 1 = 2 THEN 1 / 0 + 4::real END` raised 22012 on DuckDB | `ConstantFolder` removes unreachable branches |
 
 A wrong guess was that PostgreSQL evaluates every volatile condition. In `WHERE`, it reduces `random() < 0.5 OR random() < 0.5` to
@@ -39,3 +39,16 @@ query with all other statements, the first 5% of the `delete` and `view` files, 
 statements, 204,976 had the same result, 508 the same error, and 1,217 were refused (1,178 of them `CREATE UNIQUE INDEX`). There was no
 wrong answer, XX000 or crash. Each executor raised one error in an expression that PostgreSQL discards: the `CASE` above, and, locally,
 an overflow in `x` of `x BETWEEN NULL AND y`, which remains. The slowest query took 1.5 s on a machine with a load of twice its cores.
+`select3.test` and `index/between/10/slt_good_0.test` also ran whole, and passed. The second is slow only because it has 10,000 queries.
+
+| Suite, executor | Same result or error | Refused | `TIED_ROWS` | `UNSPECIFIED` | `PLAN_DEPENDENT_ERROR` | `OTHER_ROWS` | `ACCEPTED` |
+|---|---|---|---|---|---|---|---|
+| PostgreSQL, general | 28,287 | 19,158 | 8 | 21 | 0 | 18 | 28 |
+| PostgreSQL, local | 28,286 | 19,156 | 7 | 21 | 0 | 18 | 29 |
+| DuckDB, general | 75,193 | 7,429 | 6 | 7 | 9 | 6 | 19 |
+| DuckDB, local | 75,205 | 7,424 | 6 | 12 | 9 | 5 | 18 |
+
+Neither has a difference in order or columns, an XX000 or a crash, but the last two columns still fail the run. The different rows
+come from the skipped serial values, one zone offset in the year 1800, a sequence that a refused statement advanced, a catalog
+query, and ties, float sums and volatile calls for which the runner finds no evidence. The accepted statements are mostly collation
+conflicts, lenient syntax, and errors in expressions that Wharf does not need to evaluate.
