@@ -2,9 +2,10 @@ package io.wharf.table;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.EncodedVector;
 import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.ObjectReference;
@@ -12,9 +13,9 @@ import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Applies a valid commit to a state. The result depends on nothing else, so all nodes assign the same row ids. */
 final class ChangeApplier {
@@ -70,18 +71,11 @@ final class ChangeApplier {
     }
 
     private static TableState appendInlineRows(TableState table, TableWrite write) {
-        RowBatch rows = RowBatchEncoding.decodeRows(write.getInlineRows(), table.getColumnTypes());
-        int newRowCount = rows.rowCount() - write.getUpdatedRowCount();
-
-        return table.appendRows(RowIdSpace.INLINE, selectRows(rows, 0, newRowCount))
-                .appendRows(RowIdSpace.UPDATED, selectRows(rows, newRowCount, rows.rowCount()));
-    }
-
-    private static RowBatch selectRows(RowBatch rows, int startIndex, int endIndex) {
-        int count = endIndex - startIndex;
-        return count == rows.rowCount()
-                ? rows
-                : rows.gather(IntStream.range(startIndex, endIndex).toArray(), count);
+        List<EncodedVector> columns = RowBatchEncoding.splitColumns(write.getInlineRows(), table.getColumnTypes());
+        int rowCount = RowBatchEncoding.readRowCount(write.getInlineRows());
+        int newRowCount = Objects.checkIndex(rowCount - write.getUpdatedRowCount(), rowCount + 1);
+        return table.appendRows(RowIdSpace.INLINE, LazyRows.selectRows(columns, 0, newRowCount))
+                .appendRows(RowIdSpace.UPDATED, LazyRows.selectRows(columns, newRowCount, rowCount));
     }
 
     /** Replaces the inputs with the outputs, in which the rows that were deleted during the rewrite are masked. */

@@ -1,6 +1,9 @@
 package io.wharf.table;
 
 import io.wharf.common.WharfException;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.encoding.EncodedVector;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
@@ -11,7 +14,7 @@ import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableRead;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -149,10 +152,13 @@ final class ChangeValidator {
     }
 
     static KeyBatch decodeInlineKeys(TableState table, TableWrite write) {
-        return table.encodeKeys(RowBatchEncoding.decodeFirstColumns(
-                write.getInlineRows(),
-                table.getColumnTypes(),
-                Collections.max(table.getDefinition().primaryKey()) + 1));
+        List<EncodedVector> columns = RowBatchEncoding.splitColumns(write.getInlineRows(), table.getColumnTypes());
+        List<ColumnVector> keyVectors = new ArrayList<>();
+        table.getDefinition()
+                .primaryKey()
+                .forEach(columnIndex -> keyVectors.add(columns.get(columnIndex).decodeVector()));
+        return KeyBatch.encodeKeys(
+                new RowBatch(keyVectors, keyVectors.getFirst().size()));
     }
 
     private static ChangeCheck checkInlineKeys(TableState table, TableWrite write, RowIdCounters validated) {

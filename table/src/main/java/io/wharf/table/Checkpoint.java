@@ -6,10 +6,10 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.AccessEncoding;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.CheckpointChunk;
@@ -148,7 +148,7 @@ public final class Checkpoint {
         switch (segment.getRows()) {
             case StoredFile file -> stored.setFile(file.getDescriptor());
             case MemoryChunk rows ->
-                stored.setInlineRows(RowBatchEncoding.encodeRows(rows.selectColumns(table.columns())))
+                stored.setInlineRows(RowBatchEncoding.encodeRows(rows.decodeColumns(table.columns())))
                         .setSealed(rows.isSealed());
         }
         return stored.build();
@@ -163,9 +163,12 @@ public final class Checkpoint {
         if (stored.hasFile()) {
             return new StoredFile(storage, stored.getFile(), rowIds, table.getKeyColumns());
         }
-        RowBatch rows = RowBatchEncoding.decodeRows(stored.getInlineRows(), table.getColumnTypes());
+        LazyRows rows = LazyRows.selectRows(
+                RowBatchEncoding.splitColumns(stored.getInlineRows(), table.getColumnTypes()),
+                0,
+                RowBatchEncoding.readRowCount(stored.getInlineRows()));
         MemoryChunk chunk = MemoryChunk.createChunk(
-                rowIds.getFirstId(), table.getDefinition().columns(), table.getKeyColumns(), rows);
+                null, rowIds.getFirstId(), table.getDefinition().columns(), table.getKeyColumns(), rows);
         return stored.getSealed() ? chunk.sealChunk() : chunk;
     }
 }

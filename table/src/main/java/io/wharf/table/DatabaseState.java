@@ -62,9 +62,17 @@ public final class DatabaseState implements DatabaseSnapshot {
         return getTableState(tableId);
     }
 
-    /** Returns the heap size of all tables' unflushed rows. */
+    /** Returns the decoded size of all tables' unflushed rows. */
     public long getTailBytes() {
         return tailBytes;
+    }
+
+    /** Returns the size of the unflushed rows on this node, where the columns that nothing reads stay encoded. */
+    public long measureTailHeapBytes() {
+        return tables.values().stream()
+                .flatMap(table -> table.getTail().stream())
+                .mapToLong(segment -> ((MemoryChunk) segment.data()).measureHeapBytes())
+                .sum();
     }
 
     public DatabaseState withVersion(long version) {
@@ -233,7 +241,7 @@ public final class DatabaseState implements DatabaseSnapshot {
         return table == null ? 0 : table.getCounters().getNextId(RowIdSpace.UPDATED) - RowIdSpace.UPDATED.firstId;
     }
 
-    /** Returns the heap size of the unflushed rows of one table, or 0 if there is no such table. */
+    /** Returns the decoded size of the unflushed rows of one table, or 0 if there is no such table. */
     public long getTailBytes(long tableId) {
         TableState table = tables.get(tableId);
         return table == null ? 0 : table.getTree().getMemoryBytes();

@@ -5,23 +5,20 @@ import io.wharf.data.TypeWidening;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
-import io.wharf.data.vector.VectorBuilder;
+import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowIdSet;
-import io.wharf.table.key.AppendableKeyIndex;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable prefix of an append-only buffer of rows with consecutive ids. */
+/** An immutable prefix of an append-only buffer of rows with consecutive ids. Columns stay encoded until they are read. */
 final class MemoryChunk implements MemoryRows, SegmentRows {
     // Every node must seal a chunk after the same commit, so these limits are part of the log format.
     private static final int SEALING_ROW_COUNT = 60_000;
@@ -30,67 +27,122 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
     /** Leaves room for the commit that seals a chunk. */
     private static final int FULL_CAPACITY = 65_000;
 
-    private final Buffer buffer;
+    private final ChunkBuffer buffer;
+    private final ChunkKeyIndex keyIndex;
+    private final KeyRange keyRange;
+    private final long firstRowId;
+    private final int rowCount;
     private final RowIdSet rowIds;
-    private final RowBatch rows;
-    private final AppendableKeyIndex.@Nullable Snapshot keys;
     private final long sizeBytes;
     private final boolean sealed;
 
     private MemoryChunk(
-            Buffer buffer, long firstRowId, RowBatch rows, AppendableKeyIndex.@Nullable Snapshot keys, boolean sealed) {
+            ChunkBuffer buffer,
+            ChunkKeyIndex keyIndex,
+            KeyRange keyRange,
+            long firstRowId,
+            int rowCount,
+            long sizeBytes,
+            boolean sealed) {
         this.buffer = buffer;
-        this.rowIds = RowIdSet.createRange(firstRowId, rows.rowCount());
-        this.rows = rows;
-        this.keys = keys;
-        this.sizeBytes = rows.getSizeBytes();
-        this.sealed = sealed || rows.rowCount() >= SEALING_ROW_COUNT || sizeBytes >= SEALING_SIZE_BYTES;
+        this.keyIndex = keyIndex;
+        this.keyRange = keyRange;
+        this.firstRowId = firstRowId;
+        this.rowCount = rowCount;
+        this.rowIds = RowIdSet.createRange(firstRowId, rowCount);
+        this.sizeBytes = sizeBytes;
+        this.sealed = sealed || rowCount >= SEALING_ROW_COUNT || sizeBytes >= SEALING_SIZE_BYTES;
     }
 
-    /** Returns a chunk with a copy of {@code rows}, which is not empty and has {@code columns}. */
+    /** Returns a chunk of {@code rows}, which is not empty and has {@code columns}. */
     static MemoryChunk createChunk(
-            long firstRowId, List<ColumnDefinition> columns, List<ColumnDefinition> keyColumns, RowBatch rows) {
-        return new Buffer(firstRowId, columns, keyColumns, 0).appendRows(rows);
-    }
-
-    /** Like {@link #createChunk}, for the chunk after this one. If this one filled up, its buffer need not grow in steps. */
-    MemoryChunk createSuccessor(
-            List<ColumnDefinition> columns, List<ColumnDefinition> keyColumns, long firstRowId, RowBatch newRows) {
-        int capacity = getRowCount() >= SEALING_ROW_COUNT ? FULL_CAPACITY : 0;
-        return new Buffer(firstRowId, columns, keyColumns, capacity).appendRows(newRows);
+            @Nullable MemoryChunk predecessor,
+            long firstRowId,
+            List<ColumnDefinition> columns,
+            List<ColumnDefinition> keyColumns,
+            LazyRows rows) {
+        // After a chunk that filled up, the buffer need not grow in steps.
+        int capacity = predecessor != null && predecessor.rowCount >= SEALING_ROW_COUNT ? FULL_CAPACITY : 0;
+        ChunkBuffer buffer = new ChunkBuffer(columns, capacity, predecessor == null ? null : predecessor.buffer);
+        ChunkKeyIndex keyIndex =
+                new ChunkKeyIndex(keyColumns, capacity, predecessor == null ? null : predecessor.keyIndex);
+        return new MemoryChunk(buffer, keyIndex, KeyRange.EMPTY, firstRowId, 0, 0, false).appendToBuffer(rows);
     }
 
     /** Returns this chunk followed by {@code newRows}. If the buffer has grown past this chunk, it is copied. */
-    MemoryChunk appendRows(RowBatch newRows) {
+    MemoryChunk appendRows(LazyRows newRows) {
         synchronized (buffer) {
-            if (buffer.rowCount == rows.rowCount()) {
-                return buffer.appendRows(newRows);
+            if (buffer.getRowCount() == rowCount) {
+                return appendToBuffer(newRows);
             }
         }
-        return createChunk(getFirstRowId(), buffer.columns, buffer.keyColumns, rows)
-                .appendRows(newRows);
+        List<ColumnDefinition> columns = buffer.getDefinitions();
+        return createChunk(
+                        this, firstRowId, columns, keyIndex.getKeyColumns(), LazyRows.wrapRows(decodeColumns(columns)))
+                .appendToBuffer(newRows);
+    }
+
+    private MemoryChunk appendToBuffer(LazyRows newRows) {
+        long newSizeBytes = buffer.appendRows(newRows);
+        KeyRange newRange =
+                keyRange.union(appendKeys(keyIndex, buffer.decodeColumns(newRows, keyIndex.getKeyColumns())));
+        return new MemoryChunk(buffer, keyIndex, newRange, firstRowId, buffer.getRowCount(), newSizeBytes, false);
+    }
+
+    /** Returns the range of the appended keys. */
+    private static KeyRange appendKeys(ChunkKeyIndex index, RowBatch keyValues) {
+        if (keyValues.columns().isEmpty()) {
+            return KeyRange.EMPTY;
+        }
+        KeyBatch keys = KeyBatch.encodeKeys(keyValues);
+        index.appendBatch(keys, keys.size());
+        return keys.computeRange();
+    }
+
+    /** Returns the size of the buffer's columns on this node, decoded or not. */
+    long measureHeapBytes() {
+        return buffer.measureHeapBytes();
     }
 
     MemoryChunk sealChunk() {
-        return sealed ? this : new MemoryChunk(buffer, getFirstRowId(), rows, keys, true);
+        return sealed ? this : new MemoryChunk(buffer, keyIndex, keyRange, firstRowId, rowCount, sizeBytes, true);
     }
 
     RowBatch selectColumns(List<ColumnDefinition> columns) {
+        return getVectors(columns, true);
+    }
+
+    /** Like {@link #selectColumns}, but is no reason to decode these columns of later rows as they arrive. */
+    RowBatch decodeColumns(List<ColumnDefinition> columns) {
+        return getVectors(columns, false);
+    }
+
+    private RowBatch getVectors(List<ColumnDefinition> columns, boolean recordsRead) {
         List<ColumnVector> vectors = new ArrayList<>(columns.size());
         for (ColumnDefinition column : columns) {
-            vectors.add(getColumn(column));
+            vectors.add(getVector(column, recordsRead));
         }
-        return new RowBatch(vectors, rows.rowCount());
+        return new RowBatch(vectors, rowCount);
+    }
+
+    private ColumnVector getVector(ColumnDefinition definition, boolean recordsRead) {
+        ChunkBuffer.Column column = buffer.findColumn(definition);
+        if (column == null) {
+            return MissingValues.createVector(definition, rowCount);
+        }
+        ColumnVector vector = recordsRead ? column.readView(rowCount) : column.buildView(rowCount);
+        return TypeWidening.widenVector(
+                vector.size() == rowCount ? vector : vector.getPrefix(rowCount), definition.type());
     }
 
     @Override
     public long getFirstRowId() {
-        return rowIds.getFirstId();
+        return firstRowId;
     }
 
     @Override
     public int getRowCount() {
-        return rows.rowCount();
+        return rowCount;
     }
 
     @Override
@@ -110,10 +162,7 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public ColumnVector getColumn(ColumnDefinition column) {
-        int columnIndex = buffer.columnIndexesById.get(column.id());
-        return columnIndex < 0
-                ? MissingValues.createVector(column, rows.rowCount())
-                : TypeWidening.widenVector(rows.getColumn(columnIndex), column.type());
+        return getVector(column, true);
     }
 
     @Override
@@ -128,18 +177,20 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public KeyRange getKeyRange() {
-        return keys == null ? KeyRange.EMPTY : keys.getRange();
+        return keyRange;
     }
 
     @Override
     public void findKeys(KeyLookup lookup, int fromRank, int toRank, IntPredicate isDeleted) {
-        Objects.requireNonNull(keys).findKeys(lookup, fromRank, toRank, isDeleted, getFirstRowId());
+        if (fromRank < toRank) {
+            keyIndex.readView(rowCount).getPrefix(rowCount).findKeys(lookup, fromRank, toRank, isDeleted, firstRowId);
+        }
     }
 
     @Override
     public KeyIndex loadKeyIndex() {
         return new KeyIndex(ByteBuffer.wrap(
-                KeyIndexEncoder.encodeIndex(Objects.requireNonNull(keys).getKeys())));
+                KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(decodeColumns(keyIndex.getKeyColumns())))));
     }
 
     @Override
@@ -149,54 +200,13 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public SegmentRows withKeyColumns(List<ColumnDefinition> keyColumns) {
-        AppendableKeyIndex.Snapshot newKeys = keyColumns.isEmpty()
-                ? null
-                : new AppendableKeyIndex().appendKeys(KeyBatch.encodeKeys(selectColumns(keyColumns)));
-        return new MemoryChunk(buffer, getFirstRowId(), rows, newKeys, true);
+        ChunkKeyIndex newIndex = new ChunkKeyIndex(keyColumns, 0, null);
+        KeyRange newRange = appendKeys(newIndex, decodeColumns(keyColumns));
+        return new MemoryChunk(buffer, newIndex, newRange, firstRowId, rowCount, sizeBytes, true);
     }
 
     @Override
     public boolean hasSamePositions(SegmentRows other) {
         return other instanceof MemoryChunk chunk && chunk.getFirstRowId() == getFirstRowId();
-    }
-
-    /** The rows of the longest chunk that shares this buffer. Appending needs its monitor once it is shared. */
-    private static final class Buffer {
-        private final long firstRowId;
-        private final List<ColumnDefinition> columns;
-        private final List<ColumnDefinition> keyColumns;
-        private final Long2IntOpenHashMap columnIndexesById = new Long2IntOpenHashMap();
-        private final List<VectorBuilder> builders = new ArrayList<>();
-        private final AppendableKeyIndex keyIndex = new AppendableKeyIndex();
-        private int rowCount;
-
-        Buffer(long firstRowId, List<ColumnDefinition> columns, List<ColumnDefinition> keyColumns, int capacity) {
-            this.firstRowId = firstRowId;
-            this.columns = columns;
-            this.keyColumns = keyColumns;
-            columnIndexesById.defaultReturnValue(-1);
-            for (ColumnDefinition column : columns) {
-                columnIndexesById.put(column.id(), builders.size());
-                builders.add(new VectorBuilder(column.type(), capacity));
-            }
-        }
-
-        MemoryChunk appendRows(RowBatch newRows) {
-            // The count changes first, so that after a failure part-way no chunk appends to this buffer again.
-            rowCount += newRows.rowCount();
-            List<ColumnVector> vectors = new ArrayList<>(builders.size());
-            for (int columnIndex = 0; columnIndex < builders.size(); columnIndex++) {
-                builders.get(columnIndex).appendRange(newRows.getColumn(columnIndex), 0, newRows.rowCount());
-                vectors.add(builders.get(columnIndex).build());
-            }
-            List<ColumnVector> keyVectors = new ArrayList<>(keyColumns.size());
-            for (ColumnDefinition column : keyColumns) {
-                keyVectors.add(newRows.getColumn(columnIndexesById.get(column.id())));
-            }
-            AppendableKeyIndex.Snapshot keys = keyVectors.isEmpty()
-                    ? null
-                    : keyIndex.appendKeys(KeyBatch.encodeKeys(new RowBatch(keyVectors, newRows.rowCount())));
-            return new MemoryChunk(this, firstRowId, new RowBatch(vectors, rowCount), keys, false);
-        }
     }
 }

@@ -14,7 +14,7 @@ public non-sealed interface MemoryRows extends SegmentData {
     /** Returns whether no more rows will be appended, so that the chunk can be flushed. */
     boolean isSealed();
 
-    /** Returns the approximate heap size of the rows. */
+    /** Returns the approximate heap size of the rows once they are decoded. It is the same on every node. */
     long getSizeBytes();
 
     /** Returns the values at all positions. A column that was added later yields its missing value. */

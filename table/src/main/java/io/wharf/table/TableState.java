@@ -6,6 +6,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeWidening;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
@@ -217,22 +218,25 @@ final class TableState implements TableSnapshot {
 
     /** Appends {@code rows}, which has the table's columns, to the open chunk of {@code space} or to a new one. */
     TableState appendRows(RowIdSpace space, RowBatch rows) {
+        return appendRows(space, LazyRows.wrapRows(rows));
+    }
+
+    TableState appendRows(RowIdSpace space, LazyRows rows) {
         if (rows.rowCount() == 0) {
             return this;
         }
         TableSegment last = findLastChunk(space);
-        long firstRowId = counters.getNextId(space);
-        List<ColumnDefinition> columns = getDefinition().columns();
-        TableSegment appended;
-        if (last == null || !(last.getRows() instanceof MemoryChunk chunk)) {
-            appended = new TableSegment(
-                    MemoryChunk.createChunk(firstRowId, columns, schema.keyColumns, rows), PagedMask.EMPTY);
-        } else if (chunk.isSealed()) {
-            appended = new TableSegment(
-                    chunk.createSuccessor(columns, schema.keyColumns, firstRowId, rows), PagedMask.EMPTY);
-        } else {
-            appended = last.withRows(chunk.appendRows(rows));
-        }
+        MemoryChunk chunk = last == null ? null : (MemoryChunk) last.getRows();
+        TableSegment appended = last != null && chunk != null && !chunk.isSealed()
+                ? last.withRows(chunk.appendRows(rows))
+                : new TableSegment(
+                        MemoryChunk.createChunk(
+                                chunk,
+                                counters.getNextId(space),
+                                getDefinition().columns(),
+                                schema.keyColumns,
+                                rows),
+                        PagedMask.EMPTY);
         return new TableState(
                 schema, segments.putSegment(appended), counters.advanceCounter(space, rows.rowCount()), changeCount);
     }

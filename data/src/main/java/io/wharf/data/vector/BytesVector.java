@@ -44,6 +44,11 @@ public final class BytesVector extends ColumnVector {
     }
 
     @Override
+    public BytesVector getPrefix(int prefixSize) {
+        return new BytesVector(getType(), prefixSize, getNulls(), offsets, bytes);
+    }
+
+    @Override
     public long getSizeBytes() {
         return (long) Integer.BYTES * size() + offsets[size()] - offsets[0];
     }

@@ -34,7 +34,7 @@ public abstract sealed class ColumnVector permits LongVector, DoubleVector, Byte
         return size;
     }
 
-    /** Returns the NULL flags, or null if no value is NULL. */
+    /** Returns the NULL flags. They may be absent if no value is NULL. */
     public final boolean @Nullable [] getNulls() {
         return nulls;
     }
@@ -54,6 +54,9 @@ public abstract sealed class ColumnVector permits LongVector, DoubleVector, Byte
         builder.appendSelected(this, indexes, 0, count);
         return builder.build();
     }
+
+    /** Returns the first {@code prefixSize} values, without copying them. */
+    public abstract ColumnVector getPrefix(int prefixSize);
 
     /** Returns the approximate heap size of the values. */
     public abstract long getSizeBytes();

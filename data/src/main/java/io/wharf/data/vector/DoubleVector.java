@@ -21,6 +21,11 @@ public final class DoubleVector extends ColumnVector {
     }
 
     @Override
+    public DoubleVector getPrefix(int prefixSize) {
+        return new DoubleVector(getType(), prefixSize, getNulls(), values);
+    }
+
+    @Override
     public long getSizeBytes() {
         return (long) Double.BYTES * size();
     }

@@ -40,6 +40,11 @@ public final class LongVector extends ColumnVector {
     }
 
     @Override
+    public LongVector getPrefix(int prefixSize) {
+        return new LongVector(getType(), prefixSize, getNulls(), values);
+    }
+
+    @Override
     public long getSizeBytes() {
         return (long) Long.BYTES * size();
     }

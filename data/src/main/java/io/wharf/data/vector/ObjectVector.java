@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A vector of {@link io.wharf.data.VectorKind#OBJECT} values. */
 public final class ObjectVector extends ColumnVector {
-    private static final int ESTIMATED_VALUE_BYTES = 48;
+    /** The size of a value in {@link #getSizeBytes}, without the elements of an array. */
+    public static final int ESTIMATED_VALUE_BYTES = 48;
+
     private static final int ESTIMATED_ELEMENT_BYTES = 24;
     private static final int MAX_SAMPLED_ARRAY_COUNT = 32;
 
@@ -16,6 +18,11 @@ public final class ObjectVector extends ColumnVector {
     public ObjectVector(SqlType type, int size, boolean @Nullable [] nulls, @Nullable Object[] values) {
         super(type, size, nulls);
         this.values = values;
+    }
+
+    @Override
+    public ObjectVector getPrefix(int prefixSize) {
+        return new ObjectVector(getType(), prefixSize, getNulls(), values);
     }
 
     @Override

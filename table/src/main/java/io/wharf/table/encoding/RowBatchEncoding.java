@@ -53,12 +53,21 @@ public final class RowBatchEncoding {
     }
 
     public static RowBatch decodeRows(ByteString bytes, List<SqlType> types) {
-        return decodeFirstColumns(bytes, types, types.size());
+        return new RowBatch(
+                splitColumns(bytes, types).stream()
+                        .map(EncodedVector::decodeVector)
+                        .toList(),
+                readRowCount(bytes));
     }
 
-    /** Decodes the first {@code decodedCount} of the columns, which have {@code types}. */
-    public static RowBatch decodeFirstColumns(ByteString bytes, List<SqlType> types, int decodedCount) {
-        ByteReader reader = new ByteReader(bytes, "row batch", FormatVersions.ROW_BATCH);
+    public static int readRowCount(ByteString bytes) {
+        return createReader(bytes).readCount();
+    }
+
+    /** Finds the bytes of each column, which have {@code types}. Only arrays must be decoded for that. */
+    public static List<EncodedVector> splitColumns(ByteString bytes, List<SqlType> types) {
+        ByteReader reader = createReader(bytes);
+        int version = bytes.byteAt(0);
         int rowCount = reader.readCount();
         int columnCount = reader.readCount();
         if (columnCount != types.size()) {
@@ -66,11 +75,93 @@ public final class RowBatchEncoding {
                     SqlState.DATA_CORRUPTED,
                     "row batch has %d columns, but %d were expected".formatted(columnCount, types.size()));
         }
-        List<ColumnVector> columns = new ArrayList<>(columnCount);
-        for (SqlType type : types.subList(0, decodedCount)) {
-            columns.add(readVector(reader, type, rowCount, bytes.byteAt(0)));
+        ByteBuffer input = reader.getBuffer();
+        List<EncodedVector> columns = new ArrayList<>(columnCount);
+        for (SqlType type : types) {
+            int start = input.position();
+            ColumnVector arrays = null;
+            if (type.elementType() == null) {
+                skipVector(reader, type, rowCount, version);
+            } else {
+                arrays = readVector(reader, type, rowCount, version);
+            }
+            columns.add(
+                    new EncodedVector(type, rowCount, version, input.slice(start, input.position() - start), arrays));
         }
-        return new RowBatch(columns, rowCount);
+        return columns;
+    }
+
+    private static ByteReader createReader(ByteString bytes) {
+        return new ByteReader(bytes, "row batch", FormatVersions.ROW_BATCH);
+    }
+
+    private static void skipVector(ByteReader reader, SqlType type, int size, int version) {
+        switch (type.getVectorKind()) {
+            case LONG -> {
+                skipNulls(reader, size);
+                var _ = sumLongs(reader, size, 0, 0);
+            }
+            case DOUBLE -> {
+                skipNulls(reader, size);
+                reader.skipBytes(size * Double.BYTES);
+            }
+            case BYTES -> {
+                skipNulls(reader, size);
+                int byteCount = Math.toIntExact(sumLongs(reader, size, 0, size));
+                reader.skipBytes(
+                        isCompressed(byteCount, version) ? reader.getBuffer().getInt() : byteCount);
+            }
+            case OBJECT -> {
+                boolean[] nulls = readNulls(reader, size);
+                for (int index = 0; index < size; index++) {
+                    if (nulls == null || !nulls[index]) {
+                        skipObject(reader, type);
+                    }
+                }
+            }
+        }
+    }
+
+    private static void skipNulls(ByteReader reader, int size) {
+        reader.skipBytes(reader.readByte() == 0 ? 0 : Math.ceilDiv(size, Byte.SIZE));
+    }
+
+    private static void skipObject(ByteReader reader, SqlType type) {
+        if (type.kind() == TypeKind.INTERVAL) {
+            var _ = readInterval(reader);
+        } else {
+            var _ = reader.readSignedVarint();
+            reader.skipBytes(reader.readCount());
+        }
+    }
+
+    /** Returns {@link ColumnVector#getSizeBytes} of the values {@code [startIndex, endIndex)}, which are not arrays. */
+    static long measureRange(ByteReader reader, SqlType type, int size, int startIndex, int endIndex) {
+        long count = (long) endIndex - startIndex;
+        return switch (type.getVectorKind()) {
+            case LONG, DOUBLE -> count * Long.BYTES;
+            case BYTES -> {
+                skipNulls(reader, size);
+                yield count * Integer.BYTES + sumLongs(reader, size, startIndex, endIndex);
+            }
+            case OBJECT -> count * ObjectVector.ESTIMATED_VALUE_BYTES;
+        };
+    }
+
+    /** Skips {@code size} values, and returns the sum of those in {@code [startIndex, endIndex)}. */
+    private static long sumLongs(ByteReader reader, int size, int startIndex, int endIndex) {
+        long sum = reader.readSignedVarint() * (endIndex - startIndex);
+        int width = reader.readByte();
+        int start = reader.skipBytes(size * width);
+        ByteBuffer input = reader.getBuffer();
+        for (int byteIndex = 0; byteIndex < width; byteIndex++) {
+            long byteSum = 0;
+            for (int index = startIndex; index < endIndex; index++) {
+                byteSum += Byte.toUnsignedInt(input.get(start + index * width + byteIndex));
+            }
+            sum += byteSum << (byteIndex * Byte.SIZE);
+        }
+        return sum;
     }
 
     private static void writeVector(ByteWriter writer, ColumnVector vector, int version) {
@@ -103,7 +194,7 @@ public final class RowBatchEncoding {
         }
     }
 
-    private static ColumnVector readVector(ByteReader reader, SqlType type, int size, int version) {
+    static ColumnVector readVector(ByteReader reader, SqlType type, int size, int version) {
         boolean[] nulls = readNulls(reader, size);
         return switch (type.getVectorKind()) {
             case LONG -> new LongVector(type, size, nulls, readLongs(reader, size));
@@ -246,6 +337,11 @@ public final class RowBatchEncoding {
         }
     }
 
+    private static Interval readInterval(ByteReader reader) {
+        return new Interval(
+                (int) reader.readSignedVarint(), (int) reader.readSignedVarint(), reader.readSignedVarint());
+    }
+
     private static Object readObject(ByteReader reader, SqlType type, int version) {
         SqlType elementType = type.elementType();
         if (elementType != null) {
@@ -257,8 +353,7 @@ public final class RowBatchEncoding {
             return elements;
         }
         if (type.kind() == TypeKind.INTERVAL) {
-            return new Interval(
-                    (int) reader.readSignedVarint(), (int) reader.readSignedVarint(), reader.readSignedVarint());
+            return readInterval(reader);
         }
         int scale = (int) reader.readSignedVarint();
         return new BigDecimal(new BigInteger(reader.readBytes(reader.readCount())), scale);

@@ -16,15 +16,20 @@ import java.util.function.IntPredicate;
 public final class AppendableKeyIndex {
     private static final int MINIMUM_CAPACITY = 16;
 
-    private final VectorBuilder codes = new VectorBuilder(SqlType.BIGINT, 0);
+    private final VectorBuilder codes;
     private final VectorBuilder strings = new VectorBuilder(SqlType.BYTEA, 0);
-    private KeyRange range = KeyRange.EMPTY;
+    private final int initialCapacity;
 
     /** For each bucket, the newest position plus one. */
     private AtomicIntegerArray chainHeads = new AtomicIntegerArray(0);
 
     /** For each position, the next older position in its bucket plus one. */
     private int[] chainLinks = {};
+
+    public AppendableKeyIndex(int expectedSize) {
+        codes = new VectorBuilder(SqlType.BIGINT, expectedSize);
+        initialCapacity = Math.max(MINIMUM_CAPACITY, expectedSize);
+    }
 
     /** Appends {@code keys} at the next positions, and returns the snapshot of all keys. */
     public Snapshot appendKeys(KeyBatch keys) {
@@ -36,7 +41,7 @@ public final class AppendableKeyIndex {
         }
         int size = codes.size();
         if (size > chainLinks.length) {
-            chainLinks = new int[HashCommon.nextPowerOfTwo(Math.max(MINIMUM_CAPACITY, size))];
+            chainLinks = new int[HashCommon.nextPowerOfTwo(Math.max(initialCapacity, size))];
             chainHeads = new AtomicIntegerArray(2 * chainLinks.length);
             firstUnlinkedPosition = 0;
         }
@@ -46,10 +51,9 @@ public final class AppendableKeyIndex {
             chainLinks[position] = chainHeads.getPlain(bucket);
             chainHeads.setRelease(bucket, position + 1);
         }
-        range = range.union(keys.computeRange());
         KeyBatch allKeys =
                 new KeyBatch(size, allCodes, newStrings == null ? null : (BytesVector) strings.build(), null);
-        return new Snapshot(allKeys, range, chainHeads, chainLinks);
+        return new Snapshot(allKeys, size, chainHeads, chainLinks);
     }
 
     private static int computeBucket(long code, AtomicIntegerArray chainHeads) {
@@ -59,13 +63,13 @@ public final class AppendableKeyIndex {
     /** The keys that had been appended at one time. Thread-safe. */
     public static final class Snapshot {
         private final KeyBatch keys;
-        private final KeyRange range;
+        private final int size;
         private final AtomicIntegerArray chainHeads;
         private final int[] chainLinks;
 
-        private Snapshot(KeyBatch keys, KeyRange range, AtomicIntegerArray chainHeads, int[] chainLinks) {
+        private Snapshot(KeyBatch keys, int size, AtomicIntegerArray chainHeads, int[] chainLinks) {
             this.keys = keys;
-            this.range = range;
+            this.size = size;
             this.chainHeads = chainHeads;
             this.chainLinks = chainLinks;
         }
@@ -74,8 +78,9 @@ public final class AppendableKeyIndex {
             return keys;
         }
 
-        public KeyRange getRange() {
-            return range;
+        /** Returns a snapshot that finds only the first {@code prefixSize} keys. */
+        public Snapshot getPrefix(int prefixSize) {
+            return new Snapshot(keys, prefixSize, chainHeads, chainLinks);
         }
 
         /** See {@link KeyIndex#findKeys}. */
@@ -88,7 +93,7 @@ public final class AppendableKeyIndex {
                 int keyIndex = lookup.getKeyIndex(rank);
                 int position = chainHeads.getAcquire(computeBucket(searchedKeys.getCodes()[keyIndex], chainHeads)) - 1;
                 for (; position >= 0; position = chainLinks[position] - 1) {
-                    if (position < keys.size()
+                    if (position < size
                             && keys.hasSameKey(position, searchedKeys, keyIndex)
                             && !isDeleted.test(position)) {
                         lookup.setAddress(rank, firstAddress + position);

@@ -47,7 +47,7 @@ class KeyIndexTest {
         KeyLookup fileLookup = new KeyLookup(searchedKeys);
         createIndex(indexedKeys).findKeys(fileLookup, 0, fileLookup.getRankCount(), _ -> false, 0);
         KeyLookup memoryLookup = new KeyLookup(searchedKeys);
-        new AppendableKeyIndex()
+        new AppendableKeyIndex(0)
                 .appendKeys(indexedKeys)
                 .findKeys(memoryLookup, 0, memoryLookup.getRankCount(), _ -> false, 0);
         assertThat(memoryLookup.getAddresses()).isEqualTo(fileLookup.getAddresses());
