@@ -11,6 +11,7 @@ import io.wharf.executor.local.column.OrderedIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
+import io.wharf.executor.local.vector.BufferValueIds;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.SegmentData;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class BufferColumn implements ColumnStructures {
 
     private final ColumnDefinition column;
     private final Map<ColumnFunction, FunctionIndex> functionIndexes = new ConcurrentHashMap<>();
+    private final BufferValueIds valueIds = new BufferValueIds();
     private final ReentrantLock lock = new ReentrantLock();
     private volatile ZoneMap zoneMap = ZoneMap.EMPTY;
     private volatile EqualityIndex index = EqualityIndex.EMPTY;
@@ -42,7 +44,7 @@ final class BufferColumn implements ColumnStructures {
 
     @Override
     public StoredColumn getValues(SegmentData data) {
-        return StoredColumn.wrapVector(((MemoryRows) data).getColumn(column));
+        return StoredColumn.wrapVector(((MemoryRows) data).getColumn(column), valueIds);
     }
 
     @Override

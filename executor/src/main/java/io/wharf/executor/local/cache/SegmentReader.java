@@ -121,8 +121,11 @@ public final class SegmentReader {
 
     /** Returns whether {@link #findCandidates} returns only positions that hold a key. */
     public boolean hasExactIndex(ColumnDefinition column) {
-        return !(data instanceof MemoryRows)
-                && structures.getColumn(column).getIndex(data).isExact();
+        EqualityIndex index = structures.getColumn(column).getIndex(data);
+        // The index of a buffer that still grows may be replaced between two calls.
+        return index.isExact()
+                && index.getRowCount() == rowCount
+                && !(data instanceof MemoryRows rows && !rows.isSealed());
     }
 
     /** As {@link OrderedIndex#sampleFirstPositions}. The sample of a buffer that still grows is empty. */

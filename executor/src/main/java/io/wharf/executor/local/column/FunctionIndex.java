@@ -5,6 +5,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.vector.BufferValueIds;
 import io.wharf.executor.local.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -59,7 +60,8 @@ public final class FunctionIndex {
         }
         Part part = new Part(
                 rowCount,
-                EqualityIndex.buildIndex(StoredColumn.wrapVector(results.build()), ZoneMap.EMPTY, store),
+                EqualityIndex.buildIndex(
+                        StoredColumn.wrapVector(results.build(), new BufferValueIds()), ZoneMap.EMPTY, store),
                 failedChunks);
         return new FunctionIndex(Stream.concat(parts.stream(), Stream.of(part)).toList(), column.size());
     }

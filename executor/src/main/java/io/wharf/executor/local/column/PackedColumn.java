@@ -16,11 +16,11 @@ abstract sealed class PackedColumn extends StoredColumn permits PackedNumberColu
 
     static ByteBuffer packNullFlags(ColumnVector vector) {
         int flagCount = vector.getNulls() == null ? 0 : vector.size();
-        PackedLongs.Writer writer = new PackedLongs.Writer(flagCount, 0, 1);
-        for (int index = 0; index < flagCount; index++) {
-            writer.appendLong(vector.isNull(index) ? 1 : 0);
-        }
-        return writer.getBuffer();
+        return PackedLongs.packValues(flagCount, 0, 1, (start, length, block) -> {
+            for (int index = 0; index < length; index++) {
+                block[index] = vector.isNull(start + index) ? 1 : 0;
+            }
+        });
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.nio.MappedByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,36 +23,13 @@ final class PackedLongs {
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** Packs {@code count} values from {@code minimum} to {@code maximum}, in order. */
-    static final class Writer {
-        private final long minimum;
-        private final int bitWidth;
-        private final ByteBuffer buffer;
-        private long bitOffset = HEADER_BYTES * Byte.SIZE;
-        private long pendingBits;
+    /** A multiple of 64, so that a packed block ends with a whole word. */
+    private static final int BLOCK_SIZE = 512;
 
-        Writer(int count, long minimum, long maximum) {
-            int requiredWidth = Long.SIZE - Long.numberOfLeadingZeros((maximum - minimum) | 1);
-            this.minimum = minimum;
-            this.bitWidth = requiredWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : requiredWidth;
-            this.buffer = ByteBuffer.allocate(
-                            Math.toIntExact(HEADER_BYTES + (long) count * bitWidth / Byte.SIZE + Long.BYTES))
-                    .order(ByteOrder.LITTLE_ENDIAN)
-                    .putLong(0, minimum)
-                    .putLong(Long.BYTES, bitWidth);
-        }
-
-        void appendLong(long value) {
-            int shift = (int) bitOffset & 7;
-            pendingBits |= (value - minimum) << shift;
-            buffer.putLong((int) (bitOffset >>> 3), pendingBits);
-            pendingBits = bitWidth == Long.SIZE ? 0 : pendingBits >>> ((shift + bitWidth) & ~7);
-            bitOffset += bitWidth;
-        }
-
-        ByteBuffer getBuffer() {
-            return buffer;
-        }
+    @FunctionalInterface
+    interface BlockSource {
+        /** Stores the {@code length} values from index {@code start} in {@code block}. */
+        void readBlock(int start, int length, long[] block);
     }
 
     private final long minimum;
@@ -66,7 +44,7 @@ final class PackedLongs {
 
     private final @Nullable MappedByteBuffer mapped;
 
-    /** {@code buffer} has the content of a {@link Writer}'s. */
+    /** {@code buffer} has the content that {@link #packValues} returned. */
     PackedLongs(ByteBuffer buffer) {
         buffer.order(ByteOrder.LITTLE_ENDIAN);
         Preconditions.checkArgument(
@@ -81,21 +59,65 @@ final class PackedLongs {
 
     /** Packs the first {@code count} of {@code values}, which are from 0 to {@code maximum}. */
     static ByteBuffer packInts(int[] values, int count, int maximum) {
-        Writer writer = new Writer(count, 0, maximum);
-        for (int index = 0; index < count; index++) {
-            writer.appendLong(values[index]);
-        }
-        return writer.getBuffer();
+        return packValues(count, 0, maximum, (start, length, block) -> {
+            for (int index = 0; index < length; index++) {
+                block[index] = values[start + index];
+            }
+        });
     }
 
     /** Packs the values of {@code vector}. The slot of a NULL reads as the minimum. */
     static ByteBuffer packVector(LongVector vector) {
         Bounds bounds = Bounds.computeBounds(vector, 0, vector.size());
-        Writer writer = new Writer(vector.size(), bounds.minimum(), bounds.maximum());
-        for (int index = 0; index < vector.size(); index++) {
-            writer.appendLong(vector.isNull(index) ? bounds.minimum() : vector.getLong(index));
+        boolean[] nulls = vector.getNulls();
+        return packValues(vector.size(), bounds.minimum(), bounds.maximum(), (start, length, block) -> {
+            System.arraycopy(vector.getValues(), start, block, 0, length);
+            for (int index = 0; nulls != null && index < length; index++) {
+                block[index] = nulls[start + index] ? bounds.minimum() : block[index];
+            }
+        });
+    }
+
+    /** Packs the {@code count} values of {@code source}, which are from {@code minimum} to {@code maximum}. */
+    static ByteBuffer packValues(int count, long minimum, long maximum, BlockSource source) {
+        int requiredWidth = Long.SIZE - Long.numberOfLeadingZeros((maximum - minimum) | 1);
+        int width = requiredWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : requiredWidth;
+        byte[] bytes = new byte[Math.toIntExact(HEADER_BYTES + (long) count * width / Byte.SIZE + Long.BYTES)];
+        LONGS.set(bytes, 0, minimum);
+        LONGS.set(bytes, Long.BYTES, (long) width);
+        long[] block = new long[Math.min(count, BLOCK_SIZE)];
+        LongBuffer words = ByteBuffer.wrap(bytes)
+                .position(HEADER_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer();
+        for (int start = 0; start < count; start += BLOCK_SIZE) {
+            int length = Math.min(BLOCK_SIZE, count - start);
+            source.readBlock(start, length, block);
+            words.put(block, 0, packBlock(block, length, minimum, width));
         }
-        return writer.getBuffer();
+        return ByteBuffer.wrap(bytes);
+    }
+
+    /** Packs the first {@code length} values of {@code block} in place, and returns the number of words. */
+    private static int packBlock(long[] block, int length, long minimum, int width) {
+        int wordCount = 0;
+        int bitCount = 0;
+        long word = 0;
+        for (int index = 0; index < length; index++) {
+            long field = block[index] - minimum;
+            word |= field << bitCount;
+            bitCount += width;
+            if (bitCount >= Long.SIZE) {
+                block[wordCount++] = word;
+                bitCount -= Long.SIZE;
+                // A shift by 64 bits needs two steps.
+                word = field >>> 1 >>> (width - bitCount - 1);
+            }
+        }
+        if (bitCount > 0) {
+            block[wordCount++] = word;
+        }
+        return wordCount;
     }
 
     long getLong(int index) {

@@ -4,6 +4,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.vector.BufferValueIds;
 import io.wharf.executor.local.vector.ValueIds;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -18,9 +19,9 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
         this.size = size;
     }
 
-    /** Wraps {@code vector} without a copy. */
-    public static StoredColumn wrapVector(ColumnVector vector) {
-        return new VectorColumn(vector);
+    /** Wraps {@code vector} without a copy. All prefixes of one column may share {@code valueIds}. */
+    public static StoredColumn wrapVector(ColumnVector vector, BufferValueIds valueIds) {
+        return new VectorColumn(vector, valueIds);
     }
 
     /** Copies {@code vector} into {@code store}, in the most compact form that keeps random access. */

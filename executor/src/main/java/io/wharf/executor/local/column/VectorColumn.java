@@ -3,16 +3,18 @@ package io.wharf.executor.local.column;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
-import io.wharf.executor.local.vector.ValueIds;
+import io.wharf.executor.local.vector.BufferValueIds;
 import io.wharf.executor.local.vector.Vectors;
 
 /** A column whose values are already in the heap. */
 final class VectorColumn extends StoredColumn {
     private final ColumnVector vector;
+    private final BufferValueIds valueIds;
 
-    VectorColumn(ColumnVector vector) {
+    VectorColumn(ColumnVector vector, BufferValueIds valueIds) {
         super(vector.getType(), vector.size());
         this.vector = vector;
+        this.valueIds = valueIds;
     }
 
     @Override
@@ -22,7 +24,7 @@ final class VectorColumn extends StoredColumn {
 
     @Override
     public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {
-        return ValueIds.gatherIds(vector, positions, start, end, firstId, ids);
+        return valueIds.gatherIds(vector, positions, start, end, firstId, ids);
     }
 
     @Override

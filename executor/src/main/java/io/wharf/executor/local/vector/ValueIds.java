@@ -4,19 +4,12 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /**
  * Computes value ids: a number for each row, such as a dictionary code. Rows with equal ids have identical values, so a
  * function or a hash lookup of the value is needed once for each id. Identical values may have different ids.
  */
 public final class ValueIds {
-    private static final int MAX_CACHE_SIZE = 256;
-    private static final int ENTRY_SIZE = 4;
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private ValueIds() {}
 
@@ -41,38 +34,11 @@ public final class ValueIds {
         if (!(vector instanceof BytesVector bytes)) {
             return usePositions(positions, start, end, firstId, vector.size(), ids);
         }
-        int[] offsets = bytes.getOffsets();
-        byte[] array = bytes.getBytes();
-        // A two-way cache of earlier values. An entry has two words of a short value or the hash of a long one, its
-        // length, and its index.
-        int cacheSize = Math.min(MAX_CACHE_SIZE, HashCommon.nextPowerOfTwo((end - start) / 2 + 2));
-        long[] cache = new long[ENTRY_SIZE * cacheSize];
-        long nextId = firstId;
+        BytesIdAssigner assigner = new BytesIdAssigner(end - start);
         for (int index = start; index < end; index++) {
-            int position = positions[index];
-            int offset = offsets[position];
-            int length = offsets[position + 1] - offset;
-            boolean isShort = length <= 2 * Long.BYTES && offset <= array.length - 2 * Long.BYTES;
-            long first = isShort ? readWord(array, offset, length) : Vectors.hashBytes(bytes, position);
-            long second = isShort ? readWord(array, offset + Long.BYTES, length - Long.BYTES) : 0;
-            long lengthTag = (isShort ? 1 : -1) * (bytes.isNull(position) ? 1 : length + 2L);
-            int firstSlot = ENTRY_SIZE * (Vectors.hashLong(first + 31 * second) & (cacheSize - 2));
-            int slot = cache[firstSlot + 2] == 0 || hasEntry(cache, firstSlot, first, second, lengthTag)
-                    ? firstSlot
-                    : firstSlot + ENTRY_SIZE;
-            int knownIndex = (int) cache[slot + 3];
-            if (hasEntry(cache, slot, first, second, lengthTag)
-                    && (isShort || Vectors.areEqual(bytes, position, bytes, positions[knownIndex]))) {
-                ids[index] = ids[knownIndex];
-            } else {
-                cache[slot] = first;
-                cache[slot + 1] = second;
-                cache[slot + 2] = lengthTag;
-                cache[slot + 3] = index;
-                ids[index] = nextId++;
-            }
+            ids[index] = firstId + assigner.assignId(bytes, positions[index]);
         }
-        return nextId;
+        return firstId + assigner.getIdCount();
     }
 
     /** Like {@link #gatherIds} for a column of {@code size} values, without reading them. */
@@ -81,17 +47,6 @@ public final class ValueIds {
             ids[index] = firstId + positions[index];
         }
         return firstId + size;
-    }
-
-    private static boolean hasEntry(long[] cache, int slot, long first, long second, long lengthTag) {
-        return ((cache[slot] ^ first) | (cache[slot + 1] ^ second) | (cache[slot + 2] ^ lengthTag)) == 0;
-    }
-
-    /** Returns the eight bytes from {@code offset}, with zeros for those beyond {@code length}. */
-    private static long readWord(byte[] array, int offset, int length) {
-        // A shift by 64 bits needs two steps.
-        int halfBitCount = Math.max(0, Math.min(length, Long.BYTES)) * Byte.SIZE / 2;
-        return (long) LONGS.get(array, offset) & ~(-1L << halfBitCount << halfBitCount);
     }
 
     /** Returns false if a value needs all 64 bits. */

@@ -6,6 +6,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
+import io.wharf.executor.local.vector.BufferValueIds;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class StoredColumnTest {
-    private static final int ROW_COUNT = 300;
+    private static final int ROW_COUNT = 1100;
     private static final BufferStore DIRECT = buffers -> buffers.stream()
             .map(buffer ->
                     ByteBuffer.allocateDirect(buffer.capacity()).put(buffer).flip())
@@ -45,7 +46,7 @@ class StoredColumnTest {
                     .toArray();
             ColumnVector vector = ColumnVector.of(SqlType.BIGINT, values);
             for (StoredColumn column : List.of(
-                    StoredColumn.wrapVector(vector),
+                    StoredColumn.wrapVector(vector, new BufferValueIds()),
                     StoredColumn.compressVector(vector, BufferStore.HEAP),
                     StoredColumn.compressVector(vector, DIRECT))) {
                 int[] positions = Indexes.createRange(0, ROW_COUNT);
