@@ -140,8 +140,7 @@ class CommitOrderTest extends InProcessCluster {
         assertThat(atOwner.readCounters()).hasSize(2 * CounterTable.BULK_ROW_COUNT + IncrementLoad.COUNTER_COUNT);
     }
 
-    @Test
-    void refusesTheGroupThatFillsTheTailUntilItIsFlushed() {
+    private void limitTailToOneMebibyte() {
         CommitOptions base = MANUAL_FAILOVER;
         setOptions(new CommitOptions(
                 base.heartbeatInterval(),
@@ -152,6 +151,36 @@ class CommitOrderTest extends InProcessCluster {
                 base.announcementTimeout(),
                 base.checkpointInterval(),
                 1 << 20));
+    }
+
+    @Test
+    void flushStopsWaitingForASlowFollowerBeforeTheTailIsFull() {
+        limitTailToOneMebibyte();
+        CounterTable writer = startNode("dev-0").createCounters("small");
+        InProcessNode slow = startNode("science-0");
+        Gate prefetch = new Gate();
+        slow.service.setPrefetchListener((_, _) -> prefetch.passGate());
+        slow.openCounters("small").putCounter(-1, 0);
+        long startNanos = System.nanoTime();
+        var flush = CompletableFuture.supplyAsync(etl.openCounters("small")::compactTable);
+        prefetch.awaitArrival();
+        assertThat(flush).isNotDone();
+
+        for (long firstKey = 0, tailBytes = 0; tailBytes <= 1 << 19; firstKey += 500) {
+            writer.putRange(firstKey, 500, 1);
+            try (PinnedSnapshot snapshot = writer.acquireSnapshot()) {
+                tailBytes = snapshot.getState().getTailBytes();
+            }
+        }
+
+        getResult(flush);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(MANUAL_FAILOVER.announcementTimeout());
+        prefetch.openGate();
+    }
+
+    @Test
+    void refusesTheGroupThatFillsTheTailUntilItIsFlushed() {
+        limitTailToOneMebibyte();
         CounterTable flooding = startNode("dev-0").createCounters("small");
         CounterTable modest = etl.openCounters("small");
         assertFailsWith(

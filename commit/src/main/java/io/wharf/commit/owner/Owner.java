@@ -1,8 +1,10 @@
 package io.wharf.commit.owner;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.wharf.catalog.Lease;
 import io.wharf.commit.log.LogHead;
+import io.wharf.commit.log.Messages;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.log.Takeovers;
 import io.wharf.commit.node.CommitEnvironment;
@@ -12,8 +14,12 @@ import io.wharf.commit.replica.Subscribers;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +37,7 @@ final class Owner {
     private final Subscribers subscribers;
     private final CheckpointScheduler checkpoints;
     private final CountDownLatch takeoverEnded = new CountDownLatch(1);
+    private final Set<Runnable> tailPressureListeners = ConcurrentHashMap.newKeySet();
     private volatile @Nullable CommitLoop loop;
     private volatile boolean stopped;
 
@@ -52,6 +59,21 @@ final class Owner {
 
     Subscribers getSubscribers() {
         return subscribers;
+    }
+
+    /**
+     * Returns a future that completes when the writer should commit. A flush or compaction stops waiting for the subscribers at
+     * half of the tail limit, so that a slow node of one group does not make the owner refuse the writes of another.
+     */
+    CompletableFuture<@Nullable Void> announceFiles(ByteString changes, Duration timeout) {
+        CompletableFuture<@Nullable Void> announcement =
+                subscribers.announceFiles(changes, timeout).copy();
+        if (Messages.parseMessage(TransactionChanges.parser(), changes).getWritesCount() == 0) {
+            Runnable listener = () -> announcement.complete(null);
+ tailPressureListeners.add(listener);
+            var _ = announcement.thenRun(() -> tailPressureListeners.remove(listener));
+        }
+        return announcement;
     }
 
     boolean isCheckpointOverdue() {
@@ -185,5 +207,8 @@ final class Owner {
     private void handleDurableEntry(StoredEntry entry) {
         subscribers.pushEntry(entry.content());
         checkpoints.recordEntry(entry);
+        if (replica.getHead().state().getTailBytes() > environment.options().maxTailBytes() / 2) {
+            tailPressureListeners.forEach(Runnable::run);
+        }
     }
 }

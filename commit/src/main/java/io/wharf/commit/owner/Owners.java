@@ -90,7 +90,7 @@ public final class Owners {
             ByteString changes = request.getAnnounce().getChanges();
             Duration timeout = Duration.ofMillis(request.getAnnounce().getTimeoutMillis());
             return CompletableFuture.allOf(
-                            owner.getSubscribers().announceFiles(changes, timeout),
+                            owner.announceFiles(changes, timeout),
                             prefetcher.prefetchFiles(request.getDatabaseId(), changes))
                     .thenApply(_ -> Responses.OK)
                     .completeOnTimeout(Responses.OK, timeout.toNanos(), TimeUnit.NANOSECONDS);

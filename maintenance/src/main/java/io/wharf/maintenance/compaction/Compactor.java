@@ -6,8 +6,6 @@ import io.wharf.common.WharfException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,9 +16,9 @@ public final class Compactor implements AutoCloseable {
 
     private final CommitService commitService;
     /** Flushes have their own threads, because a late flush makes the owner refuse writes. */
-    private final ExecutorService flushExecutor = createPool("flush-", 2);
+    private final RewritePool flushPool = new RewritePool("flush-", 2);
 
-    private final ExecutorService compactionExecutor = createPool("compaction-", 1);
+    private final RewritePool compactionPool = new RewritePool("compaction-", 1);
     private final Map<String, DatabaseCompactor> compactors = new HashMap<>();
 
     public Compactor(CommitService commitService) {
@@ -42,8 +40,8 @@ public final class Compactor implements AutoCloseable {
                                 _ -> new DatabaseCompactor(
                                         commitService.getDatabase(database),
                                         commitService.getEnvironment(),
-                                        flushExecutor,
-                                        compactionExecutor))
+                                        flushPool,
+                                        compactionPool))
                         .scheduleWork(latestVersion);
             } catch (WharfException exception) {
                 LOG.debug("cannot inspect database {}: {}", database.name(), exception.getMessage());
@@ -54,13 +52,7 @@ public final class Compactor implements AutoCloseable {
     /** Abandons the running tasks. The garbage collector deletes their uploads. */
     @Override
     public void close() {
-        flushExecutor.shutdownNow();
-        compactionExecutor.shutdownNow();
-    }
-
-    private static ExecutorService createPool(String namePrefix, int minThreadCount) {
-        int threadCount = Math.max(minThreadCount, Runtime.getRuntime().availableProcessors() / 4);
-        return Executors.newFixedThreadPool(
-                threadCount, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+        flushPool.close();
+        compactionPool.close();
     }
 }

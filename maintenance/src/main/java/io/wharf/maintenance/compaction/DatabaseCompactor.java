@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -66,8 +65,8 @@ final class DatabaseCompactor {
 
     private final Database database;
     private final CompactionPolicy policy;
-    private final Executor flushExecutor;
-    private final Executor compactionExecutor;
+    private final RewritePool flushPool;
+    private final RewritePool compactionPool;
     private final Ticker ticker;
     private final long maxTailBytes;
     private final AtomicLong committedVersion = new AtomicLong();
@@ -76,12 +75,12 @@ final class DatabaseCompactor {
     private boolean workPending;
 
     DatabaseCompactor(
-            Database database, CommitEnvironment environment, Executor flushExecutor, Executor compactionExecutor) {
+            Database database, CommitEnvironment environment, RewritePool flushPool, RewritePool compactionPool) {
         this.database = database;
         this.policy =
                 new CompactionPolicy(environment.tableStorage().getOptions().fileRowCount());
-        this.flushExecutor = flushExecutor;
-        this.compactionExecutor = compactionExecutor;
+        this.flushPool = flushPool;
+        this.compactionPool = compactionPool;
         this.ticker = environment.ticker();
         this.maxTailBytes = environment.options().maxTailBytes();
     }
@@ -111,19 +110,6 @@ final class DatabaseCompactor {
     private void inspectTable(DatabaseState state, long tableId, TableProgress progress) {
         TableSnapshot table = state.getTable(tableId);
         List<Segment> tail = table.getTail();
-        inspectOpenChunks(state, tableId, progress, tail);
-        flushSealedChunks(state, tableId, progress, tail);
-        Function<TableSnapshot, List<Segment>> chooseCompaction =
-                current -> policy.chooseCompaction(current, progress.settled, progress.fullObjectKeys);
-        if (!isBlocked(COMPACT_KEY, progress) && chooseCompaction.apply(table).isEmpty()) {
-            progress.settled = table;
-        } else {
-            startTask(List.of(COMPACT_KEY), progress, () -> rewriteSegments(tableId, progress, chooseCompaction));
-        }
-    }
-
-    /** Waits briefly for more chunks, since each level of small files costs every reading node another decoding of the rows. */
-    private void flushSealedChunks(DatabaseState state, long tableId, TableProgress progress, List<Segment> tail) {
         Set<Long> tailIds = collectFirstRowIds(tail);
         progress.sealedNanosByRowId.keySet().retainAll(tailIds);
         progress.blockedUntilNanos
@@ -134,6 +120,22 @@ final class DatabaseCompactor {
                 .toList();
         long waitingBytes = state.getTailBytes() - sumSizeBytes(tail) + sumSizeBytes(freeChunks);
         workPending |= freeChunks.size() < tail.size();
+        inspectOpenChunks(tableId, progress, freeChunks, waitingBytes);
+        flushSealedChunks(tableId, progress, freeChunks, waitingBytes);
+        Function<TableSnapshot, List<Segment>> chooseCompaction =
+                current -> policy.chooseCompaction(current, progress.settled, progress.fullObjectKeys);
+        if (!isBlocked(COMPACT_KEY, progress) && chooseCompaction.apply(table).isEmpty()) {
+            progress.settled = table;
+        } else {
+            startTask(
+                    List.of(COMPACT_KEY),
+                    progress,
+                    () -> rewriteSegments(compactionPool, tableId, progress, chooseCompaction));
+        }
+    }
+
+    /** Waits briefly for more chunks, since each level of small files costs every reading node another decoding of the rows. */
+    private void flushSealedChunks(long tableId, TableProgress progress, List<Segment> freeChunks, long waitingBytes) {
         for (List<Segment> run : policy.listSealedRuns(freeChunks)) {
             workPending = true;
             long sealedNanos = progress.sealedNanosByRowId.computeIfAbsent(
@@ -146,6 +148,7 @@ final class DatabaseCompactor {
                         run.stream().map(DatabaseCompactor::createFlushKey).toList(),
                         progress,
                         () -> rewriteSegments(
+                                flushPool,
                                 tableId,
                                 progress,
                                 current -> current.getTail().stream()
@@ -176,12 +179,10 @@ final class DatabaseCompactor {
         return tailBytes > pressureBytes && sizeBytes >= pressureBytes / tables.size();
     }
 
-    private void inspectOpenChunks(DatabaseState state, long tableId, TableProgress progress, List<Segment> tail) {
-        long openBytes = tail.stream()
-                .map(chunk -> (MemoryRows) chunk.data())
-                .filter(rows -> !rows.isSealed())
-                .mapToLong(MemoryRows::getSizeBytes)
-                .sum();
+    private void inspectOpenChunks(long tableId, TableProgress progress, List<Segment> freeChunks, long waitingBytes) {
+        long openBytes = sumSizeBytes(freeChunks.stream()
+                .filter(chunk -> !((MemoryRows) chunk.data()).isSealed())
+                .toList());
         if (openBytes != progress.openBytes) {
             progress.openBytes = openBytes;
             progress.tailChangeNanos = ticker.read();
@@ -189,7 +190,7 @@ final class DatabaseCompactor {
         boolean large = openBytes >= MIN_SEALED_BYTES;
         boolean idle = ticker.read() - progress.tailChangeNanos > IDLE_TAIL_TIMEOUT.toNanos();
         workPending |= large;
-        if ((large && idle) || (openBytes > 0 && isUnderPressure(state.getTailBytes(), openBytes))) {
+        if ((large && idle) || (openBytes > 0 && isUnderPressure(waitingBytes, openBytes))) {
             startTask(List.of(SEAL_KEY), progress, () -> {
                 commitChanges(Changes.createSealTail(tableId));
                 return false;
@@ -205,7 +206,7 @@ final class DatabaseCompactor {
             return;
         }
         keys.forEach(key -> progress.blockedUntilNanos.put(key, Long.MAX_VALUE));
-        (kind == TaskKind.COMPACT ? compactionExecutor : flushExecutor).execute(() -> {
+        (kind == TaskKind.COMPACT ? compactionPool : flushPool).startTask(() -> {
             long startNanos = ticker.read();
             long delayNanos = RETRY_DELAY.toNanos();
             try {
@@ -229,7 +230,10 @@ final class DatabaseCompactor {
 
     /** Rewrites what {@code chooseInputs} selects in the newest state. Returns whether that was a purge of one file. */
     private boolean rewriteSegments(
-            long tableId, TableProgress progress, Function<TableSnapshot, List<Segment>> chooseInputs) {
+            RewritePool pool,
+            long tableId,
+            TableProgress progress,
+            Function<TableSnapshot, List<Segment>> chooseInputs) {
         // The pin protects the uploads from the garbage collector until they are committed.
         try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
             DatabaseState state = snapshot.getState();
@@ -239,7 +243,7 @@ final class DatabaseCompactor {
                 return false;
             }
             long startNanos = ticker.read();
-            TransactionChanges changes = Changes.rewriteSegments(state, tableId, inputs);
+            TransactionChanges changes = pool.writeFiles(() -> Changes.rewriteSegments(state, tableId, inputs));
             commitChanges(changes);
             List<DataFile> outputs = state.listNewFiles(changes).stream()
                     .flatMap(files -> files.files().stream())
