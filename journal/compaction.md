@@ -30,7 +30,12 @@ The policy, simulated over 2,000 flushes (`CompactionPolicyTest`):
 | 1 to 500,000 | 1.00 | 576 | 502 million |
 | 1 to 2,000 | 4.40 | 8 | 2 million |
 
-On a local cluster on a heavily shared machine, at about 110,000 rows/s with random keys and a MERGE, a flush of one chunk usually took 0.3 to 1.2 s, including the wait for the other nodes' prefetch, and no flush found more than two sealed chunks. Merges to 230,000 rows took about 1 s, and to 900,000 rows about 2 s. We have not measured 500,000 rows/s.
+On a local cluster on a heavily shared machine, at about 110,000 rows/s with random keys and a MERGE, a flush of one chunk usually took 0.3 to 1.2 s, including the wait for the other nodes' prefetch, and no flush found more than two sealed chunks. Merges to 230,000 rows took about 1 s, and to 900,000 rows about 2 s.
+
+At 600,000 rows/s, on 2 cores of a shared machine, the maintenance node used 0.8 cores. A flush of 720,000 new rows took 0.34 to 0.9 s, and one of 29,000 updated rows 0.07 to 0.5 s, twice a second. The log showed two faults of the design, whose fixes were not timed by themselves:
+
+- A flush kept one of two threads while other nodes prefetched its file. At 3 s for a slow follower, that allows 0.6 flushes a second where this load needs 2.7, so one slow group could fill the tail. A flush now holds a permit only while it writes, and the owner ends its wait at half of the tail limit.
+- Each flush of updated rows pushes the earlier ones over the purge threshold, so about three purges ran each second. Chosen by deleted fraction, these small files could starve the purge of a large one. The choice is now by the number of deleted rows.
 
 ## Options that we rejected, by reasoning and not by measurement
 

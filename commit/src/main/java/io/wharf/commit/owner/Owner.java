@@ -70,7 +70,7 @@ final class Owner {
                 subscribers.announceFiles(changes, timeout).copy();
         if (Messages.parseMessage(TransactionChanges.parser(), changes).getWritesCount() == 0) {
             Runnable listener = () -> announcement.complete(null);
- tailPressureListeners.add(listener);
+            tailPressureListeners.add(listener);
             var _ = announcement.thenRun(() -> tailPressureListeners.remove(listener));
         }
         return announcement;

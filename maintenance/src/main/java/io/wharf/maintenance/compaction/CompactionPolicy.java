@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,12 +111,13 @@ final class CompactionPolicy {
     }
 
     static Optional<Range> findPurge(List<FileSize> files) {
-        ToDoubleFunction<Integer> getDeletedFraction = index ->
-                1 - (double) files.get(index).liveRowCount() / files.get(index).rowCount();
+        ToIntFunction<Integer> countDeletedRows =
+                index -> files.get(index).rowCount() - files.get(index).liveRowCount();
         return IntStream.range(0, files.size())
                 .boxed()
-                .max(Comparator.comparingDouble(getDeletedFraction))
-                .filter(index -> getDeletedFraction.applyAsDouble(index) > MAX_DELETED_FRACTION)
+                .filter(index -> countDeletedRows.applyAsInt(index)
+                        > MAX_DELETED_FRACTION * files.get(index).rowCount())
+                .max(Comparator.comparingInt(countDeletedRows))
                 .map(index -> new Range(index, index + 1, files.get(index).liveRowCount()));
     }
 

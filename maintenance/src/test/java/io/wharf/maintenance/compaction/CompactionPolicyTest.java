@@ -66,8 +66,9 @@ class CompactionPolicyTest {
     }
 
     @Test
-    void purgesTheMostDeletedFileFirst() {
-        List<FileSize> files = List.of(new FileSize(1000, 600, false), new FileSize(1000, 100, true), createFile(5));
+    void purgesTheFileWithTheMostDeletedRowsFirst() {
+        List<FileSize> files =
+                List.of(new FileSize(1000, 600, false), new FileSize(1000, 100, true), new FileSize(100, 1, false));
         assertThat(CompactionPolicy.findPurge(files)).contains(new Range(1, 2, 100));
     }
 
