@@ -16,7 +16,10 @@ import java.util.function.Supplier;
 final class SegmentKeySearch {
     private record DeferredFile(TableSegment segment, StoredFile file, int firstRank, int endRank) {}
 
+private record UnfilteredSearch(TableSegment segment, int firstRank, int endRank) {}
+
     private final KeyLookup lookup;
+private final List<UnfilteredSearch> unfilteredSearches = new ArrayList<>();
     private final List<DeferredFile> deferredFiles = new ArrayList<>();
 
     SegmentKeySearch(KeyLookup lookup) {
@@ -27,7 +30,7 @@ final class SegmentKeySearch {
         return lookup;
     }
 
-    /** Searches {@code segment}, now or in {@link #searchDeferredFiles}, for the keys in {@code [fromRank, toRank)}. */
+    /** Searches {@code segment}, now or in {@link #finishSearch}, for the keys in {@code [fromRank, toRank)}. */
     void searchSegment(TableSegment segment, int fromRank, int toRank) {
         SegmentRows rows = segment.getRows();
         int firstRank = lookup.findFirstRank(rows.getKeyRange(), fromRank, toRank);
@@ -35,16 +38,34 @@ final class SegmentKeySearch {
         if (!lookup.hasPendingKey(firstRank, endRank) || segment.getLiveRowCount() == 0) {
             return;
         }
+        boolean isFiltered = lookup.restrictKeys(segment.getFilterMembership());
+        if (!isFiltered || lookup.hasPendingKey(firstRank, endRank)) {
         if (rows instanceof StoredFile file && file.findMappedKeyIndex() == null) {
             if (!file.excludesKeys(lookup.selectKeys(firstRank, endRank))) {
                 deferredFiles.add(new DeferredFile(segment, file, firstRank, endRank));
             }
         } else {
             rows.findKeys(lookup, firstRank, endRank, segment.getMask()::isDeleted);
+            if (!isFiltered && !(rows instanceof MemoryChunk chunk && !chunk.isSealed())) {
+                unfilteredSearches.add(new UnfilteredSearch(segment, firstRank, endRank));
+            }
+        }
+        }
+        lookup.restrictKeys(null);
+    }
+
+    void finishSearch() {
+        searchDeferredFiles();
+        // A shared filter would not have excluded the keys that another segment has.
+        for (UnfilteredSearch search : unfilteredSearches) {
+            int missCount = lookup.countPendingKeys(search.firstRank, search.endRank);
+            if (missCount > 0) {
+                search.segment.getFilterMembership().recordMisses(missCount, search.segment.getRowCount(), search.segment.getRows()::loadKeyIndex);
+            }
         }
     }
 
-    void searchDeferredFiles() {
+    private void searchDeferredFiles() {
         for (List<DeferredFile> candidates : Lists.partition(deferredFiles, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
             List<DeferredFile> group = candidates.stream()
                     .filter(deferred -> lookup.hasPendingKey(deferred.firstRank, deferred.endRank))

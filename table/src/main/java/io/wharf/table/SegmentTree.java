@@ -181,7 +181,7 @@ final class SegmentTree {
     void findKeys(KeyLookup lookup, long fromRowId, long toRowId) {
         SegmentKeySearch search = new SegmentKeySearch(lookup);
         findKeys(root, search, 0, lookup.getRankCount(), fromRowId, toRowId);
-        search.searchDeferredFiles();
+        search.finishSearch();
     }
 
     private static void findKeys(

@@ -54,10 +54,8 @@ final class TableRebase {
         boolean hasOtherKey = !ColumnLists.haveSameKeyEncoding(view.getKeyColumns(), newer.getKeyColumns());
         for (TableSegment committed : newer.getTree().subtractTree(older.getTree())) {
             TableSegment own = tree.findSegment(committed.getFirstRowId());
-            SegmentRows rows =
-                    hasOtherKey ? committed.getRows().withKeyColumns(view.getKeyColumns()) : committed.getRows();
-            tree = tree.putSegment(
-                    new TableSegment(rows, own == null ? committed.getMask() : mergeMasks(own, committed)));
+TableSegment indexed = hasOtherKey ? committed.withRows(committed.getRows().withKeyColumns(view.getKeyColumns())) : committed;
+tree = tree.putSegment(own == null ? indexed : indexed.withMask(mergeMasks(own, committed)));
         }
 
         TableState merged = view.withTree(tree)

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.table.key.FilterMembership;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -15,8 +16,12 @@ final class TableSegment {
     private final PagedMask mask;
     private final Segment segment;
     private final long firstRowId;
+private final FilterMembership filterMembership;
 
-    TableSegment(SegmentRows rows, PagedMask mask) {
+    TableSegment(SegmentRows rows, PagedMask mask) { this(rows, mask, new FilterMembership()); }
+
+private TableSegment(SegmentRows rows, PagedMask mask, FilterMembership filterMembership) {
+this.filterMembership = filterMembership;
         this.rows = rows;
         this.mask = mask;
         this.segment = new Segment(rows.asSegmentData(), mask);
@@ -31,6 +36,8 @@ final class TableSegment {
     SegmentRows getRows() {
         return rows;
     }
+
+FilterMembership getFilterMembership() { return filterMembership; }
 
     PagedMask getMask() {
         return mask;
@@ -62,7 +69,7 @@ final class TableSegment {
     }
 
     TableSegment withMask(PagedMask newMask) {
-        return newMask == mask ? this : new TableSegment(rows, newMask);
+        return newMask == mask ? this : new TableSegment(rows, newMask, filterMembership);
     }
 
     TableSegment withRows(SegmentRows newRows) {

@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import java.util.Random;
+import org.junit.jupiter.api.Timeout;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static io.wharf.table.TestDatabase.assertFails;
 import static io.wharf.table.TestDatabase.createRows;
@@ -68,6 +70,27 @@ class TableWriterTest {
                                 .selectColumns(List.of(0))))
                 .containsExactly(0, 1, 2, updatedId, updatedId + 1, updatedId + 2);
         assertFails(SqlState.SERIALIZATION_FAILURE, () -> database.commitWorkspace(concurrent));
+    }
+
+    @Test
+    @Timeout(60)
+    void keysAreFoundWhileSegmentsJoinSharedFilters() {
+        for (int fileIndex = 0; fileIndex < 20; fileIndex++) {
+            database.commitRows(LongStream.iterate(2L * fileIndex, key -> key + 40).limit(100));
+        }
+        TableState table = database.head.getTableState(TABLE_ID);
+        Random random = new Random(1);
+        for (int filteredSearchCount = 0; filteredSearchCount < 100; ) {
+            if (table.getTree().listSegments().stream().allMatch(segment -> segment.getFilterMembership().isMember())) {
+                filteredSearchCount++;
+            }
+            long[] keys = random.longs(1 + random.nextInt(200), 0, 4000).toArray();
+            long[] addresses = table.findKeys(createRows(LongStream.of(keys)).selectColumns(List.of(0)));
+            for (int index = 0; index < keys.length; index++) {
+                assertThat(addresses[index] != TableSnapshot.ABSENT).as("key %d", keys[index]).isEqualTo(keys[index] % 2 == 0);
+            }
+        }
+        assertFails(SqlState.UNIQUE_VIOLATION, () -> database.commitRows(LongStream.of(1, 3, 2000)));
     }
 
     @Test

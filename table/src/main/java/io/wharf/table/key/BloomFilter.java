@@ -1,5 +1,7 @@
 package io.wharf.table.key;
 
+import java.nio.ByteBuffer;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
@@ -8,13 +10,32 @@ import it.unimi.dsi.fastutil.HashCommon;
  */
 final class BloomFilter {
     static final int BLOCK_BYTES = 2 * Long.BYTES;
-    private static final int KEYS_PER_BLOCK = 8;
+    static final int KEYS_PER_BLOCK = 8;
     private static final long SECOND_MASK_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private BloomFilter() {}
 
     static int computeBlockCount(int keyCount) {
         return keyCount / KEYS_PER_BLOCK + 1;
+    }
+
+    /** Adds {@code code} to the filter at {@code filterOffset} of {@code buffer}, and returns whether that set a bit. */
+    @CanIgnoreReturnValue
+    static boolean addCode(ByteBuffer buffer, int filterOffset, int blockCount, long code) {
+        long hash = computeHash(code);
+        int offset = filterOffset + computeBlockIndex(hash, blockCount) * BLOCK_BYTES;
+        long firstWord = buffer.getLong(offset);
+        long secondWord = buffer.getLong(offset + Long.BYTES);
+        long firstMask = computeFirstMask(hash);
+        long secondMask = computeSecondMask(hash);
+        buffer.putLong(offset, firstWord | firstMask).putLong(offset + Long.BYTES, secondWord | secondMask);
+        return ((firstMask & ~firstWord) | (secondMask & ~secondWord)) != 0;
+    }
+
+    /** Returns 0 if the filter at {@code filterOffset} of {@code buffer} may contain the key with {@code hash} and the masks. */
+    static long findMissingBits(ByteBuffer buffer, int filterOffset, int blockCount, long hash, long firstMask, long secondMask) {
+        int offset = filterOffset + computeBlockIndex(hash, blockCount) * BLOCK_BYTES;
+        return (firstMask & ~buffer.getLong(offset)) | (secondMask & ~buffer.getLong(offset + Long.BYTES));
     }
 
     static long computeHash(long code) {

@@ -78,19 +78,10 @@ public final class KeyIndex {
 
     /** Passes to {@code consumer} each pending rank in {@code [fromRank, toRank)} that the Bloom filter does not exclude. */
     void visitCandidates(KeyLookup lookup, int fromRank, int toRank, IntConsumer consumer) {
-        long[] probes = lookup.getBloomProbes();
-        // The filter is probed for 64 keys without a branch, so that the cache misses overlap.
-        for (int groupRank = fromRank; groupRank < toRank; groupRank += Long.SIZE) {
-            long candidates = 0;
-            for (int rank = groupRank; rank < Math.min(toRank, groupRank + Long.SIZE); rank++) {
-                long missingBits = findMissingBits(probes[3 * rank], probes[3 * rank + 1], probes[3 * rank + 2]);
-                candidates |= ((missingBits - 1) & ~missingBits) >>> 63 << (rank - groupRank);
-            }
+        for (int wordIndex = fromRank / Long.SIZE; wordIndex * Long.SIZE < toRank; wordIndex++) {
+            long candidates = lookup.probeFilter(buffer, KeyIndexLayout.HEADER_BYTES, bloomBlockCount, wordIndex, lookup.getPendingBits(wordIndex, fromRank, toRank));
             for (; candidates != 0; candidates &= candidates - 1) {
-                int rank = groupRank + Long.numberOfTrailingZeros(candidates);
-                if (lookup.isPending(rank)) {
-                    consumer.accept(rank);
-                }
+                consumer.accept(wordIndex * Long.SIZE + Long.numberOfTrailingZeros(candidates));
             }
         }
     }
@@ -141,7 +132,7 @@ public final class KeyIndex {
 
     boolean mightContain(long code) {
         long hash = BloomFilter.computeHash(code);
-        return findMissingBits(hash, BloomFilter.computeFirstMask(hash), BloomFilter.computeSecondMask(hash)) == 0;
+        return BloomFilter.findMissingBits(buffer, KeyIndexLayout.HEADER_BYTES, bloomBlockCount, hash, BloomFilter.computeFirstMask(hash), BloomFilter.computeSecondMask(hash)) == 0;
     }
 
     /** Returns the first entry whose code is at least {@code code}, or the size. */
@@ -187,12 +178,6 @@ public final class KeyIndex {
     /** Returns whether two rows whose codes are equal have the same key. */
     boolean hasSameKey(int position, KeyIndex other, int otherPosition) {
         return !layout.hasStrings() || sliceString(position).equals(other.sliceString(otherPosition));
-    }
-
-    private long findMissingBits(long hash, long firstMask, long secondMask) {
-        int offset = KeyIndexLayout.HEADER_BYTES
-                + BloomFilter.computeBlockIndex(hash, bloomBlockCount) * BloomFilter.BLOCK_BYTES;
-        return (firstMask & ~buffer.getLong(offset)) | (secondMask & ~buffer.getLong(offset + Long.BYTES));
     }
 
     private int findPosition(KeyBatch keys, int keyIndex, IntPredicate isDeleted) {

@@ -27,7 +27,8 @@ public final class KeyIndexEncoder {
         ByteBuffer buffer = ByteBuffer.allocate(Math.addExact(layout.getStringsOffset(), stringByteCount))
                 .order(ByteOrder.LITTLE_ENDIAN);
         layout.writeHeader(buffer);
-        buffer.position(KeyIndexLayout.HEADER_BYTES).asLongBuffer().put(buildBloomFilter(codes));
+        int blockCount = BloomFilter.computeBlockCount(keyCount);
+for (long code : codes) { BloomFilter.addCode(buffer, KeyIndexLayout.HEADER_BYTES, blockCount, code); }
         buffer.position(layout.getFencesOffset());
         for (int entry = 0; entry < keyCount; entry += KeyIndexLayout.FENCE_INTERVAL) {
             buffer.putLong(codes[entry]);
@@ -53,15 +54,4 @@ public final class KeyIndexEncoder {
         return buffer.array();
     }
 
-    private static long[] buildBloomFilter(long[] codes) {
-        int blockCount = BloomFilter.computeBlockCount(codes.length);
-        long[] words = new long[2 * blockCount];
-        for (long code : codes) {
-            long hash = BloomFilter.computeHash(code);
-            int blockIndex = BloomFilter.computeBlockIndex(hash, blockCount);
-            words[2 * blockIndex] |= BloomFilter.computeFirstMask(hash);
-            words[2 * blockIndex + 1] |= BloomFilter.computeSecondMask(hash);
-        }
-        return words;
-    }
 }

@@ -1,5 +1,9 @@
 package io.wharf.table.key;
 
+import java.nio.ByteBuffer;
+import java.util.Map;
+import it.unimi.dsi.fastutil.objects.Reference2ObjectArrayMap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
@@ -14,13 +18,21 @@ public final class KeyLookup {
     /** The address of a key that has not been found. */
     public static final long NOT_FOUND = -1;
 
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+private record FilterResult(int memberCount, long[] bits) {}
+
     private final KeyBatch keys;
     private final long[] addresses;
     private final int[] keyIndexes;
     private final long[] prefixHighs;
     private final long[] prefixLows;
     private long @Nullable [] bloomProbes;
-    private int pendingCount;
+    private int rankCount;
+private final Map<SharedKeyFilter, FilterResult> filterResults = new Reference2ObjectArrayMap<>();
+
+/** A bit for each rank. A key is pending if both arrays have its bit. */
+private final long[] unfoundBits;
+private long[] candidateBits;
 
     public KeyLookup(KeyBatch keys) {
         this.keys = keys;
@@ -31,32 +43,35 @@ public final class KeyLookup {
         prefixLows = new long[keys.size()];
         for (int index = 0; index < keys.size(); index++) {
             if (!keys.isNull(index)) {
-                keyIndexes[pendingCount] = index;
-                prefixHighs[pendingCount++] = keys.getPrefixHigh(index);
+                keyIndexes[rankCount] = index;
+                prefixHighs[rankCount++] = keys.getPrefixHigh(index);
             }
         }
         sortByPrefix();
+unfoundBits = new long[Math.ceilDiv(rankCount, Long.SIZE)];
+Arrays.setAll(unfoundBits, wordIndex -> wordIndex < rankCount / Long.SIZE ? -1L : ~(-1L << rankCount));
+candidateBits = unfoundBits;
     }
 
     private void sortByPrefix() {
-        RadixSort.sortPairs(prefixHighs, keyIndexes, pendingCount);
+        RadixSort.sortPairs(prefixHighs, keyIndexes, rankCount);
         if (keys.getStrings() == null) {
             return;
         }
-        for (int rank = 0; rank < pendingCount; rank++) {
+        for (int rank = 0; rank < rankCount; rank++) {
             prefixLows[rank] = keys.getPrefixLow(keyIndexes[rank]);
         }
-        for (int runStart = 0, rank = 1; rank <= pendingCount; rank++) {
-            if (rank == pendingCount || prefixHighs[rank] != prefixHighs[runStart]) {
+        for (int runStart = 0, rank = 1; rank <= rankCount; rank++) {
+            if (rank == rankCount || prefixHighs[rank] != prefixHighs[runStart]) {
                 RadixSort.sortPairs(prefixLows, keyIndexes, runStart, rank);
                 runStart = rank;
             }
         }
     }
 
-    /** Returns the number of ranks: the keys without a NULL that had not been found at {@link #removeFoundKeys}. */
+    /** Returns the number of ranks: the keys without a NULL. */
     public int getRankCount() {
-        return pendingCount;
+        return rankCount;
     }
 
     /** Returns for each key the address at which it was found, or {@link #NOT_FOUND}. */
@@ -74,20 +89,32 @@ public final class KeyLookup {
         return -1;
     }
 
-    /** Renumbers the ranks without the keys that have been found. */
-    public void removeFoundKeys() {
-        int keptCount = 0;
-        for (int rank = 0; rank < pendingCount; rank++) {
-            if (isPending(rank)) {
-                keyIndexes[keptCount] = keyIndexes[rank];
-                prefixHighs[keptCount] = prefixHighs[rank];
-                prefixLows[keptCount++] = prefixLows[rank];
+    /**
+     * Until the next call, only the keys that the shared filter of {@code membership} may contain are pending. Returns false,
+     * and excludes no key, if there is no such filter.
+     */
+    @CanIgnoreReturnValue
+    public boolean restrictKeys(@Nullable FilterMembership membership) {
+        candidateBits = unfoundBits;
+        FilterMembership.Member member = membership == null ? null : membership.findMember();
+        if (member == null) {
+            return false;
+        }
+        FilterResult result = filterResults.get(member.filter());
+        // A result does not cover the members that joined after it was computed.
+        if (result == null || result.memberCount <= member.memberIndex()) {
+            result = new FilterResult(member.filter().getMemberCount(), new long[unfoundBits.length]);
+            ByteBuffer blocks = member.filter().findBlocks();
+            if (blocks == null) {
+                return false;
             }
+            for (int wordIndex = 0; wordIndex < unfoundBits.length; wordIndex++) {
+                result.bits[wordIndex] = probeFilter(blocks, 0, blocks.capacity() / BloomFilter.BLOCK_BYTES, wordIndex, unfoundBits[wordIndex]);
+            }
+            filterResults.put(member.filter(), result);
         }
-        if (keptCount != pendingCount) {
-            pendingCount = keptCount;
-            bloomProbes = null;
-        }
+        candidateBits = result.bits;
+        return true;
     }
 
     /** Returns the first rank in {@code [fromRank, toRank)} whose key is not below {@code range}, or {@code toRank}. */
@@ -120,14 +147,17 @@ public final class KeyLookup {
         return low;
     }
 
-    /** Returns whether a key in {@code [fromRank, toRank)} has not been found. */
-    public boolean hasPendingKey(int fromRank, int toRank) {
-        for (int rank = fromRank; rank < toRank; rank++) {
-            if (isPending(rank)) {
-                return true;
-            }
+    /** Returns the number of keys in {@code [fromRank, toRank)} that have not been found. */
+    public int countPendingKeys(int fromRank, int toRank) {
+        int count = 0;
+        for (int wordIndex = fromRank / Long.SIZE; wordIndex * Long.SIZE < toRank; wordIndex++) {
+            count += Long.bitCount(getPendingBits(wordIndex, fromRank, toRank));
         }
-        return false;
+        return count;
+    }
+
+    public boolean hasPendingKey(int fromRank, int toRank) {
+        return countPendingKeys(fromRank, toRank) > 0;
     }
 
     /** Returns the pending keys in {@code [fromRank, toRank)}. Several threads may use the results while no key is found. */
@@ -136,7 +166,7 @@ public final class KeyLookup {
         return new ProbeKeys() {
             @Override
             public long countKeys() {
-                return listPendingRanks().count();
+                return countPendingKeys(fromRank, toRank);
             }
 
             @Override
@@ -164,18 +194,39 @@ public final class KeyLookup {
     }
 
     boolean isPending(int rank) {
-        return addresses[keyIndexes[rank]] == NOT_FOUND;
+        return getPendingBits(rank / Long.SIZE, rank, rank + 1) != 0;
+    }
+
+    /** Returns a bit for each pending rank in {@code [fromRank, toRank)} among the 64 of {@code wordIndex}, which overlap that range. */
+    long getPendingBits(int wordIndex, int fromRank, int toRank) {
+        long bits = unfoundBits[wordIndex] & candidateBits[wordIndex];
+        bits &= wordIndex == fromRank / Long.SIZE ? -1L << fromRank : -1L;
+        return wordIndex == toRank / Long.SIZE ? bits & ~(-1L << toRank) : bits;
+    }
+
+    /** Returns those {@code bits} of {@code wordIndex} whose keys a Bloom filter may contain. No branch depends on the filter, so the cache misses overlap. */
+    long probeFilter(ByteBuffer buffer, int filterOffset, int blockCount, int wordIndex, long bits) {
+        long[] probes = getBloomProbes();
+        long matches = 0;
+        for (long remaining = bits; remaining != 0; remaining &= remaining - 1) {
+            int bitIndex = Long.numberOfTrailingZeros(remaining);
+            int probeIndex = 3 * (wordIndex * Long.SIZE + bitIndex);
+            long missingBits = BloomFilter.findMissingBits(buffer, filterOffset, blockCount, probes[probeIndex], probes[probeIndex + 1], probes[probeIndex + 2]);
+            matches |= ((missingBits - 1) & ~missingBits) >>> 63 << bitIndex;
+        }
+        return matches;
     }
 
     void setAddress(int rank, long address) {
         addresses[keyIndexes[rank]] = address;
+        unfoundBits[rank / Long.SIZE] &= ~(1L << rank);
     }
 
     /** Returns three longs for each rank: the Bloom filter hash and its two bit masks. */
-    long[] getBloomProbes() {
+    private long[] getBloomProbes() {
         if (bloomProbes == null) {
-            bloomProbes = new long[3 * pendingCount];
-            for (int rank = 0; rank < pendingCount; rank++) {
+            bloomProbes = new long[3 * rankCount];
+            for (int rank = 0; rank < rankCount; rank++) {
                 long hash = BloomFilter.computeHash(keys.getCodes()[keyIndexes[rank]]);
                 bloomProbes[3 * rank] = hash;
                 bloomProbes[3 * rank + 1] = BloomFilter.computeFirstMask(hash);
