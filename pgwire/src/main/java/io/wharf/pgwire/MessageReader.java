@@ -101,10 +101,7 @@ final class MessageReader {
 
     /** Reads a string that ends with NUL. */
     String readString() {
-        int end = position;
-        while (end < messageEnd && buffer[end] != 0) {
-            end++;
-        }
+        int end = Utf8.findTerminator(buffer, position, messageEnd);
         String text = end == position ? "" : readText(end - position);
         skipBytes(1);
         return text;

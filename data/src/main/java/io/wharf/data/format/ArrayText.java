@@ -64,23 +64,17 @@ final class ArrayText {
             throw WharfException.createUnsupported("a multidimensional array");
         }
         boolean quoted = consumeCharacter('"');
+        int start = index;
+        int significantEnd = start;
         boolean escaped = false;
-        StringBuilder element = new StringBuilder();
-        int significantLength = 0;
-        while ((quoted ? "\"" : ",{}\"").indexOf(peekCharacter()) < 0) {
-            boolean literal = quoted;
-            if (peekCharacter() == '\\') {
-                index++;
-                escaped = true;
-                literal = true;
+        for (char next = peekCharacter(); next != '"' && (quoted || (next != ',' && next != '{' && next != '}')); next = peekCharacter()) {
+            escaped |= next == '\\';
+            index += next == '\\' ? 2 : 1;
+            if (quoted || !Character.isWhitespace(next)) {
+                significantEnd = index;
             }
-            element.append(peekCharacter());
-            if (literal || !Character.isWhitespace(peekCharacter())) {
-                significantLength = element.length();
-            }
-            index++;
         }
-        String value = element.substring(0, significantLength);
+        String value = escaped ? removeEscapes(start, significantEnd) : text.substring(start, significantEnd);
         if (quoted) {
             index++;
             return value;
@@ -90,6 +84,16 @@ final class ArrayText {
         }
         return !escaped && value.equalsIgnoreCase("null") ? null : value;
     }
+
+private String removeEscapes(int start, int end) {
+char[] characters = new char[end - start];
+int length = 0;
+for (int offset = start; offset < end; offset++) {
+char next = text.charAt(offset);
+characters[length++] = next == '\\' ? text.charAt(++offset) : next;
+}
+return new String(characters, 0, length);
+}
 
     private char peekCharacter() {
         if (index >= text.length()) {

@@ -1,5 +1,7 @@
 package io.wharf.data.format;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import io.wharf.data.vector.Indexes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,30 +15,43 @@ final class CanonicalJson {
     private static final int MAX_DEPTH = 16;
     private static final int MAX_NUMBER_LENGTH = 40;
 
-    /** Offsets in the output of one {@code "key": value}. */
-    private record Member(int start, int keyEnd, int end) {}
+    private static final int INITIAL_MEMBER_CAPACITY = 8;
 
     private final byte[] bytes;
     private final int end;
-    private final OutputBuffer output;
+    private final byte[] output;
     private int index;
+    private int outputIndex;
 
-    private CanonicalJson(byte[] bytes, int start, int end) {
+    /** For each member of the open objects, the output offsets of its start and of its key's end. */
+    private int[] memberOffsets = new int[2 * INITIAL_MEMBER_CAPACITY];
+
+    private int memberCount;
+
+    private CanonicalJson(byte[] bytes, int start, int end, byte[] output, int outputOffset) {
         this.bytes = bytes;
         this.index = start;
         this.end = end;
-        this.output = new OutputBuffer(end - start + 32);
+        this.output = output;
+        this.outputIndex = outputOffset;
     }
 
-    /** Returns the normal form of the valid UTF-8 in {@code [start, end)}, or null if its spelling is not canonical. */
-    static @Nullable OutputBuffer normalizeJson(byte[] bytes, int start, int end) {
-        CanonicalJson parser = new CanonicalJson(bytes, start, end);
-        return parser.copyValue(0) && parser.index == end ? parser.output : null;
+    /** Each added space follows a comma or a colon, and so at least two bytes of the text. */
+    static int computeMaxLength(int textLength) {
+        return textLength + textLength / 2;
+    }
+
+    /**
+     * Writes the normal form of the valid UTF-8 in {@code [start, end)} at {@code outputOffset}, where {@code output} has
+     * {@link #computeMaxLength} bytes. Returns its length, or -1 if the spelling is not canonical.
+     */
+    static int normalizeJson(byte[] bytes, int start, int end, byte[] output, int outputOffset) {
+        CanonicalJson parser = new CanonicalJson(bytes, start, end, output, outputOffset);
+        return parser.copyValue(0) && parser.peekToken() == 0 && parser.index == end ? parser.outputIndex - outputOffset : -1;
     }
 
     private boolean copyValue(int depth) {
-        skipWhitespace();
-        boolean copied = switch (peekByte()) {
+        return switch (peekToken()) {
             case '{' -> depth < MAX_DEPTH && copyObject(depth + 1);
             case '[' -> depth < MAX_DEPTH && copyArray(depth + 1);
             case '"' -> copyString(true);
@@ -45,69 +60,76 @@ final class CanonicalJson {
             case 'n' -> copyKeyword("null");
             default -> copyNumber();
         };
-        skipWhitespace();
-        return copied;
     }
 
     private boolean copyObject(int depth) {
-        output.writeByte(bytes[index++]);
+        copyByte();
         if (copyPunctuation('}')) {
             return true;
         }
-        List<Member> members = new ArrayList<>();
+        int firstMember = memberCount;
+        boolean isSorted = true;
         do {
-            int start = output.size();
-            skipWhitespace();
-            if (peekByte() != '"' || !copyString(false)) {
+            int start = outputIndex;
+            if (peekToken() != '"' || !copyString(false)) {
                 return false;
             }
-            int keyEnd = output.size();
-            if (!copyPunctuation(':') || !copyValue(depth)) {
+            int member = addMember(start);
+            isSorted = isSorted && (member == firstMember || compareKeys(member - 1, member) < 0);
+            if (!copySeparator(':') || !copyValue(depth)) {
                 return false;
             }
-            members.add(new Member(start, keyEnd, output.size()));
-        } while (copyPunctuation(','));
-        return (areKeysAscending(members) || sortMembers(members)) && copyPunctuation('}');
+        } while (copySeparator(','));
+        boolean hasDistinctKeys = isSorted || sortMembers(firstMember);
+        memberCount = firstMember;
+        return hasDistinctKeys && copyPunctuation('}');
+    }
+
+    private int addMember(int start) {
+        if (2 * memberCount == memberOffsets.length) {
+            memberOffsets = Arrays.copyOf(memberOffsets, 2 * memberOffsets.length);
+        }
+        memberOffsets[2 * memberCount] = start;
+        memberOffsets[2 * memberCount + 1] = outputIndex;
+        return memberCount++;
     }
 
     /** Returns false if a key is repeated. */
-    private boolean sortMembers(List<Member> members) {
-        int start = members.getFirst().start;
-        members.sort(this::compareKeys);
-        if (!areKeysAscending(members)) {
-            return false;
-        }
-        byte[] unsorted = Arrays.copyOfRange(output.getBytes(), start, output.size());
-        output.truncate(start);
-        for (Member member : members) {
-            if (output.size() > start) {
-                output.writeByte(',');
-                output.writeByte(' ');
-            }
-            output.writeBytes(unsorted, member.start - start, member.end - member.start);
-        }
-        return true;
-    }
-
-    private boolean areKeysAscending(List<Member> members) {
-        for (int memberIndex = 1; memberIndex < members.size(); memberIndex++) {
-            if (compareKeys(members.get(memberIndex - 1), members.get(memberIndex)) >= 0) {
+    private boolean sortMembers(int firstMember) {
+        int[] members = Indexes.createRange(firstMember, memberCount);
+        IntArrays.quickSort(members, this::compareKeys);
+        for (int rank = 1; rank < members.length; rank++) {
+            if (compareKeys(members[rank - 1], members[rank]) == 0) {
                 return false;
             }
         }
+        int start = memberOffsets[2 * firstMember];
+        byte[] unsorted = Arrays.copyOfRange(output, start, outputIndex);
+        outputIndex = start;
+        for (int member : members) {
+            if (outputIndex > start) {
+                output[outputIndex++] = ',';
+                output[outputIndex++] = ' ';
+            }
+            int memberStart = memberOffsets[2 * member] - start;
+            int memberEnd = member == memberCount - 1 ? unsorted.length : memberOffsets[2 * member + 2] - start - ", ".length();
+            System.arraycopy(unsorted, memberStart, output, outputIndex, memberEnd - memberStart);
+            outputIndex += memberEnd - memberStart;
+        }
         return true;
     }
 
-    private int compareKeys(Member left, Member right) {
-        int order = Integer.compare(left.keyEnd - left.start, right.keyEnd - right.start);
-        return order != 0
-                ? order
-                : Arrays.compareUnsigned(
-                        output.getBytes(), left.start, left.keyEnd, output.getBytes(), right.start, right.keyEnd);
+    private int compareKeys(int leftMember, int rightMember) {
+        int leftStart = memberOffsets[2 * leftMember];
+        int leftEnd = memberOffsets[2 * leftMember + 1];
+        int rightStart = memberOffsets[2 * rightMember];
+        int rightEnd = memberOffsets[2 * rightMember + 1];
+        int order = (leftEnd - leftStart) - (rightEnd - rightStart);
+        return order != 0 ? order : Arrays.compareUnsigned(output, leftStart, leftEnd, output, rightStart, rightEnd);
     }
 
     private boolean copyArray(int depth) {
-        output.writeByte(bytes[index++]);
+        copyByte();
         if (copyPunctuation(']')) {
             return true;
         }
@@ -115,22 +137,24 @@ final class CanonicalJson {
             if (!copyValue(depth)) {
                 return false;
             }
-        } while (copyPunctuation(','));
+        } while (copySeparator(','));
         return copyPunctuation(']');
     }
 
     private boolean copyString(boolean allowsEscapes) {
-        int start = index++;
-        for (int next = peekByte(); next != '"'; next = peekByte()) {
-            index++;
-            if (next == '\\' && allowsEscapes && JsonText.ESCAPE_LETTERS.indexOf(peekByte()) >= 0) {
-                index++;
-            } else if (next < ' ' || next == '\\') {
-                return false;
+        int start = index;
+        for (int offset = start + 1; offset < end; offset++) {
+            int next = bytes[offset] & 0xFF;
+            if (next == '"') {
+                index = offset + 1;
+                copyBytesFrom(start);
+                return true;
+            }
+            if (next < ' ' || (next == '\\' && (!allowsEscapes || ++offset == end || JsonText.ESCAPE_LETTERS.indexOf(bytes[offset]) < 0))) {
+                break;
             }
         }
-        output.writeBytes(bytes, start, ++index - start);
-        return true;
+        return false;
     }
 
     private boolean copyNumber() {
@@ -145,7 +169,7 @@ final class CanonicalJson {
             index++;
             nonZero |= skipDigits();
         }
-        output.writeBytes(bytes, start, index - start);
+        copyBytesFrom(start);
         return bytes[index - 1] != '.' && index - start <= MAX_NUMBER_LENGTH && (nonZero || start == firstDigitIndex);
     }
 
@@ -164,27 +188,45 @@ final class CanonicalJson {
             if (peekByte() != keyword.charAt(offset)) {
                 return false;
             }
-            output.writeByte(bytes[index++]);
+            copyByte();
         }
+        return true;
+    }
+
+    private boolean copySeparator(char expected) {
+        if (!copyPunctuation(expected)) {
+            return false;
+        }
+        output[outputIndex++] = ' ';
+        index += peekByte() == ' ' ? 1 : 0;
         return true;
     }
 
     private boolean copyPunctuation(char expected) {
-        skipWhitespace();
-        if (peekByte() != expected) {
+        if (peekToken() != expected) {
             return false;
         }
-        output.writeByte(bytes[index++]);
-        if (expected == ',' || expected == ':') {
-            output.writeByte(' ');
-        }
+        copyByte();
         return true;
     }
 
-    private void skipWhitespace() {
-        for (int next = peekByte(); next == ' ' || next == '\n' || next == '\t' || next == '\r'; next = peekByte()) {
+    private void copyByte() {
+        output[outputIndex++] = bytes[index++];
+    }
+
+    private void copyBytesFrom(int start) {
+        System.arraycopy(bytes, start, output, outputIndex, index - start);
+        outputIndex += index - start;
+    }
+
+    /** Skips white space, and returns the next byte. */
+    private int peekToken() {
+        int next = peekByte();
+        while (next <= ' ' && (next == ' ' || next == '\n' || next == '\t' || next == '\r')) {
             index++;
+            next = peekByte();
         }
+        return next;
     }
 
     /** Returns 0 at the end. */

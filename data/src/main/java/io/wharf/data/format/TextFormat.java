@@ -52,8 +52,9 @@ public final class TextFormat {
             byte[] value = CanonicalText.parseUuid(bytes, 0, bytes.length);
             return value == null ? null : BinaryFormat.parseValue(value, 0, value.length, type);
         }
-        OutputBuffer json = CanonicalJson.normalizeJson(bytes, 0, bytes.length);
-        return json == null ? null : json.toString();
+byte[] json = new byte[CanonicalJson.computeMaxLength(bytes.length)];
+int jsonLength = CanonicalJson.normalizeJson(bytes, 0, bytes.length, json, 0);
+return jsonLength < 0 ? null : new String(json, 0, jsonLength, StandardCharsets.UTF_8);
     }
 
     /** Parses UTF-8 bytes and appends the value to {@code builder}. Usual spellings of common types do not allocate. */
@@ -73,11 +74,9 @@ public final class TextFormat {
                 return;
             }
         } else if (kind == TypeKind.JSONB) {
-            OutputBuffer value = Utf8.isValidText(bytes, offset, length)
-                    ? CanonicalJson.normalizeJson(bytes, offset, offset + length)
-                    : null;
-            if (value != null) {
-                builder.appendBytes(value.getBytes(), 0, value.size());
+int jsonLength = Utf8.isValidText(bytes, offset, length) ? CanonicalJson.normalizeJson(bytes, offset, offset + length, builder.reserveBytes(CanonicalJson.computeMaxLength(length), 1), builder.getByteCount()) : -1;
+if (jsonLength >= 0) {
+builder.appendReservedBytes(jsonLength);
                 return;
             }
         } else if (kind == TypeKind.DOUBLE) {
@@ -86,7 +85,7 @@ public final class TextFormat {
                 builder.appendDouble(value);
                 return;
             }
-        } else if (type.getVectorKind() == VectorKind.LONG) {
+        } else if (builder.getVectorKind() == VectorKind.LONG) {
             long value = CanonicalText.parseLong(bytes, offset, offset + length, type, timeZone);
             if (value != CanonicalText.UNRECOGNIZED) {
                 builder.appendLong(value);

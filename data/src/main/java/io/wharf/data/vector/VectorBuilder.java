@@ -1,5 +1,6 @@
 package io.wharf.data.vector;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
 import java.nio.ByteBuffer;
@@ -16,6 +17,10 @@ public final class VectorBuilder {
     private static final int[] NO_OFFSETS = {0};
     private static final byte[] NO_BYTES = {};
     private static final Object[] NO_OBJECTS = {};
+
+/** These bound the unused capacity if the first values are longer than the rest. */
+private static final int MAX_GROWTH_FACTOR = 32;
+private static final int MAX_ESTIMATED_BYTES = 8 << 20;
 
     private final SqlType type;
     private final VectorKind vectorKind;
@@ -37,6 +42,11 @@ public final class VectorBuilder {
     public SqlType getType() {
         return type;
     }
+
+public VectorKind getVectorKind() { return vectorKind; }
+
+/** Returns the total length of the values of a BYTES vector. */
+public int getByteCount() { return offsets[size]; }
 
     public int size() {
         return size;
@@ -65,17 +75,18 @@ public final class VectorBuilder {
     }
 
     public void appendBytes(byte[] source, int offset, int length) {
-        reserveValues(1);
-        reserveBytes(length);
-        System.arraycopy(source, offset, bytes, offsets[size], length);
-        offsets[size + 1] = offsets[size] + length;
-        size++;
+System.arraycopy(source, offset, reserveBytes(length, 1), offsets[size], length);
+appendReservedBytes(length);
     }
 
     public void appendBytes(ByteBuffer source, int offset, int length) {
-        reserveValues(1);
-        reserveBytes(length);
-        source.get(offset, bytes, offsets[size], length);
+source.get(offset, reserveBytes(length, 1), offsets[size], length);
+appendReservedBytes(length);
+}
+
+/** Appends the value that the caller has written at {@link #getByteCount} in the array from {@link #reserveBytes}. */
+public void appendReservedBytes(int length) {
+reserveValues(1);
         offsets[size + 1] = offsets[size] + length;
         size++;
     }
@@ -203,7 +214,7 @@ public final class VectorBuilder {
         for (int entry = start; entry < end; entry++) {
             byteCount += sourceOffsets[indexes[entry] + 1] - sourceOffsets[indexes[entry]];
         }
-        reserveBytes(Math.toIntExact(byteCount));
+        reserveBytes(Math.toIntExact(byteCount), end - start);
         int offset = offsets[size];
         for (int entry = start; entry < end; entry++) {
             int length = source.getLength(indexes[entry]);
@@ -216,7 +227,7 @@ public final class VectorBuilder {
     private void copyByteRange(BytesVector source, int startIndex, int count) {
         int[] sourceOffsets = source.getOffsets();
         int byteCount = sourceOffsets[startIndex + count] - sourceOffsets[startIndex];
-        reserveBytes(byteCount);
+        reserveBytes(byteCount, count);
         System.arraycopy(source.getBytes(), sourceOffsets[startIndex], bytes, offsets[size], byteCount);
         int shift = offsets[size] - sourceOffsets[startIndex];
         for (int index = 1; index <= count; index++) {
@@ -243,11 +254,22 @@ public final class VectorBuilder {
         }
     }
 
-    /** Ensures the capacity of a BYTES vector for {@code additionalCount} more bytes. */
-    public void reserveBytes(int additionalCount) {
-        int requiredLength = Math.addExact(offsets[size], additionalCount);
-        if (requiredLength > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(Math.max(requiredLength, bytes.length * 2), capacity * 4));
+/** Ensures the capacity of a BYTES vector for all further values, which have {@code byteCount} bytes. */
+public void reserveBytes(int byteCount) { reserveBytes(byteCount, Math.max(1, capacity - size)); }
+
+    /** Ensures the capacity of a BYTES vector for {@code byteCount} more bytes in {@code valueCount} values, and returns its array. */
+    @CanIgnoreReturnValue
+    public byte[] reserveBytes(int byteCount, int valueCount) {
+        if (byteCount > bytes.length - offsets[size]) {
+            growBytes(Math.addExact(offsets[size], byteCount), size + valueCount);
         }
+        return bytes;
+    }
+
+    /** Extrapolates from the first {@code valueCount} values to the capacity, so that few bytes are copied. */
+    private void growBytes(int requiredLength, int valueCount) {
+        long remainingLength = (long) requiredLength * Math.max(0, capacity - valueCount) / valueCount;
+        long estimatedLength = Math.min(requiredLength + remainingLength * 9 / 8, Math.min((long) MAX_GROWTH_FACTOR * requiredLength, MAX_ESTIMATED_BYTES));
+        bytes = Arrays.copyOf(bytes, Math.max(Math.max(requiredLength, bytes.length * 2), (int) estimatedLength));
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.sql.ast;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ForwardingList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -20,30 +21,36 @@ public final class LiteralRows extends ForwardingList<List<ExpressionSyntax>> {
         ESCAPED_STRING
     }
 
+private static final List<Kind> KINDS = List.of(Kind.values());
+private static final int OFFSET_BITS = 30;
+private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+
     private final String source;
-    private final List<Kind> kinds;
-    private final IntArrayList spans;
+    private final LongArrayList spans;
     private final List<String> castTypeNames;
     private final Supplier<List<List<ExpressionSyntax>>> syntaxRows;
 
     /**
-     * Creates the rows of the values that {@code kinds} describes, row by row.
+     * Creates the rows of the values that {@code spans} describes, row by row.
      *
-     * @param spans the start and end offsets of each value in {@code source}
+     * @param spans the result of {@link #encodeSpan} for each value in {@code source}
      * @param castTypeNames for each column, the type name that follows each of its strings, or an empty string
      */
     public LiteralRows(
             String source,
-            List<Kind> kinds,
-            IntArrayList spans,
+            LongArrayList spans,
             List<String> castTypeNames,
             Supplier<List<List<ExpressionSyntax>>> parser) {
         this.source = source;
-        this.kinds = kinds;
         this.spans = spans;
         this.castTypeNames = castTypeNames;
         this.syntaxRows = Suppliers.memoize(parser::get);
     }
+
+@SuppressWarnings("EnumOrdinal") // Never stored.
+public static long encodeSpan(Kind kind, int startOffset, int endOffset) {
+return (long) kind.ordinal() << (2 * OFFSET_BITS) | (long) startOffset << OFFSET_BITS | endOffset;
+}
 
     @Override
     protected List<List<ExpressionSyntax>> delegate() {
@@ -52,7 +59,7 @@ public final class LiteralRows extends ForwardingList<List<ExpressionSyntax>> {
 
     @Override
     public int size() {
-        return kinds.size() / getColumnCount();
+        return spans.size() / getColumnCount();
     }
 
     public int getColumnCount() {
@@ -69,14 +76,14 @@ public final class LiteralRows extends ForwardingList<List<ExpressionSyntax>> {
 
     /** Values are numbered row by row, from 0. */
     public Kind getKind(int valueIndex) {
-        return kinds.get(valueIndex);
+        return KINDS.get((int) (spans.getLong(valueIndex) >>> (2 * OFFSET_BITS)));
     }
 
     public int getStartOffset(int valueIndex) {
-        return spans.getInt(2 * valueIndex);
+        return (int) (spans.getLong(valueIndex) >>> OFFSET_BITS) & OFFSET_MASK;
     }
 
     public int getEndOffset(int valueIndex) {
-        return spans.getInt(2 * valueIndex + 1);
+        return (int) spans.getLong(valueIndex) & OFFSET_MASK;
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.sql.parser;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import com.google.common.base.Ascii;
 import io.wharf.sql.ast.LiteralRows;
 import io.wharf.sql.ast.LiteralRows.Kind;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Recognizes the rows after VALUES as {@link LiteralRows}, without a token for each value. It leaves all else to the lexer. */
 final class LiteralRowScanner {
     private static final int MIN_ROW_COUNT = 2;
+private static final int SAMPLED_ROW_COUNT = 16;
+private static final int MAX_GROWTH_FACTOR = 64;
     private static final int MAX_NUMBER_LENGTH = 40;
 
     /** The lexer's limit on tokens must hold when the rows are parsed after all. */
@@ -18,8 +21,7 @@ final class LiteralRowScanner {
 
     private final String source;
     private final int startOffset;
-    private final List<Kind> kinds = new ArrayList<>();
-    private final IntArrayList spans = new IntArrayList();
+    private final LongArrayList spans = new LongArrayList();
 
     /** Null for a column in which there has been no string. */
     private final List<@Nullable String> castTypeNames = new ArrayList<>();
@@ -38,10 +40,14 @@ final class LiteralRowScanner {
     LiteralRows scanRows() {
         int rowCount = 0;
         do {
-            if (!acceptCharacter('(') || !scanRow(rowCount++ == 0) || kinds.size() > MAX_VALUE_COUNT) {
+            if (!acceptCharacter('(') || !scanRow(rowCount++ == 0) || spans.size() > MAX_VALUE_COUNT) {
                 return null;
             }
             endOffset = index;
+if (rowCount == SAMPLED_ROW_COUNT) {
+int sampleCount = Math.ceilDiv(source.length() - startOffset, index - startOffset);
+spans.ensureCapacity(spans.size() * Math.min(sampleCount + 1, MAX_GROWTH_FACTOR));
+}
         } while (acceptCharacter(','));
         // A comment could hide a comma.
         if (rowCount < MIN_ROW_COUNT || peekCharacter() == '-' || peekCharacter() == '/') {
@@ -49,7 +55,6 @@ final class LiteralRowScanner {
         }
         return new LiteralRows(
                 source,
-                kinds,
                 spans,
                 castTypeNames.stream().map(name -> name == null ? "" : name).toList(),
                 () -> Parser.parseValuesRows(source, startOffset, endOffset));
@@ -102,7 +107,7 @@ final class LiteralRowScanner {
     /** All strings of a column must have the same cast, or none. */
     private boolean scanCast(int columnIndex) {
         int nameOffset = index;
-        if (source.startsWith("::", index)) {
+        if (peekCharacter() == ':' && source.startsWith("::", index)) {
             index += 2;
             nameOffset = index;
             while (Ascii.isLowerCase(peekCharacter()) || Lexer.isDigit(peekCharacter())) {
@@ -117,7 +122,7 @@ final class LiteralRowScanner {
             castTypeNames.set(columnIndex, source.substring(nameOffset, index));
             return true;
         }
-        return name.length() == index - nameOffset && source.startsWith(name, nameOffset);
+        return name.length() == index - nameOffset && (name.isEmpty() || source.startsWith(name, nameOffset));
     }
 
     /** Rejects a negated zero, which is 0 as a literal but -0 as the text of a float. */
@@ -157,9 +162,7 @@ final class LiteralRowScanner {
     }
 
     private void addSpan(Kind kind, int valueOffset, int valueEndOffset) {
-        kinds.add(kind);
-        spans.add(valueOffset);
-        spans.add(valueEndOffset);
+        spans.add(LiteralRows.encodeSpan(kind, valueOffset, valueEndOffset));
     }
 
     private boolean acceptCharacter(char expected) {
