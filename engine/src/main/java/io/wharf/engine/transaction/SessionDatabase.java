@@ -1,5 +1,6 @@
 package io.wharf.engine.transaction;
 
+import io.wharf.engine.write.PointTransaction;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.Rebaser;
@@ -53,9 +54,9 @@ public final class SessionDatabase {
         }
     }
 
-    /** Returns false if {@link WriteCombiners} did not apply {@code statements}. */
-    boolean commitCombined(List<WriteStatement> statements, @Nullable Workspace changes) {
-        long version = combiners.commitStatements(database, statements, changes, minVersion);
+    /** Returns false if {@link WriteCombiners} did not apply {@code transaction}. */
+    boolean commitCombined(PointTransaction transaction) {
+        long version = combiners.commitStatements(database, transaction, minVersion);
         observeVersion(version);
         return version != WriteCombiners.NOT_COMBINED;
     }

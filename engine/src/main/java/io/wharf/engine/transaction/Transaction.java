@@ -1,5 +1,6 @@
 package io.wharf.engine.transaction;
 
+import io.wharf.engine.write.PointTransaction;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -234,7 +235,7 @@ public final class Transaction {
         }
         if (!triedCombining && isCombinable(log.getWrites()) && log.allowsRerun()) {
             log.getWrites().forEach(WriteStatement::resumeStatement);
-            if (database.commitCombined(log.getWrites(), workspace)) {
+            if (database.commitCombined(new PointTransaction(log.getWrites(), workspace, log::rerunWrites))) {
                 return;
             }
             // The statements may have run again, so their outcomes no longer describe the workspace.
@@ -244,7 +245,7 @@ public final class Transaction {
             if (inBlock) {
                 staged.checkPreconditions(getBase());
             }
-            workspace = translateErrors(() -> log.rerunWrites(getBase()), isImplicitWriteBatch());
+            workspace = translateErrors(() -> log.rerunWrites(getWorkspace()), isImplicitWriteBatch());
         }
         database.commitWorkspace(
                 addReads(workspace), (changes, newer) -> rebaseChanges(changes, newer, isImplicitWriteBatch()));
@@ -328,7 +329,7 @@ public final class Transaction {
         if (settings.getValues().hasStrongReads()) {
             database.acquireSnapshot(true).close();
         }
-        return database.commitCombined(List.of(statement), null);
+        return database.commitCombined(new PointTransaction(List.of(statement), null, statement::runStatement));
     }
 
     /**

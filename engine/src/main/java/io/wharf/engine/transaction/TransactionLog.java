@@ -139,14 +139,12 @@ final class TransactionLog {
         return workspace;
     }
 
-    /** Runs the statements, which are all small writes, again on {@code newer}. */
-    Workspace rerunWrites(DatabaseState newer) {
-        Workspace workspace = Workspace.begin(newer);
+    /** Runs the statements, which are all small writes, again after the changes of {@code start}. */
+Workspace rerunWrites(Workspace start) { Workspace workspace = start;
         for (LoggedStatement statement : statements) {
             workspace = ((LoggedWrite) statement).restartStatement(workspace);
         }
-        catalog = newer.getCatalog();
-        return workspace;
+        catalog = start.getBase().getCatalog(); return workspace;
     }
 
     private void addStatement(LoggedStatement statement, DatabaseState base) {

@@ -1,5 +1,6 @@
 package io.wharf.engine.write;
 
+import io.wharf.common.Cancellation;
 import static io.wharf.engine.write.WriteCombiners.NOT_COMBINED;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -31,8 +32,10 @@ final class WriteCombiner {
     /** Bounds the time for which the first transaction of a batch waits for the others. */
     private static final int MAX_BATCH_ROW_COUNT = 20_000;
 
-    /** A statement leaves the queue after this time, so that it is not queued silently behind a stalled owner. */
-    private static final Duration MAX_QUEUE_DURATION = Duration.ofSeconds(1);
+    /** A transaction leaves the queue after this time without a commit, so that it is not queued silently behind a stalled owner. */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
 
     private sealed interface Signal {}
 
@@ -45,16 +48,14 @@ final class WriteCombiner {
     private record LeaderFailed() implements Signal {}
 
     private static final class Request {
-        final List<WriteStatement> statements;
-        final @Nullable Workspace changes;
+        final PointTransaction transaction;
         final int rowCount;
         final long minVersion;
         final BlockingQueue<Signal> signal = new ArrayBlockingQueue<>(1);
         boolean staged = true;
 
-        Request(List<WriteStatement> statements, @Nullable Workspace changes, int rowCount, long minVersion) {
-            this.changes = changes;
-            this.statements = statements;
+        Request(PointTransaction transaction, int rowCount, long minVersion) {
+            this.transaction = transaction;
             this.rowCount = rowCount;
             this.minVersion = minVersion;
         }
@@ -63,26 +64,26 @@ final class WriteCombiner {
     private final Database database;
     private final long tableId;
     private final ConflictBackoff backoff;
-    private final ReentrantLock lock = new ReentrantLock();
-    private final ArrayDeque<Request> queue = new ArrayDeque<>();
-    private int freeLeaderCount;
+private final CombinerQueue<Request> queue;
+private volatile long lastCommitNanos = System.nanoTime();
 
     WriteCombiner(Database database, long tableId, int maxCommitsInFlight) {
         this.tableId = tableId;
         this.backoff = new ConflictBackoff(database, tableId);
         this.database = database;
-        this.freeLeaderCount = maxCommitsInFlight;
+        this.queue = new CombinerQueue<>(maxCommitsInFlight, request -> request.rowCount);
     }
 
     /** See {@link WriteCombiners#commitStatements}. {@code rowCount} bounds the rows that the statements change. */
-    long commitStatements(List<WriteStatement> statements, @Nullable Workspace changes, int rowCount, long minVersion) {
+    long commitStatements(PointTransaction transaction, int rowCount, long minVersion) {
+queue.admitRequest(System.nanoTime());
         try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
-            if (!tryPrefetchRows(statements, pin.getState())) {
+            if (!tryPrefetchRows(transaction.statements(), pin.getState())) {
                 return NOT_COMBINED;
             }
         }
-        Request request = new Request(statements, changes, rowCount, minVersion);
-        Signal signal = enqueueRequest(request) ? awaitSignal(request) : new Lead();
+        Request request = new Request(transaction, rowCount, minVersion);
+        Signal signal = queue.enqueueRequest(request) ? awaitSignal(request) : new Lead();
         if (signal instanceof Lead) {
             signal = leadBatch(request);
         }
@@ -104,52 +105,38 @@ final class WriteCombiner {
         }
     }
 
-    /** Returns false, and makes the caller a leader, if another commit may start. */
-    private boolean enqueueRequest(Request request) {
-        lock.lock();
-        try {
-            if (freeLeaderCount == 0) {
-                return queue.add(request);
-            }
-            freeLeaderCount--;
-            return false;
-        } finally {
-            lock.unlock();
-        }
-    }
-
     private Signal awaitSignal(Request request) {
+        long startNanos = System.nanoTime();
+        Cancellation cancellation = request.transaction.statements().getLast().getCancellation();
         try {
-            Signal signal = request.signal.poll(MAX_QUEUE_DURATION.toNanos(), TimeUnit.NANOSECONDS);
+            do {
+            Signal signal = request.signal.poll(CANCELLATION_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
             if (signal != null) {
                 return signal;
             }
+            } while (!cancellation.isCancelled() && Math.min(System.nanoTime() - startNanos, System.nanoTime() - lastCommitNanos) < STALL_TIMEOUT.toNanos());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        lock.lock();
-        try {
-            if (queue.remove(request)) {
-                return new Finished(NOT_COMBINED);
-            }
-        } finally {
-            lock.unlock();
-        }
-        return Uninterruptibles.takeUninterruptibly(request.signal);
+        return queue.removeRequest(request) ? new Finished(NOT_COMBINED) : Uninterruptibles.takeUninterruptibly(request.signal);
     }
 
     private Signal leadBatch(Request leader) {
         List<Request> batch = new ArrayList<>(List.of(leader));
         Signal signal = new LeaderFailed();
         try {
-            backoff.awaitStart();
+long startNanos = System.nanoTime();
+backoff.awaitStart();
             long version = commitBatch(batch);
             signal = new Finished(version);
-            backoff.recordCommit(version);
+lastCommitNanos = System.nanoTime();
+queue.recordBatch(countRows(batch), System.nanoTime() - startNanos);
+backoff.recordCommit(version);
         } catch (RuntimeException e) {
             signal = signal instanceof Finished ? signal : new Failed(e);
         } finally {
-            passLeadership();
+Request successor = queue.passLeadership();
+if (successor != null) { successor.signal.add(new Lead()); }
             for (Request request : batch) {
                 request.signal.add(request.staged ? signal : new Finished(NOT_COMBINED));
             }
@@ -157,32 +144,11 @@ final class WriteCombiner {
         return leader.signal.remove();
     }
 
-    /** Removes the first waiting request if {@code filter} accepts it. */
-    private @Nullable Request pollRequest(Predicate<Request> filter) {
-        lock.lock();
-        try {
-            return !queue.isEmpty() && filter.test(queue.getFirst()) ? queue.removeFirst() : null;
-        } finally {
-            lock.unlock();
-        }
-    }
-
-    private void passLeadership() {
-        lock.lock();
-        try {
-            if (queue.isEmpty()) {
-                freeLeaderCount++;
-            } else {
-                queue.removeFirst().signal.add(new Lead());
-            }
-        } finally {
-            lock.unlock();
-        }
-    }
+private static int countRows(List<Request> batch) { return batch.stream().mapToInt(request -> request.rowCount).sum(); }
 
     private long commitBatch(List<Request> batch) {
         try (PinnedSnapshot pin = database.acquireSnapshot(batch.getFirst().minVersion, false)) {
-            Workspace workspace = stageBatch(batch, batch.getFirst().changes, pin.getState());
+            Workspace workspace = stageBatch(batch, batch.getFirst().transaction.changes(), pin.getState());
             return workspace.hasChanges()
                     ? database.commitTransaction(workspace, (staged, newer) -> {
                         backoff.recordConflict();
@@ -201,10 +167,10 @@ final class WriteCombiner {
                 workspace = runRequest(request, workspace);
             }
         }
-        int rowCount = batch.stream().mapToInt(request -> request.rowCount).sum();
+        int rowCount = countRows(batch);
         while (true) {
             int capacity = Math.min(MAX_BATCH_ROW_COUNT - rowCount, workspace.estimateInlineCapacity(tableId));
-            Request request = pollRequest(next -> next.rowCount <= capacity && next.minVersion <= state.getVersion());
+            Request request = queue.pollRequest(capacity, next -> next.minVersion <= state.getVersion());
             if (request == null) {
                 return workspace;
             }
@@ -231,15 +197,13 @@ final class WriteCombiner {
             return workspace;
         }
         try {
-            if (request.changes != null) {
+            Workspace earlierChanges = request.transaction.changes();
+if (earlierChanges != null) {
                 // Only the transaction knows whether it may run again after concurrent DDL.
-                request.changes.checkPreconditions(workspace.getBase());
+                earlierChanges.checkPreconditions(workspace.getBase());
             }
-            Workspace changed = workspace;
-            for (WriteStatement statement : request.statements) {
-                changed = statement.runStatement(changed);
-            }
-            WriteStatement last = request.statements.getLast();
+            Workspace changed = request.transaction.runner().apply(workspace);
+            WriteStatement last = request.transaction.statements().getLast();
             request.staged = last.isReported() || last.getOutcome().rowCount() > 0;
             return request.staged ? changed : workspace;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError _) {

@@ -15,7 +15,7 @@ public final class WriteCombiners {
     public static final long NOT_COMBINED = -1;
 
     /** A larger transaction does not travel inline, and its upload would delay the others. */
-    private static final int MAX_COMBINED_ROW_COUNT = 8192;
+    static final int MAX_COMBINED_ROW_COUNT = 8192;
 
     /** A larger insert already spreads the cost of its commit over enough rows. */
     private static final int MAX_COMBINED_INSERT_ROW_COUNT = 16;
@@ -36,16 +36,16 @@ public final class WriteCombiners {
     }
 
     /**
-     * Runs {@code statements}, for which {@link #canCombine} holds, on a snapshot at or after {@code minVersion}, and
-     * commits all of them or none.
+     * Runs the statements of {@code transaction}, for which {@link #canCombine} holds, on a snapshot at or after {@code minVersion}, and
+     * commits all of them or none. An overload of their table is error 53000.
      *
-     * @param changes the result of an earlier run, if there was one. It saves a run unless it conflicts or is combined
      * @return the commit's version, or {@link #NOT_COMBINED} if they waited too long, or one failed or unexpectedly
      *     changed no row. Such an outcome may rest on a stale snapshot or on uncommitted rows, so the caller runs the
      *     statements on their own
      */
     public long commitStatements(
-            Database database, List<WriteStatement> statements, @Nullable Workspace changes, long minVersion) {
+            Database database, PointTransaction transaction, long minVersion) {
+List<WriteStatement> statements = transaction.statements();
         WriteStatement readingWrite = findReadingWrite(statements);
         Write write = (Write) Objects.requireNonNullElse(readingWrite, statements.getFirst())
                 .getPlan()
@@ -54,7 +54,7 @@ public final class WriteCombiners {
                 new Key(database, write.table().id(), readingWrite == null),
                 key -> new WriteCombiner(
                         key.database(), key.tableId(), key.onlyInserts() ? MAX_INSERT_COMMITS_IN_FLIGHT : 1));
-        return combiner.commitStatements(statements, changes, (int) countRows(statements), minVersion);
+        return combiner.commitStatements(transaction, (int) countRows(statements), minVersion);
     }
 
     /** Counts a statement that is not a point write as too many rows. */
