@@ -132,9 +132,7 @@ final class TableState implements TableSnapshot {
             segments.findKeys(lookup, RowIdSpace.STAGED.firstId, RowIdSpace.STAGED.endId);
         }
         segments.findKeys(lookup, RowIdSpace.UPDATED.firstId, RowIdSpace.UPDATED.endId);
-        lookup.removeFoundKeys();
         segments.findKeys(lookup, RowIdSpace.INLINE.firstId, RowIdSpace.INLINE.endId);
-        lookup.removeFoundKeys();
         segments.findKeys(lookup, RowIdSpace.BULK.firstId, RowIdSpace.BULK.endId);
         return lookup.getAddresses();
     }

@@ -29,10 +29,11 @@ class CanonicalJsonTest {
                 text.deleteCharAt(random.nextInt(text.length()));
             }
             byte[] bytes = ("[" + text + "\"1").getBytes(StandardCharsets.UTF_8);
-            OutputBuffer normalized = CanonicalJson.normalizeJson(bytes, 1, bytes.length - 2);
-            if (normalized != null) {
+            byte[] output = new byte[1 + CanonicalJson.computeMaxLength(bytes.length - 3)];
+int length = CanonicalJson.normalizeJson(bytes, 1, bytes.length - 2, output, 1);
+            if (length >= 0) {
                 acceptedCount++;
-                assertThat(normalized.toString()).isEqualTo(JsonText.formatJsonb(JsonText.parseJson(text.toString())));
+                assertThat(new String(output, 1, length, StandardCharsets.UTF_8)).isEqualTo(JsonText.formatJsonb(JsonText.parseJson(text.toString())));
             }
         }
         assertThat(acceptedCount).isGreaterThan(20_000);
