@@ -14,15 +14,24 @@ public final class ObjectVector extends ColumnVector {
     private static final int MAX_SAMPLED_ARRAY_COUNT = 32;
 
     private final @Nullable Object[] values;
+private final long @Nullable [] decimalSlots;
 
     public ObjectVector(SqlType type, int size, boolean @Nullable [] nulls, @Nullable Object[] values) {
+this(type, size, nulls, values, null); }
+
+/** {@code values} is ignored if there are {@code decimalSlots}. */
+ObjectVector(SqlType type, int size, boolean @Nullable [] nulls, @Nullable Object[] values, long @Nullable [] decimalSlots) {
         super(type, size, nulls);
+this.decimalSlots = decimalSlots;
         this.values = values;
     }
 
+/** Returns the {@link DecimalSlots} of all values, or null if they are held as objects. */
+public long @Nullable [] findDecimalSlots() { return decimalSlots; }
+
     @Override
     public ObjectVector getPrefix(int prefixSize) {
-        return new ObjectVector(getType(), prefixSize, getNulls(), values);
+        return new ObjectVector(getType(), prefixSize, getNulls(), values, decimalSlots);
     }
 
     @Override
@@ -41,6 +50,6 @@ public final class ObjectVector extends ColumnVector {
 
     @Override
     Object getNonNullValue(int index) {
-        return Objects.requireNonNull(values[index]);
+        return decimalSlots == null ? Objects.requireNonNull(values[index]) : DecimalSlots.decodeSlot(decimalSlots[index]);
     }
 }

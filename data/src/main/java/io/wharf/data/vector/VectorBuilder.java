@@ -1,5 +1,8 @@
 package io.wharf.data.vector;
 
+import java.math.BigDecimal;
+import java.util.Objects;
+import io.wharf.data.TypeKind;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
@@ -33,9 +36,13 @@ private static final int MAX_ESTIMATED_BYTES = 8 << 20;
     private byte[] bytes = NO_BYTES;
     private @Nullable Object[] objects = NO_OBJECTS;
 
+/** Numerics are {@link DecimalSlots} in {@code longs} while all fit, so that the collector has no object to copy for each row. */
+private boolean hasDecimalSlots;
+
     public VectorBuilder(SqlType type, int expectedSize) {
         this.type = type;
         this.vectorKind = type.getVectorKind();
+this.hasDecimalSlots = vectorKind == VectorKind.OBJECT && type.kind() == TypeKind.NUMERIC;
         reserveValues(expectedSize);
     }
 
@@ -104,12 +111,32 @@ reserveValues(1);
                 byte[] valueBytes = BytesVector.unboxValue(value);
                 appendBytes(valueBytes, 0, valueBytes.length);
             }
-            case OBJECT -> {
-                reserveValues(1);
-                objects[size++] = value;
-            }
-        }
-    }
+            case OBJECT -> appendObject(value);
+} }
+
+/** Appends one of {@link DecimalSlots} to a numeric OBJECT vector. */
+public void appendDecimalSlot(long slot) {
+if (hasDecimalSlots) { appendLong(slot); } else { appendObject(DecimalSlots.decodeSlot(slot)); }
+}
+
+private void appendObject(Object value) {
+if (hasDecimalSlots) {
+long slot = DecimalSlots.encodeSlot((BigDecimal) value);
+if (slot != DecimalSlots.NO_SLOT) { appendLong(slot); return; }
+objects = new Object[capacity];
+for (int index = 0; index < size; index++) { objects[index] = DecimalSlots.decodeSlot(longs[index]); }
+hasDecimalSlots = false;
+longs = NO_LONGS;
+}
+reserveValues(1);
+objects[size++] = value;
+}
+
+/** Returns the values of {@code source} if they can be copied to {@code longs}. */
+private long @Nullable [] findSlots(ColumnVector source) {
+if (source instanceof LongVector vector) { return vector.getValues(); }
+return hasDecimalSlots && source instanceof ObjectVector vector ? vector.findDecimalSlots() : null;
+}
 
     /** Appends one value of {@code source}, which has the builder's type. */
     public void appendFrom(ColumnVector source, int index) {
@@ -136,15 +163,15 @@ reserveValues(1);
             }
             System.arraycopy(sourceNulls, startIndex, nulls, size, count);
         }
-        switch (source) {
-            case LongVector vector -> System.arraycopy(vector.getValues(), startIndex, longs, size, count);
+        long[] slots = findSlots(source);
+if (slots == null && source instanceof ObjectVector) {
+for (int index = 0; index < count; index++) { appendValue(source.getValue(startIndex + index)); }
+return;
+}
+switch (source) { case LongVector _, ObjectVector _ -> System.arraycopy(Objects.requireNonNull(slots), startIndex, longs, size, count);
             case DoubleVector vector -> System.arraycopy(vector.getValues(), startIndex, doubles, size, count);
             case BytesVector vector -> copyByteRange(vector, startIndex, count);
-            case ObjectVector vector -> {
-                for (int index = 0; index < count; index++) {
-                    objects[size + index] = vector.getValue(startIndex + index);
-                }
-            }
+            
         }
         size += count;
     }
@@ -157,10 +184,8 @@ reserveValues(1);
             signBits |= indexes[entry];
         }
         boolean mayHaveNulls = signBits < 0 || source.getNulls() != null;
-        if (!mayHaveNulls && source instanceof LongVector vector) {
-            copySelectedLongs(vector.getValues(), indexes, start, end);
-        } else if (source instanceof LongVector vector) {
-            copyNullableLongs(vector.getValues(), vector.getNulls(), indexes, start, end);
+        long[] slots = findSlots(source);
+if (!mayHaveNulls && slots != null) { copySelectedLongs(slots, indexes, start, end); } else if (slots != null) { copyNullableLongs(slots, source.getNulls(), indexes, start, end);
         } else if (!mayHaveNulls && source instanceof BytesVector vector) {
             copySelectedBytes(vector, indexes, start, end);
         } else {
@@ -179,7 +204,7 @@ reserveValues(1);
             case LONG -> new LongVector(type, size, nulls, longs);
             case DOUBLE -> new DoubleVector(type, size, nulls, doubles);
             case BYTES -> new BytesVector(type, size, nulls, offsets, bytes);
-            case OBJECT -> new ObjectVector(type, size, nulls, objects);
+            case OBJECT -> new ObjectVector(type, size, nulls, objects, hasDecimalSlots ? longs : null);
         };
     }
 
@@ -246,7 +271,7 @@ reserveValues(1);
         if (nulls != null) {
             nulls = Arrays.copyOf(nulls, capacity);
         }
-        switch (vectorKind) {
+        switch (hasDecimalSlots ? VectorKind.LONG : vectorKind) {
             case LONG -> longs = Arrays.copyOf(longs, capacity);
             case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);
             case BYTES -> offsets = Arrays.copyOf(offsets, capacity + 1);
