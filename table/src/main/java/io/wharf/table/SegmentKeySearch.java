@@ -16,10 +16,10 @@ import java.util.function.Supplier;
 final class SegmentKeySearch {
     private record DeferredFile(TableSegment segment, StoredFile file, int firstRank, int endRank) {}
 
-private record UnfilteredSearch(TableSegment segment, int firstRank, int endRank) {}
+    private record UnfilteredSearch(TableSegment segment, int firstRank, int endRank) {}
 
     private final KeyLookup lookup;
-private final List<UnfilteredSearch> unfilteredSearches = new ArrayList<>();
+    private final List<UnfilteredSearch> unfilteredSearches = new ArrayList<>();
     private final List<DeferredFile> deferredFiles = new ArrayList<>();
 
     SegmentKeySearch(KeyLookup lookup) {
@@ -40,16 +40,16 @@ private final List<UnfilteredSearch> unfilteredSearches = new ArrayList<>();
         }
         boolean isFiltered = lookup.restrictKeys(segment.getFilterMembership());
         if (!isFiltered || lookup.hasPendingKey(firstRank, endRank)) {
-        if (rows instanceof StoredFile file && file.findMappedKeyIndex() == null) {
-            if (!file.excludesKeys(lookup.selectKeys(firstRank, endRank))) {
-                deferredFiles.add(new DeferredFile(segment, file, firstRank, endRank));
+            if (rows instanceof StoredFile file && file.findMappedKeyIndex() == null) {
+                if (!file.excludesKeys(lookup.selectKeys(firstRank, endRank))) {
+                    deferredFiles.add(new DeferredFile(segment, file, firstRank, endRank));
+                }
+            } else {
+                rows.findKeys(lookup, firstRank, endRank, segment.getMask()::isDeleted);
+                if (!isFiltered && !(rows instanceof MemoryChunk chunk && !chunk.isSealed())) {
+                    unfilteredSearches.add(new UnfilteredSearch(segment, firstRank, endRank));
+                }
             }
-        } else {
-            rows.findKeys(lookup, firstRank, endRank, segment.getMask()::isDeleted);
-            if (!isFiltered && !(rows instanceof MemoryChunk chunk && !chunk.isSealed())) {
-                unfilteredSearches.add(new UnfilteredSearch(segment, firstRank, endRank));
-            }
-        }
         }
         lookup.restrictKeys(null);
     }
@@ -60,7 +60,9 @@ private final List<UnfilteredSearch> unfilteredSearches = new ArrayList<>();
         for (UnfilteredSearch search : unfilteredSearches) {
             int missCount = lookup.countPendingKeys(search.firstRank, search.endRank);
             if (missCount > 0) {
-                search.segment.getFilterMembership().recordMisses(missCount, search.segment.getRowCount(), search.segment.getRows()::loadKeyIndex);
+                search.segment
+                        .getFilterMembership()
+                        .recordMisses(missCount, search.segment.getRowCount(), search.segment.getRows()::loadKeyIndex);
             }
         }
     }

@@ -54,8 +54,10 @@ final class TableRebase {
         boolean hasOtherKey = !ColumnLists.haveSameKeyEncoding(view.getKeyColumns(), newer.getKeyColumns());
         for (TableSegment committed : newer.getTree().subtractTree(older.getTree())) {
             TableSegment own = tree.findSegment(committed.getFirstRowId());
-TableSegment indexed = hasOtherKey ? committed.withRows(committed.getRows().withKeyColumns(view.getKeyColumns())) : committed;
-tree = tree.putSegment(own == null ? indexed : indexed.withMask(mergeMasks(own, committed)));
+            TableSegment indexed = hasOtherKey
+                    ? committed.withRows(committed.getRows().withKeyColumns(view.getKeyColumns()))
+                    : committed;
+            tree = tree.putSegment(own == null ? indexed : indexed.withMask(mergeMasks(own, committed)));
         }
 
         TableState merged = view.withTree(tree)

@@ -1,10 +1,10 @@
 package io.wharf.table;
 
-import io.wharf.table.key.FilterMembership;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.FilterMembership;
 import io.wharf.table.proto.SegmentRecord;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -16,12 +16,14 @@ final class TableSegment {
     private final PagedMask mask;
     private final Segment segment;
     private final long firstRowId;
-private final FilterMembership filterMembership;
+    private final FilterMembership filterMembership;
 
-    TableSegment(SegmentRows rows, PagedMask mask) { this(rows, mask, new FilterMembership()); }
+    TableSegment(SegmentRows rows, PagedMask mask) {
+        this(rows, mask, new FilterMembership());
+    }
 
-private TableSegment(SegmentRows rows, PagedMask mask, FilterMembership filterMembership) {
-this.filterMembership = filterMembership;
+    private TableSegment(SegmentRows rows, PagedMask mask, FilterMembership filterMembership) {
+        this.filterMembership = filterMembership;
         this.rows = rows;
         this.mask = mask;
         this.segment = new Segment(rows.asSegmentData(), mask);
@@ -37,7 +39,9 @@ this.filterMembership = filterMembership;
         return rows;
     }
 
-FilterMembership getFilterMembership() { return filterMembership; }
+    FilterMembership getFilterMembership() {
+        return filterMembership;
+    }
 
     PagedMask getMask() {
         return mask;

@@ -1,7 +1,5 @@
 package io.wharf.table;
 
-import java.util.Random;
-import org.junit.jupiter.api.Timeout;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static io.wharf.table.TestDatabase.assertFails;
 import static io.wharf.table.TestDatabase.createRows;
@@ -20,6 +18,7 @@ import io.wharf.table.proto.TransactionChanges;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -27,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,18 +76,22 @@ class TableWriterTest {
     @Timeout(60)
     void keysAreFoundWhileSegmentsJoinSharedFilters() {
         for (int fileIndex = 0; fileIndex < 20; fileIndex++) {
-            database.commitRows(LongStream.iterate(2L * fileIndex, key -> key + 40).limit(100));
+            database.commitRows(
+                    LongStream.iterate(2L * fileIndex, key -> key + 40).limit(100));
         }
         TableState table = database.head.getTableState(TABLE_ID);
         Random random = new Random(1);
         for (int filteredSearchCount = 0; filteredSearchCount < 100; ) {
-            if (table.getTree().listSegments().stream().allMatch(segment -> segment.getFilterMembership().isMember())) {
+            if (table.getTree().listSegments().stream()
+                    .allMatch(segment -> segment.getFilterMembership().isMember())) {
                 filteredSearchCount++;
             }
             long[] keys = random.longs(1 + random.nextInt(200), 0, 4000).toArray();
             long[] addresses = table.findKeys(createRows(LongStream.of(keys)).selectColumns(List.of(0)));
             for (int index = 0; index < keys.length; index++) {
-                assertThat(addresses[index] != TableSnapshot.ABSENT).as("key %d", keys[index]).isEqualTo(keys[index] % 2 == 0);
+                assertThat(addresses[index] != TableSnapshot.ABSENT)
+                        .as("key %d", keys[index])
+                        .isEqualTo(keys[index] % 2 == 0);
             }
         }
         assertFails(SqlState.UNIQUE_VIOLATION, () -> database.commitRows(LongStream.of(1, 3, 2000)));

@@ -67,7 +67,9 @@ final class ArrayText {
         int start = index;
         int significantEnd = start;
         boolean escaped = false;
-        for (char next = peekCharacter(); next != '"' && (quoted || (next != ',' && next != '{' && next != '}')); next = peekCharacter()) {
+        for (char next = peekCharacter();
+                next != '"' && (quoted || (next != ',' && next != '{' && next != '}'));
+                next = peekCharacter()) {
             escaped |= next == '\\';
             index += next == '\\' ? 2 : 1;
             if (quoted || !Character.isWhitespace(next)) {
@@ -85,15 +87,15 @@ final class ArrayText {
         return !escaped && value.equalsIgnoreCase("null") ? null : value;
     }
 
-private String removeEscapes(int start, int end) {
-char[] characters = new char[end - start];
-int length = 0;
-for (int offset = start; offset < end; offset++) {
-char next = text.charAt(offset);
-characters[length++] = next == '\\' ? text.charAt(++offset) : next;
-}
-return new String(characters, 0, length);
-}
+    private String removeEscapes(int start, int end) {
+        char[] characters = new char[end - start];
+        int length = 0;
+        for (int offset = start; offset < end; offset++) {
+            char next = text.charAt(offset);
+            characters[length++] = next == '\\' ? text.charAt(++offset) : next;
+        }
+        return new String(characters, 0, length);
+    }
 
     private char peekCharacter() {
         if (index >= text.length()) {

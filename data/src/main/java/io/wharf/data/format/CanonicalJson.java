@@ -1,11 +1,8 @@
 package io.wharf.data.format;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.wharf.data.vector.Indexes;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the JSON that programs usually write to the normal form of jsonb, from bytes and without a tree. Any other text,
@@ -47,7 +44,9 @@ final class CanonicalJson {
      */
     static int normalizeJson(byte[] bytes, int start, int end, byte[] output, int outputOffset) {
         CanonicalJson parser = new CanonicalJson(bytes, start, end, output, outputOffset);
-        return parser.copyValue(0) && parser.peekToken() == 0 && parser.index == end ? parser.outputIndex - outputOffset : -1;
+        return parser.copyValue(0) && parser.peekToken() == 0 && parser.index == end
+                ? parser.outputIndex - outputOffset
+                : -1;
     }
 
     private boolean copyValue(int depth) {
@@ -112,7 +111,8 @@ final class CanonicalJson {
                 output[outputIndex++] = ' ';
             }
             int memberStart = memberOffsets[2 * member] - start;
-            int memberEnd = member == memberCount - 1 ? unsorted.length : memberOffsets[2 * member + 2] - start - ", ".length();
+            int memberEnd =
+                    member == memberCount - 1 ? unsorted.length : memberOffsets[2 * member + 2] - start - ", ".length();
             System.arraycopy(unsorted, memberStart, output, outputIndex, memberEnd - memberStart);
             outputIndex += memberEnd - memberStart;
         }
@@ -150,7 +150,11 @@ final class CanonicalJson {
                 copyBytesFrom(start);
                 return true;
             }
-            if (next < ' ' || (next == '\\' && (!allowsEscapes || ++offset == end || JsonText.ESCAPE_LETTERS.indexOf(bytes[offset]) < 0))) {
+            if (next < ' '
+                    || (next == '\\'
+                            && (!allowsEscapes
+                                    || ++offset == end
+                                    || JsonText.ESCAPE_LETTERS.indexOf(bytes[offset]) < 0))) {
                 break;
             }
         }

@@ -52,9 +52,9 @@ public final class TextFormat {
             byte[] value = CanonicalText.parseUuid(bytes, 0, bytes.length);
             return value == null ? null : BinaryFormat.parseValue(value, 0, value.length, type);
         }
-byte[] json = new byte[CanonicalJson.computeMaxLength(bytes.length)];
-int jsonLength = CanonicalJson.normalizeJson(bytes, 0, bytes.length, json, 0);
-return jsonLength < 0 ? null : new String(json, 0, jsonLength, StandardCharsets.UTF_8);
+        byte[] json = new byte[CanonicalJson.computeMaxLength(bytes.length)];
+        int jsonLength = CanonicalJson.normalizeJson(bytes, 0, bytes.length, json, 0);
+        return jsonLength < 0 ? null : new String(json, 0, jsonLength, StandardCharsets.UTF_8);
     }
 
     /** Parses UTF-8 bytes and appends the value to {@code builder}. Usual spellings of common types do not allocate. */
@@ -74,9 +74,16 @@ return jsonLength < 0 ? null : new String(json, 0, jsonLength, StandardCharsets.
                 return;
             }
         } else if (kind == TypeKind.JSONB) {
-int jsonLength = Utf8.isValidText(bytes, offset, length) ? CanonicalJson.normalizeJson(bytes, offset, offset + length, builder.reserveBytes(CanonicalJson.computeMaxLength(length), 1), builder.getByteCount()) : -1;
-if (jsonLength >= 0) {
-builder.appendReservedBytes(jsonLength);
+            int jsonLength = Utf8.isValidText(bytes, offset, length)
+                    ? CanonicalJson.normalizeJson(
+                            bytes,
+                            offset,
+                            offset + length,
+                            builder.reserveBytes(CanonicalJson.computeMaxLength(length), 1),
+                            builder.getByteCount())
+                    : -1;
+            if (jsonLength >= 0) {
+                builder.appendReservedBytes(jsonLength);
                 return;
             }
         } else if (kind == TypeKind.DOUBLE) {

@@ -1,18 +1,19 @@
 package io.wharf.data.format;
 
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
-import java.nio.ByteOrder;
 import static com.google.common.base.Utf8.isWellFormed;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
 /** Decodes client text, which must be valid UTF-8 without NUL characters. */
 public final class Utf8 {
-private static final long LOWEST_BITS = 0x0101010101010101L;
-private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOWEST_BITS = 0x0101010101010101L;
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Utf8() {}
 
@@ -42,7 +43,9 @@ private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(
     /** Returns the offset of the first NUL in {@code [start, end)}, or {@code end}. */
     public static int findTerminator(byte[] bytes, int start, int end) {
         int index = skipAsciiWords(bytes, start, end);
-        while (index < end && bytes[index] != 0) { index++; }
+        while (index < end && bytes[index] != 0) {
+            index++;
+        }
         return index;
     }
 
@@ -55,6 +58,6 @@ private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(
                 break;
             }
         }
-return index;
-}
+        return index;
+    }
 }

@@ -16,18 +16,26 @@ public final class DecimalSlots {
     private DecimalSlots() {}
 
     public static long encodeSlot(BigDecimal value) {
-        return value.precision() > MAX_PRECISION ? NO_SLOT : encodeSlot(value.scaleByPowerOfTen(value.scale()).longValue(), value.scale());
+        return value.precision() > MAX_PRECISION
+                ? NO_SLOT
+                : encodeSlot(value.scaleByPowerOfTen(value.scale()).longValue(), value.scale());
     }
 
     public static long encodeSlot(long unscaledValue, int scale) {
-        return scale < 0 || scale > MAX_SCALE || unscaledValue <= -UNSCALED_LIMIT || unscaledValue >= UNSCALED_LIMIT ? NO_SLOT : unscaledValue << SCALE_BITS | scale;
+        return scale < 0 || scale > MAX_SCALE || unscaledValue <= -UNSCALED_LIMIT || unscaledValue >= UNSCALED_LIMIT
+                ? NO_SLOT
+                : unscaledValue << SCALE_BITS | scale;
     }
 
     public static BigDecimal decodeSlot(long slot) {
         return BigDecimal.valueOf(getUnscaledValue(slot), getScale(slot));
     }
 
-    public static long getUnscaledValue(long slot) { return slot >> SCALE_BITS; }
+    public static long getUnscaledValue(long slot) {
+        return slot >> SCALE_BITS;
+    }
 
-    public static int getScale(long slot) { return (int) slot & MAX_SCALE; }
+    public static int getScale(long slot) {
+        return (int) slot & MAX_SCALE;
+    }
 }

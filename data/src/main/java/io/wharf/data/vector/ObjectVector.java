@@ -14,20 +14,28 @@ public final class ObjectVector extends ColumnVector {
     private static final int MAX_SAMPLED_ARRAY_COUNT = 32;
 
     private final @Nullable Object[] values;
-private final long @Nullable [] decimalSlots;
+    private final long @Nullable [] decimalSlots;
 
     public ObjectVector(SqlType type, int size, boolean @Nullable [] nulls, @Nullable Object[] values) {
-this(type, size, nulls, values, null); }
+        this(type, size, nulls, values, null);
+    }
 
-/** {@code values} is ignored if there are {@code decimalSlots}. */
-ObjectVector(SqlType type, int size, boolean @Nullable [] nulls, @Nullable Object[] values, long @Nullable [] decimalSlots) {
+    /** {@code values} is ignored if there are {@code decimalSlots}. */
+    ObjectVector(
+            SqlType type,
+            int size,
+            boolean @Nullable [] nulls,
+            @Nullable Object[] values,
+            long @Nullable [] decimalSlots) {
         super(type, size, nulls);
-this.decimalSlots = decimalSlots;
+        this.decimalSlots = decimalSlots;
         this.values = values;
     }
 
-/** Returns the {@link DecimalSlots} of all values, or null if they are held as objects. */
-public long @Nullable [] findDecimalSlots() { return decimalSlots; }
+    /** Returns the {@link DecimalSlots} of all values, or null if they are held as objects. */
+    public long @Nullable [] findDecimalSlots() {
+        return decimalSlots;
+    }
 
     @Override
     public ObjectVector getPrefix(int prefixSize) {
@@ -50,6 +58,8 @@ public long @Nullable [] findDecimalSlots() { return decimalSlots; }
 
     @Override
     Object getNonNullValue(int index) {
-        return decimalSlots == null ? Objects.requireNonNull(values[index]) : DecimalSlots.decodeSlot(decimalSlots[index]);
+        return decimalSlots == null
+                ? Objects.requireNonNull(values[index])
+                : DecimalSlots.decodeSlot(decimalSlots[index]);
     }
 }

@@ -1,13 +1,13 @@
 package io.wharf.data.vector;
 
-import java.math.BigDecimal;
-import java.util.Objects;
-import io.wharf.data.TypeKind;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +21,10 @@ public final class VectorBuilder {
     private static final byte[] NO_BYTES = {};
     private static final Object[] NO_OBJECTS = {};
 
-/** These bound the unused capacity if the first values are longer than the rest. */
-private static final int MAX_GROWTH_FACTOR = 32;
-private static final int MAX_ESTIMATED_BYTES = 8 << 20;
+    /** These bound the unused capacity if the first values are longer than the rest. */
+    private static final int MAX_GROWTH_FACTOR = 32;
+
+    private static final int MAX_ESTIMATED_BYTES = 8 << 20;
 
     private final SqlType type;
     private final VectorKind vectorKind;
@@ -36,13 +37,13 @@ private static final int MAX_ESTIMATED_BYTES = 8 << 20;
     private byte[] bytes = NO_BYTES;
     private @Nullable Object[] objects = NO_OBJECTS;
 
-/** Numerics are {@link DecimalSlots} in {@code longs} while all fit, so that the collector has no object to copy for each row. */
-private boolean hasDecimalSlots;
+    /** Numerics are {@link DecimalSlots} in {@code longs} while all fit, so that the collector has no object to copy for each row. */
+    private boolean hasDecimalSlots;
 
     public VectorBuilder(SqlType type, int expectedSize) {
         this.type = type;
         this.vectorKind = type.getVectorKind();
-this.hasDecimalSlots = vectorKind == VectorKind.OBJECT && type.kind() == TypeKind.NUMERIC;
+        this.hasDecimalSlots = vectorKind == VectorKind.OBJECT && type.kind() == TypeKind.NUMERIC;
         reserveValues(expectedSize);
     }
 
@@ -50,10 +51,14 @@ this.hasDecimalSlots = vectorKind == VectorKind.OBJECT && type.kind() == TypeKin
         return type;
     }
 
-public VectorKind getVectorKind() { return vectorKind; }
+    public VectorKind getVectorKind() {
+        return vectorKind;
+    }
 
-/** Returns the total length of the values of a BYTES vector. */
-public int getByteCount() { return offsets[size]; }
+    /** Returns the total length of the values of a BYTES vector. */
+    public int getByteCount() {
+        return offsets[size];
+    }
 
     public int size() {
         return size;
@@ -82,18 +87,18 @@ public int getByteCount() { return offsets[size]; }
     }
 
     public void appendBytes(byte[] source, int offset, int length) {
-System.arraycopy(source, offset, reserveBytes(length, 1), offsets[size], length);
-appendReservedBytes(length);
+        System.arraycopy(source, offset, reserveBytes(length, 1), offsets[size], length);
+        appendReservedBytes(length);
     }
 
     public void appendBytes(ByteBuffer source, int offset, int length) {
-source.get(offset, reserveBytes(length, 1), offsets[size], length);
-appendReservedBytes(length);
-}
+        source.get(offset, reserveBytes(length, 1), offsets[size], length);
+        appendReservedBytes(length);
+    }
 
-/** Appends the value that the caller has written at {@link #getByteCount} in the array from {@link #reserveBytes}. */
-public void appendReservedBytes(int length) {
-reserveValues(1);
+    /** Appends the value that the caller has written at {@link #getByteCount} in the array from {@link #reserveBytes}. */
+    public void appendReservedBytes(int length) {
+        reserveValues(1);
         offsets[size + 1] = offsets[size] + length;
         size++;
     }
@@ -112,31 +117,43 @@ reserveValues(1);
                 appendBytes(valueBytes, 0, valueBytes.length);
             }
             case OBJECT -> appendObject(value);
-} }
+        }
+    }
 
-/** Appends one of {@link DecimalSlots} to a numeric OBJECT vector. */
-public void appendDecimalSlot(long slot) {
-if (hasDecimalSlots) { appendLong(slot); } else { appendObject(DecimalSlots.decodeSlot(slot)); }
-}
+    /** Appends one of {@link DecimalSlots} to a numeric OBJECT vector. */
+    public void appendDecimalSlot(long slot) {
+        if (hasDecimalSlots) {
+            appendLong(slot);
+        } else {
+            appendObject(DecimalSlots.decodeSlot(slot));
+        }
+    }
 
-private void appendObject(Object value) {
-if (hasDecimalSlots) {
-long slot = DecimalSlots.encodeSlot((BigDecimal) value);
-if (slot != DecimalSlots.NO_SLOT) { appendLong(slot); return; }
-objects = new Object[capacity];
-for (int index = 0; index < size; index++) { objects[index] = DecimalSlots.decodeSlot(longs[index]); }
-hasDecimalSlots = false;
-longs = NO_LONGS;
-}
-reserveValues(1);
-objects[size++] = value;
-}
+    private void appendObject(Object value) {
+        if (hasDecimalSlots) {
+            long slot = DecimalSlots.encodeSlot((BigDecimal) value);
+            if (slot != DecimalSlots.NO_SLOT) {
+                appendLong(slot);
+                return;
+            }
+            objects = new Object[capacity];
+            for (int index = 0; index < size; index++) {
+                objects[index] = DecimalSlots.decodeSlot(longs[index]);
+            }
+            hasDecimalSlots = false;
+            longs = NO_LONGS;
+        }
+        reserveValues(1);
+        objects[size++] = value;
+    }
 
-/** Returns the values of {@code source} if they can be copied to {@code longs}. */
-private long @Nullable [] findSlots(ColumnVector source) {
-if (source instanceof LongVector vector) { return vector.getValues(); }
-return hasDecimalSlots && source instanceof ObjectVector vector ? vector.findDecimalSlots() : null;
-}
+    /** Returns the values of {@code source} if they can be copied to {@code longs}. */
+    private long @Nullable [] findSlots(ColumnVector source) {
+        if (source instanceof LongVector vector) {
+            return vector.getValues();
+        }
+        return hasDecimalSlots && source instanceof ObjectVector vector ? vector.findDecimalSlots() : null;
+    }
 
     /** Appends one value of {@code source}, which has the builder's type. */
     public void appendFrom(ColumnVector source, int index) {
@@ -164,14 +181,17 @@ return hasDecimalSlots && source instanceof ObjectVector vector ? vector.findDec
             System.arraycopy(sourceNulls, startIndex, nulls, size, count);
         }
         long[] slots = findSlots(source);
-if (slots == null && source instanceof ObjectVector) {
-for (int index = 0; index < count; index++) { appendValue(source.getValue(startIndex + index)); }
-return;
-}
-switch (source) { case LongVector _, ObjectVector _ -> System.arraycopy(Objects.requireNonNull(slots), startIndex, longs, size, count);
+        if (slots == null && source instanceof ObjectVector) {
+            for (int index = 0; index < count; index++) {
+                appendValue(source.getValue(startIndex + index));
+            }
+            return;
+        }
+        switch (source) {
+            case LongVector _, ObjectVector _ ->
+                System.arraycopy(Objects.requireNonNull(slots), startIndex, longs, size, count);
             case DoubleVector vector -> System.arraycopy(vector.getValues(), startIndex, doubles, size, count);
             case BytesVector vector -> copyByteRange(vector, startIndex, count);
-            
         }
         size += count;
     }
@@ -185,7 +205,10 @@ switch (source) { case LongVector _, ObjectVector _ -> System.arraycopy(Objects.
         }
         boolean mayHaveNulls = signBits < 0 || source.getNulls() != null;
         long[] slots = findSlots(source);
-if (!mayHaveNulls && slots != null) { copySelectedLongs(slots, indexes, start, end); } else if (slots != null) { copyNullableLongs(slots, source.getNulls(), indexes, start, end);
+        if (!mayHaveNulls && slots != null) {
+            copySelectedLongs(slots, indexes, start, end);
+        } else if (slots != null) {
+            copyNullableLongs(slots, source.getNulls(), indexes, start, end);
         } else if (!mayHaveNulls && source instanceof BytesVector vector) {
             copySelectedBytes(vector, indexes, start, end);
         } else {
@@ -279,8 +302,10 @@ if (!mayHaveNulls && slots != null) { copySelectedLongs(slots, indexes, start, e
         }
     }
 
-/** Ensures the capacity of a BYTES vector for all further values, which have {@code byteCount} bytes. */
-public void reserveBytes(int byteCount) { reserveBytes(byteCount, Math.max(1, capacity - size)); }
+    /** Ensures the capacity of a BYTES vector for all further values, which have {@code byteCount} bytes. */
+    public void reserveBytes(int byteCount) {
+        reserveBytes(byteCount, Math.max(1, capacity - size));
+    }
 
     /** Ensures the capacity of a BYTES vector for {@code byteCount} more bytes in {@code valueCount} values, and returns its array. */
     @CanIgnoreReturnValue
@@ -294,7 +319,9 @@ public void reserveBytes(int byteCount) { reserveBytes(byteCount, Math.max(1, ca
     /** Extrapolates from the first {@code valueCount} values to the capacity, so that few bytes are copied. */
     private void growBytes(int requiredLength, int valueCount) {
         long remainingLength = (long) requiredLength * Math.max(0, capacity - valueCount) / valueCount;
-        long estimatedLength = Math.min(requiredLength + remainingLength * 9 / 8, Math.min((long) MAX_GROWTH_FACTOR * requiredLength, MAX_ESTIMATED_BYTES));
+        long estimatedLength = Math.min(
+                requiredLength + remainingLength * 9 / 8,
+                Math.min((long) MAX_GROWTH_FACTOR * requiredLength, MAX_ESTIMATED_BYTES));
         bytes = Arrays.copyOf(bytes, Math.max(Math.max(requiredLength, bytes.length * 2), (int) estimatedLength));
     }
 }

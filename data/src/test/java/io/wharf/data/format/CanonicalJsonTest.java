@@ -30,10 +30,11 @@ class CanonicalJsonTest {
             }
             byte[] bytes = ("[" + text + "\"1").getBytes(StandardCharsets.UTF_8);
             byte[] output = new byte[1 + CanonicalJson.computeMaxLength(bytes.length - 3)];
-int length = CanonicalJson.normalizeJson(bytes, 1, bytes.length - 2, output, 1);
+            int length = CanonicalJson.normalizeJson(bytes, 1, bytes.length - 2, output, 1);
             if (length >= 0) {
                 acceptedCount++;
-                assertThat(new String(output, 1, length, StandardCharsets.UTF_8)).isEqualTo(JsonText.formatJsonb(JsonText.parseJson(text.toString())));
+                assertThat(new String(output, 1, length, StandardCharsets.UTF_8))
+                        .isEqualTo(JsonText.formatJsonb(JsonText.parseJson(text.toString())));
             }
         }
         assertThat(acceptedCount).isGreaterThan(20_000);

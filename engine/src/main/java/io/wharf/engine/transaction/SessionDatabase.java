@@ -1,17 +1,14 @@
 package io.wharf.engine.transaction;
 
-import io.wharf.engine.write.PointTransaction;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.Rebaser;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.write.PointTransaction;
 import io.wharf.engine.write.WriteCombiners;
-import io.wharf.engine.write.WriteStatement;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.Workspace;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One session's access to its database. Its snapshots never go backwards, and they include its own commits. */
 public final class SessionDatabase {

@@ -1,6 +1,5 @@
 package io.wharf.engine.transaction;
 
-import io.wharf.engine.write.PointTransaction;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -10,6 +9,7 @@ import io.wharf.engine.settings.SessionSettings;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.engine.write.LoggedQuery;
+import io.wharf.engine.write.PointTransaction;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.sql.command.AccessEdit;

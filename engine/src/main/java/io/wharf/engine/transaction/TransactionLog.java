@@ -140,11 +140,13 @@ final class TransactionLog {
     }
 
     /** Runs the statements, which are all small writes, again after the changes of {@code start}. */
-Workspace rerunWrites(Workspace start) { Workspace workspace = start;
+    Workspace rerunWrites(Workspace start) {
+        Workspace workspace = start;
         for (LoggedStatement statement : statements) {
             workspace = ((LoggedWrite) statement).restartStatement(workspace);
         }
-        catalog = start.getBase().getCatalog(); return workspace;
+        catalog = start.getBase().getCatalog();
+        return workspace;
     }
 
     private void addStatement(LoggedStatement statement, DatabaseState base) {

@@ -15,7 +15,7 @@ final class CombinerQueue<T> {
     private int freeLeaderCount;
     private long waitingRowCount;
     private long nanosPerRow;
-private boolean batchWasFull;
+    private boolean batchWasFull;
 
     CombinerQueue(int leaderCount, ToIntFunction<T> rowCounter) {
         this.freeLeaderCount = leaderCount;
@@ -55,7 +55,7 @@ private boolean batchWasFull;
     synchronized @Nullable T pollRequest(int maxRowCount, Predicate<T> filter) {
         T first = requests.peekFirst();
         batchWasFull = first != null && rowCounter.applyAsInt(first) > maxRowCount;
-return first != null && !batchWasFull && filter.test(first) && removeRequest(first) ? first : null;
+        return first != null && !batchWasFull && filter.test(first) && removeRequest(first) ? first : null;
     }
 
     /** Ends the caller's leadership, and returns the request that leads next, if one waits. */

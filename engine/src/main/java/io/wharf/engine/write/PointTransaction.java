@@ -11,4 +11,5 @@ import org.jspecify.annotations.Nullable;
  * @param changes the result of an earlier run, if there was one. It saves a run unless it conflicts or is combined
  * @param runner adds the changes of a new run of {@code statements} to a workspace
  */
-public record PointTransaction(List<WriteStatement> statements, @Nullable Workspace changes, UnaryOperator<Workspace> runner) {}
+public record PointTransaction(
+        List<WriteStatement> statements, @Nullable Workspace changes, UnaryOperator<Workspace> runner) {}

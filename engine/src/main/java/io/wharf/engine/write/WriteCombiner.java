@@ -1,24 +1,21 @@
 package io.wharf.engine.write;
 
-import io.wharf.common.Cancellation;
 import static io.wharf.engine.write.WriteCombiners.NOT_COMBINED;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +61,8 @@ final class WriteCombiner {
     private final Database database;
     private final long tableId;
     private final ConflictBackoff backoff;
-private final CombinerQueue<Request> queue;
-private volatile long lastCommitNanos = System.nanoTime();
+    private final CombinerQueue<Request> queue;
+    private volatile long lastCommitNanos = System.nanoTime();
 
     WriteCombiner(Database database, long tableId, int maxCommitsInFlight) {
         this.tableId = tableId;
@@ -76,7 +73,7 @@ private volatile long lastCommitNanos = System.nanoTime();
 
     /** See {@link WriteCombiners#commitStatements}. {@code rowCount} bounds the rows that the statements change. */
     long commitStatements(PointTransaction transaction, int rowCount, long minVersion) {
-queue.admitRequest(System.nanoTime());
+        queue.admitRequest(System.nanoTime());
         try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
             if (!tryPrefetchRows(transaction.statements(), pin.getState())) {
                 return NOT_COMBINED;
@@ -110,33 +107,39 @@ queue.admitRequest(System.nanoTime());
         Cancellation cancellation = request.transaction.statements().getLast().getCancellation();
         try {
             do {
-            Signal signal = request.signal.poll(CANCELLATION_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
-            if (signal != null) {
-                return signal;
-            }
-            } while (!cancellation.isCancelled() && Math.min(System.nanoTime() - startNanos, System.nanoTime() - lastCommitNanos) < STALL_TIMEOUT.toNanos());
+                Signal signal = request.signal.poll(CANCELLATION_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+                if (signal != null) {
+                    return signal;
+                }
+            } while (!cancellation.isCancelled()
+                    && Math.min(System.nanoTime() - startNanos, System.nanoTime() - lastCommitNanos)
+                            < STALL_TIMEOUT.toNanos());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        return queue.removeRequest(request) ? new Finished(NOT_COMBINED) : Uninterruptibles.takeUninterruptibly(request.signal);
+        return queue.removeRequest(request)
+                ? new Finished(NOT_COMBINED)
+                : Uninterruptibles.takeUninterruptibly(request.signal);
     }
 
     private Signal leadBatch(Request leader) {
         List<Request> batch = new ArrayList<>(List.of(leader));
         Signal signal = new LeaderFailed();
         try {
-long startNanos = System.nanoTime();
-backoff.awaitStart();
+            long startNanos = System.nanoTime();
+            backoff.awaitStart();
             long version = commitBatch(batch);
             signal = new Finished(version);
-lastCommitNanos = System.nanoTime();
-queue.recordBatch(countRows(batch), System.nanoTime() - startNanos);
-backoff.recordCommit(version);
+            lastCommitNanos = System.nanoTime();
+            queue.recordBatch(countRows(batch), System.nanoTime() - startNanos);
+            backoff.recordCommit(version);
         } catch (RuntimeException e) {
             signal = signal instanceof Finished ? signal : new Failed(e);
         } finally {
-Request successor = queue.passLeadership();
-if (successor != null) { successor.signal.add(new Lead()); }
+            Request successor = queue.passLeadership();
+            if (successor != null) {
+                successor.signal.add(new Lead());
+            }
             for (Request request : batch) {
                 request.signal.add(request.staged ? signal : new Finished(NOT_COMBINED));
             }
@@ -144,7 +147,9 @@ if (successor != null) { successor.signal.add(new Lead()); }
         return leader.signal.remove();
     }
 
-private static int countRows(List<Request> batch) { return batch.stream().mapToInt(request -> request.rowCount).sum(); }
+    private static int countRows(List<Request> batch) {
+        return batch.stream().mapToInt(request -> request.rowCount).sum();
+    }
 
     private long commitBatch(List<Request> batch) {
         try (PinnedSnapshot pin = database.acquireSnapshot(batch.getFirst().minVersion, false)) {
@@ -198,7 +203,7 @@ private static int countRows(List<Request> batch) { return batch.stream().mapToI
         }
         try {
             Workspace earlierChanges = request.transaction.changes();
-if (earlierChanges != null) {
+            if (earlierChanges != null) {
                 // Only the transaction knows whether it may run again after concurrent DDL.
                 earlierChanges.checkPreconditions(workspace.getBase());
             }

@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.commit.Database;
 import io.wharf.sql.command.Write;
-import io.wharf.table.Workspace;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +42,8 @@ public final class WriteCombiners {
      *     changed no row. Such an outcome may rest on a stale snapshot or on uncommitted rows, so the caller runs the
      *     statements on their own
      */
-    public long commitStatements(
-            Database database, PointTransaction transaction, long minVersion) {
-List<WriteStatement> statements = transaction.statements();
+    public long commitStatements(Database database, PointTransaction transaction, long minVersion) {
+        List<WriteStatement> statements = transaction.statements();
         WriteStatement readingWrite = findReadingWrite(statements);
         Write write = (Write) Objects.requireNonNullElse(readingWrite, statements.getFirst())
                 .getPlan()

@@ -13,7 +13,8 @@ class CombinerQueueTest {
 
     @ParameterizedTest
     @CsvSource({"200, 500, 8000, true", "200, 10, 100, true", "60, 5000, 8000, false", "2000, 1, 8000, false"})
-    void refusesOnlyALongQueueWhoseDelayPersists(int requestCount, int rowCount, int batchRowCount, boolean expectsRefusal) {
+    void refusesOnlyALongQueueWhoseDelayPersists(
+            int requestCount, int rowCount, int batchRowCount, boolean expectsRefusal) {
         assertThat(queue.enqueueRequest(rowCount)).isFalse();
         for (int index = 0; index < requestCount; index++) {
             assertThat(queue.enqueueRequest(rowCount)).isTrue();
@@ -21,8 +22,10 @@ class CombinerQueueTest {
         assertThat(queue.pollRequest(0, _ -> true)).isNull();
         queue.recordBatch(batchRowCount, Duration.ofMillis(30).toNanos());
 
-        assertThat(LongStream.range(0, 20).allMatch(step -> isAdmitted(100 * step))).isTrue();
-        assertThat(LongStream.range(20, 200).allMatch(step -> isAdmitted(100 * step))).isEqualTo(!expectsRefusal);
+        assertThat(LongStream.range(0, 20).allMatch(step -> isAdmitted(100 * step)))
+                .isTrue();
+        assertThat(LongStream.range(20, 200).allMatch(step -> isAdmitted(100 * step)))
+                .isEqualTo(!expectsRefusal);
         for (int index = 0; index < requestCount - 1; index++) {
             assertThat(queue.passLeadership()).isEqualTo(rowCount);
         }

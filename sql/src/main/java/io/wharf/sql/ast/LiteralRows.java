@@ -1,9 +1,8 @@
 package io.wharf.sql.ast;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ForwardingList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -21,9 +20,9 @@ public final class LiteralRows extends ForwardingList<List<ExpressionSyntax>> {
         ESCAPED_STRING
     }
 
-private static final List<Kind> KINDS = List.of(Kind.values());
-private static final int OFFSET_BITS = 30;
-private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+    private static final List<Kind> KINDS = List.of(Kind.values());
+    private static final int OFFSET_BITS = 30;
+    private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
 
     private final String source;
     private final LongArrayList spans;
@@ -47,10 +46,10 @@ private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
         this.syntaxRows = Suppliers.memoize(parser::get);
     }
 
-@SuppressWarnings("EnumOrdinal") // Never stored.
-public static long encodeSpan(Kind kind, int startOffset, int endOffset) {
-return (long) kind.ordinal() << (2 * OFFSET_BITS) | (long) startOffset << OFFSET_BITS | endOffset;
-}
+    @SuppressWarnings("EnumOrdinal") // Never stored.
+    public static long encodeSpan(Kind kind, int startOffset, int endOffset) {
+        return (long) kind.ordinal() << (2 * OFFSET_BITS) | (long) startOffset << OFFSET_BITS | endOffset;
+    }
 
     @Override
     protected List<List<ExpressionSyntax>> delegate() {

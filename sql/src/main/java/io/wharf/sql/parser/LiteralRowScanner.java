@@ -1,10 +1,9 @@
 package io.wharf.sql.parser;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import com.google.common.base.Ascii;
 import io.wharf.sql.ast.LiteralRows;
 import io.wharf.sql.ast.LiteralRows.Kind;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** Recognizes the rows after VALUES as {@link LiteralRows}, without a token for each value. It leaves all else to the lexer. */
 final class LiteralRowScanner {
     private static final int MIN_ROW_COUNT = 2;
-private static final int SAMPLED_ROW_COUNT = 16;
-private static final int MAX_GROWTH_FACTOR = 64;
+    private static final int SAMPLED_ROW_COUNT = 16;
+    private static final int MAX_GROWTH_FACTOR = 64;
     private static final int MAX_NUMBER_LENGTH = 40;
 
     /** The lexer's limit on tokens must hold when the rows are parsed after all. */
@@ -44,10 +43,10 @@ private static final int MAX_GROWTH_FACTOR = 64;
                 return null;
             }
             endOffset = index;
-if (rowCount == SAMPLED_ROW_COUNT) {
-int sampleCount = Math.ceilDiv(source.length() - startOffset, index - startOffset);
-spans.ensureCapacity(spans.size() * Math.min(sampleCount + 1, MAX_GROWTH_FACTOR));
-}
+            if (rowCount == SAMPLED_ROW_COUNT) {
+                int sampleCount = Math.ceilDiv(source.length() - startOffset, index - startOffset);
+                spans.ensureCapacity(spans.size() * Math.min(sampleCount + 1, MAX_GROWTH_FACTOR));
+            }
         } while (acceptCharacter(','));
         // A comment could hide a comma.
         if (rowCount < MIN_ROW_COUNT || peekCharacter() == '-' || peekCharacter() == '/') {

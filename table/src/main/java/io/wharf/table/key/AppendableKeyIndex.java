@@ -85,29 +85,35 @@ public final class AppendableKeyIndex {
 
         /** See {@link KeyIndex#findKeys}. */
         public void findKeys(KeyLookup lookup, int fromRank, int toRank, IntPredicate isDeleted, long firstAddress) {
-long[] searchedCodes = lookup.getKeys().getCodes();
-for (int wordIndex = fromRank / Long.SIZE; wordIndex * Long.SIZE < toRank; wordIndex++) {
-// Empty buckets are excluded without a branch, so that the cache misses overlap.
-long candidates = 0;
-for (long bits = lookup.getPendingBits(wordIndex, fromRank, toRank); bits != 0; bits &= bits - 1) {
-int bitIndex = Long.numberOfTrailingZeros(bits);
-long code = searchedCodes[lookup.getKeyIndex(wordIndex * Long.SIZE + bitIndex)];
-candidates |= (long) Integer.signum(chainHeads.getPlain(computeBucket(code, chainHeads))) << bitIndex;
-}
-for (; candidates != 0; candidates &= candidates - 1) {
-int rank = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(candidates);
-int position = findPosition(lookup.getKeys(), lookup.getKeyIndex(rank), isDeleted);
-if (position >= 0) { lookup.setAddress(rank, firstAddress + position); }
-}
-}
-}
+            long[] searchedCodes = lookup.getKeys().getCodes();
+            for (int wordIndex = fromRank / Long.SIZE; wordIndex * Long.SIZE < toRank; wordIndex++) {
+                // Empty buckets are excluded without a branch, so that the cache misses overlap.
+                long candidates = 0;
+                for (long bits = lookup.getPendingBits(wordIndex, fromRank, toRank); bits != 0; bits &= bits - 1) {
+                    int bitIndex = Long.numberOfTrailingZeros(bits);
+                    long code = searchedCodes[lookup.getKeyIndex(wordIndex * Long.SIZE + bitIndex)];
+                    candidates |=
+                            (long) Integer.signum(chainHeads.getPlain(computeBucket(code, chainHeads))) << bitIndex;
+                }
+                for (; candidates != 0; candidates &= candidates - 1) {
+                    int rank = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(candidates);
+                    int position = findPosition(lookup.getKeys(), lookup.getKeyIndex(rank), isDeleted);
+                    if (position >= 0) {
+                        lookup.setAddress(rank, firstAddress + position);
+                    }
+                }
+            }
+        }
 
-private int findPosition(KeyBatch searchedKeys, int keyIndex, IntPredicate isDeleted) {
-int position = chainHeads.getAcquire(computeBucket(searchedKeys.getCodes()[keyIndex], chainHeads)) - 1;
-while (position >= 0 && !(position < size && keys.hasSameKey(position, searchedKeys, keyIndex) && !isDeleted.test(position))) {
-position = chainLinks[position] - 1;
-}
-return position;
-}
-}
+        private int findPosition(KeyBatch searchedKeys, int keyIndex, IntPredicate isDeleted) {
+            int position = chainHeads.getAcquire(computeBucket(searchedKeys.getCodes()[keyIndex], chainHeads)) - 1;
+            while (position >= 0
+                    && !(position < size
+                            && keys.hasSameKey(position, searchedKeys, keyIndex)
+                            && !isDeleted.test(position))) {
+                position = chainLinks[position] - 1;
+            }
+            return position;
+        }
+    }
 }

@@ -1,8 +1,8 @@
 package io.wharf.table.key;
 
-import java.nio.ByteBuffer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
 
 /**
  * The arithmetic of a key index's blocked Bloom filter. A key sets up to four bits in each of the two words of one block,
@@ -33,7 +33,8 @@ final class BloomFilter {
     }
 
     /** Returns 0 if the filter at {@code filterOffset} of {@code buffer} may contain the key with {@code hash} and the masks. */
-    static long findMissingBits(ByteBuffer buffer, int filterOffset, int blockCount, long hash, long firstMask, long secondMask) {
+    static long findMissingBits(
+            ByteBuffer buffer, int filterOffset, int blockCount, long hash, long firstMask, long secondMask) {
         int offset = filterOffset + computeBlockIndex(hash, blockCount) * BLOCK_BYTES;
         return (firstMask & ~buffer.getLong(offset)) | (secondMask & ~buffer.getLong(offset + Long.BYTES));
     }

@@ -21,8 +21,8 @@ public final class FilterMembership {
     private static final long MIN_FILTER_BYTES = 1 << 20;
     private static final int GROWTH_FACTOR = 4;
 
-    private static final Executor BUILDER =
-            Executors.newSingleThreadExecutor(Thread.ofPlatform().name("key-filter").daemon().factory());
+    private static final Executor BUILDER = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("key-filter").daemon().factory());
 
     /** Oldest first. Only {@link #BUILDER} uses it. */
     private static final ArrayDeque<SharedKeyFilter> FILTERS = new ArrayDeque<>();
@@ -45,7 +45,8 @@ public final class FilterMembership {
         return current != null && current.filter.findBlocks() != null;
     }
 
-    @Nullable Member findMember() {
+    @Nullable
+    Member findMember() {
         return member;
     }
 
@@ -68,9 +69,11 @@ public final class FilterMembership {
     }
 
     private static SharedKeyFilter addFilter(int keyCount) {
-        long totalBytes = FILTERS.stream().mapToLong(SharedKeyFilter::getSizeBytes).sum();
+        long totalBytes =
+                FILTERS.stream().mapToLong(SharedKeyFilter::getSizeBytes).sum();
         long requiredBytes = (long) BloomFilter.computeBlockCount(keyCount) * BloomFilter.BLOCK_BYTES;
-        long sizeBytes = Math.min(MAX_FILTER_BYTES, Math.max(MIN_FILTER_BYTES, GROWTH_FACTOR * (totalBytes + requiredBytes)));
+        long sizeBytes =
+                Math.min(MAX_FILTER_BYTES, Math.max(MIN_FILTER_BYTES, GROWTH_FACTOR * (totalBytes + requiredBytes)));
         while (totalBytes + sizeBytes > MAX_TOTAL_BYTES) {
             SharedKeyFilter oldest = FILTERS.removeFirst();
             oldest.releaseBlocks();

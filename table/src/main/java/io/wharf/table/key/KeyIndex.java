@@ -79,7 +79,12 @@ public final class KeyIndex {
     /** Passes to {@code consumer} each pending rank in {@code [fromRank, toRank)} that the Bloom filter does not exclude. */
     void visitCandidates(KeyLookup lookup, int fromRank, int toRank, IntConsumer consumer) {
         for (int wordIndex = fromRank / Long.SIZE; wordIndex * Long.SIZE < toRank; wordIndex++) {
-            long candidates = lookup.probeFilter(buffer, KeyIndexLayout.HEADER_BYTES, bloomBlockCount, wordIndex, lookup.getPendingBits(wordIndex, fromRank, toRank));
+            long candidates = lookup.probeFilter(
+                    buffer,
+                    KeyIndexLayout.HEADER_BYTES,
+                    bloomBlockCount,
+                    wordIndex,
+                    lookup.getPendingBits(wordIndex, fromRank, toRank));
             for (; candidates != 0; candidates &= candidates - 1) {
                 consumer.accept(wordIndex * Long.SIZE + Long.numberOfTrailingZeros(candidates));
             }
@@ -132,7 +137,14 @@ public final class KeyIndex {
 
     boolean mightContain(long code) {
         long hash = BloomFilter.computeHash(code);
-        return BloomFilter.findMissingBits(buffer, KeyIndexLayout.HEADER_BYTES, bloomBlockCount, hash, BloomFilter.computeFirstMask(hash), BloomFilter.computeSecondMask(hash)) == 0;
+        return BloomFilter.findMissingBits(
+                        buffer,
+                        KeyIndexLayout.HEADER_BYTES,
+                        bloomBlockCount,
+                        hash,
+                        BloomFilter.computeFirstMask(hash),
+                        BloomFilter.computeSecondMask(hash))
+                == 0;
     }
 
     /** Returns the first entry whose code is at least {@code code}, or the size. */

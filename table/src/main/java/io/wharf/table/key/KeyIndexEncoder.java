@@ -28,7 +28,9 @@ public final class KeyIndexEncoder {
                 .order(ByteOrder.LITTLE_ENDIAN);
         layout.writeHeader(buffer);
         int blockCount = BloomFilter.computeBlockCount(keyCount);
-for (long code : codes) { BloomFilter.addCode(buffer, KeyIndexLayout.HEADER_BYTES, blockCount, code); }
+        for (long code : codes) {
+            BloomFilter.addCode(buffer, KeyIndexLayout.HEADER_BYTES, blockCount, code);
+        }
         buffer.position(layout.getFencesOffset());
         for (int entry = 0; entry < keyCount; entry += KeyIndexLayout.FENCE_INTERVAL) {
             buffer.putLong(codes[entry]);
@@ -53,5 +55,4 @@ for (long code : codes) { BloomFilter.addCode(buffer, KeyIndexLayout.HEADER_BYTE
         }
         return buffer.array();
     }
-
 }

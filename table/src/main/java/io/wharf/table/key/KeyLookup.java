@@ -1,10 +1,10 @@
 package io.wharf.table.key;
 
-import java.nio.ByteBuffer;
-import java.util.Map;
-import it.unimi.dsi.fastutil.objects.Reference2ObjectArrayMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -18,8 +18,8 @@ public final class KeyLookup {
     /** The address of a key that has not been found. */
     public static final long NOT_FOUND = -1;
 
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-private record FilterResult(int memberCount, long[] bits) {}
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record FilterResult(int memberCount, long[] bits) {}
 
     private final KeyBatch keys;
     private final long[] addresses;
@@ -28,11 +28,12 @@ private record FilterResult(int memberCount, long[] bits) {}
     private final long[] prefixLows;
     private long @Nullable [] bloomProbes;
     private int rankCount;
-private final Map<SharedKeyFilter, FilterResult> filterResults = new Reference2ObjectArrayMap<>();
+    private final Map<SharedKeyFilter, FilterResult> filterResults = new Object2ObjectArrayMap<>();
 
-/** A bit for each rank. A key is pending if both arrays have its bit. */
-private final long[] unfoundBits;
-private long[] candidateBits;
+    /** A bit for each rank. A key is pending if both arrays have its bit. */
+    private final long[] unfoundBits;
+
+    private long[] candidateBits;
 
     public KeyLookup(KeyBatch keys) {
         this.keys = keys;
@@ -48,9 +49,9 @@ private long[] candidateBits;
             }
         }
         sortByPrefix();
-unfoundBits = new long[Math.ceilDiv(rankCount, Long.SIZE)];
-Arrays.setAll(unfoundBits, wordIndex -> wordIndex < rankCount / Long.SIZE ? -1L : ~(-1L << rankCount));
-candidateBits = unfoundBits;
+        unfoundBits = new long[Math.ceilDiv(rankCount, Long.SIZE)];
+        Arrays.setAll(unfoundBits, wordIndex -> wordIndex < rankCount / Long.SIZE ? -1L : ~(-1L << rankCount));
+        candidateBits = unfoundBits;
     }
 
     private void sortByPrefix() {
@@ -109,7 +110,8 @@ candidateBits = unfoundBits;
                 return false;
             }
             for (int wordIndex = 0; wordIndex < unfoundBits.length; wordIndex++) {
-                result.bits[wordIndex] = probeFilter(blocks, 0, blocks.capacity() / BloomFilter.BLOCK_BYTES, wordIndex, unfoundBits[wordIndex]);
+                result.bits[wordIndex] = probeFilter(
+                        blocks, 0, blocks.capacity() / BloomFilter.BLOCK_BYTES, wordIndex, unfoundBits[wordIndex]);
             }
             filterResults.put(member.filter(), result);
         }
@@ -211,7 +213,13 @@ candidateBits = unfoundBits;
         for (long remaining = bits; remaining != 0; remaining &= remaining - 1) {
             int bitIndex = Long.numberOfTrailingZeros(remaining);
             int probeIndex = 3 * (wordIndex * Long.SIZE + bitIndex);
-            long missingBits = BloomFilter.findMissingBits(buffer, filterOffset, blockCount, probes[probeIndex], probes[probeIndex + 1], probes[probeIndex + 2]);
+            long missingBits = BloomFilter.findMissingBits(
+                    buffer,
+                    filterOffset,
+                    blockCount,
+                    probes[probeIndex],
+                    probes[probeIndex + 1],
+                    probes[probeIndex + 2]);
             matches |= ((missingBits - 1) & ~missingBits) >>> 63 << bitIndex;
         }
         return matches;

@@ -32,7 +32,8 @@ final class SharedKeyFilter {
         return memberCount;
     }
 
-    @Nullable ByteBuffer findBlocks() {
+    @Nullable
+    ByteBuffer findBlocks() {
         return blocks;
     }
 

@@ -40,7 +40,9 @@ final class Conditionals {
         long undecidedSlot = decisiveValue ? 0 : 1;
         boolean[] hasNullOperand = null;
         for (Expression operand : operands) {
-if (decisiveValue && isAlwaysFalse(operand, rows)) { continue; }
+            if (decisiveValue && isAlwaysFalse(operand, rows)) {
+                continue;
+            }
             LongVector values = (LongVector) state.evaluatePending(operand);
             boolean[] nulls = values.getNulls();
             for (int index = 0; nulls != null && index < values.size(); index++) {
@@ -66,9 +68,9 @@ if (decisiveValue && isAlwaysFalse(operand, rows)) { continue; }
     }
 
     static ColumnVector evaluateCase(Expression.Case expression, Rows rows, Execution execution) {
-if (expression.whens().stream().allMatch(when -> isAlwaysFalse(when.condition(), rows))) {
-return Evaluator.evaluateVector(expression.otherwise(), rows, execution);
-}
+        if (expression.whens().stream().allMatch(when -> isAlwaysFalse(when.condition(), rows))) {
+            return Evaluator.evaluateVector(expression.otherwise(), rows, execution);
+        }
         Conditionals state = new Conditionals(rows, execution);
         for (Expression.When when : expression.whens()) {
             ColumnVector flags = state.evaluatePending(when.condition());
@@ -98,10 +100,10 @@ return Evaluator.evaluateVector(expression.otherwise(), rows, execution);
         return state.buildResult(expression.type());
     }
 
-/** A write has such a test for each NOT NULL column. */
-private static boolean isAlwaysFalse(Expression condition, Rows rows) {
-return condition instanceof Expression.IsNull(Expression.Column column) && !rows.mayHaveNulls(column.symbol());
-}
+    /** A write has such a test for each NOT NULL column. */
+    private static boolean isAlwaysFalse(Expression condition, Rows rows) {
+        return condition instanceof Expression.IsNull(Expression.Column column) && !rows.mayHaveNulls(column.symbol());
+    }
 
     private ColumnVector evaluatePending(Expression expression) {
         return Evaluator.evaluateVector(expression, pendingRows, execution);

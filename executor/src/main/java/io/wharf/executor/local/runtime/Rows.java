@@ -28,11 +28,11 @@ public abstract class Rows {
     /** Returns the rows of {@code batch}, whose columns are {@code symbols}. */
     public static Rows of(List<Symbol> symbols, RowBatch batch) {
         return new Rows(batch.rowCount()) {
-@Override
-boolean mayHaveNulls(Symbol symbol) {
-ColumnVector column = findColumn(symbol);
-return column == null || column.getNulls() != null;
-}
+            @Override
+            boolean mayHaveNulls(Symbol symbol) {
+                ColumnVector column = findColumn(symbol);
+                return column == null || column.getNulls() != null;
+            }
 
             @Override
             protected @Nullable ColumnVector computeColumn(Symbol symbol) {
@@ -118,8 +118,10 @@ return column == null || column.getNulls() != null;
                 : new EncodedBatch(getColumns(symbols), null);
     }
 
-/** Returns false only if the column is known to have no NULL without computing it. */
-boolean mayHaveNulls(Symbol symbol) { return true; }
+    /** Returns false only if the column is known to have no NULL without computing it. */
+    boolean mayHaveNulls(Symbol symbol) {
+        return true;
+    }
 
     /** Returns the {@link ValueIds} of a column, which the caller does not modify, or null if the rows have no such column. */
     public long @Nullable [] findValueIds(Symbol symbol) {
