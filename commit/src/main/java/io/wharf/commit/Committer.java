@@ -26,10 +26,13 @@ final class Committer {
     /** A writer whose last catch-up was slower would outlast a reservation, so it first gets more rounds without. */
     private static final Duration MAX_CATCH_UP_DURATION = Duration.ofMillis(25);
 
-    private static final int MAX_UNRESERVED_ROUND_COUNT = 10;
+    /** A further round after one this short would hardly shorten the reservation. */
+    private static final Duration SHORT_ROUND_DURATION = Duration.ofMillis(5);
+
+    private static final int MAX_LOCAL_ROUND_COUNT = 10;
     private static final int MAX_ROUND_COUNT = 30;
     private static final int MAX_SEND_COUNT = 3;
-    private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(20);
+    private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(10);
     private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(100);
 
     private final Replica replica;
@@ -45,8 +48,10 @@ final class Committer {
     /** The token of the reservation that this writer holds, or 0. */
     private long reservationToken;
 
-    /** Whether the last rebase was short enough to fit a reservation. */
-    private boolean caughtUp;
+    /** Whether the last rebase fits a reservation, and the next one is unlikely to be much shorter. */
+    private boolean converged;
+
+    private long lastRoundNanos = Long.MAX_VALUE;
 
     Committer(
             Replica replica,
@@ -68,30 +73,23 @@ final class Committer {
             for (int round = 1; workspace.hasChanges(); round++) {
                 TransactionChanges changes = workspace.toChanges();
                 Changes.listWrittenTableIds(changes).forEach(replica::recordWrite);
-                if (reservationToken == 0 && round == 1 && announcer.startAnnouncement(changes)) {
-                    Workspace current = catchUpDuringAnnouncement(workspace, rebaser);
-                    if (current.getBase().getVersion() > workspace.getBase().getVersion()) {
-                        workspace =
-                                caughtUp && current.hasChanges() ? rebaseUnderReservation(current, rebaser) : current;
-                        continue;
-                    }
-                } else if (reservationToken == 0) {
-                    announcer.announceFiles(changes);
+                if (reservationToken == 0 && announcer.startAnnouncement(changes)) {
+                    workspace = catchUpLocally(workspace, rebaser, false);
+                    continue;
                 }
                 OwnerResponse response = submitChanges(changes);
                 if (response.getStatus() == Status.OK) {
                     return response.getVersion();
                 }
-                if (round == MAX_ROUND_COUNT) {
+                if (round >= MAX_ROUND_COUNT) {
                     throw createConflict(response)
                             .withHint(
                                     "The transaction did not catch up in %d rounds. Retry it; in a bulk write, join a staging table on the primary key."
                                             .formatted(MAX_ROUND_COUNT));
                 }
                 workspace = rebaseWorkspace(workspace, rebaser, response.getVersion());
-                if (round >= (caughtUp ? UNRESERVED_ROUND_COUNT : MAX_UNRESERVED_ROUND_COUNT)
-                        && workspace.hasChanges()) {
-                    workspace = rebaseUnderReservation(workspace, rebaser);
+                if (round >= UNRESERVED_ROUND_COUNT) {
+                    workspace = catchUpLocally(workspace, rebaser, true);
                 }
             }
             return workspace.getBase().getVersion();
@@ -112,16 +110,33 @@ final class Committer {
         return response.getVersion();
     }
 
-    /** Rebases, as often as the owner would ask for it, for as long as other nodes prefetch the announced files. */
-    private Workspace catchUpDuringAnnouncement(Workspace announced, Rebaser rebaser) {
-        Workspace workspace = announced;
-        while (!announcer.awaitAnnouncement(CATCH_UP_INTERVAL)) {
-            DatabaseState head = replica.getHead().state();
-            if (workspace.hasChanges()
-                    && head.getVersion() > workspace.getBase().getVersion()
-                    && !(head.checkChanges(workspace.toChanges()) instanceof ChangeCheck.Valid)) {
-                workspace = rebaseWorkspace(workspace, rebaser, head.getVersion());
+    /**
+     * Rebases on this node's newest state, as often as the owner would ask for it, until other nodes have prefetched the files and
+     * the rounds no longer get much shorter. If other commits have made the workspace stale, the last round then runs under a
+     * reservation, which thus holds other writers as briefly as possible.
+     */
+    private Workspace catchUpLocally(Workspace initialWorkspace, Rebaser rebaser, boolean wasStale) {
+        Workspace workspace = initialWorkspace;
+        boolean isContended = wasStale;
+        int remainingRoundCount = MAX_LOCAL_ROUND_COUNT;
+        long nextCheckNanos = System.nanoTime();
+        while (workspace.hasChanges()) {
+            TransactionChanges changes = workspace.toChanges();
+            remainingRoundCount -= announcer.startAnnouncement(changes) ? 1 : 0;
+            boolean isAnnounced;
+            boolean isStale;
+            do {
+                isAnnounced = announcer.awaitAnnouncement(Duration.ofNanos(nextCheckNanos - System.nanoTime()));
+                nextCheckNanos = System.nanoTime() + CATCH_UP_INTERVAL.toNanos();
+                DatabaseState head = replica.getHead().state();
+                isStale = head.getVersion() > workspace.getBase().getVersion()
+                        && !(head.checkChanges(changes) instanceof ChangeCheck.Valid);
+            } while (!isAnnounced && !(isStale && remainingRoundCount > 0));
+            isContended |= isStale;
+            if (isAnnounced && (!isStale || converged || --remainingRoundCount < 0)) {
+                return isContended ? rebaseUnderReservation(workspace, changes, rebaser) : workspace;
             }
+            workspace = rebaseWorkspace(workspace, rebaser, replica.getHead().getVersion());
         }
         return workspace;
     }
@@ -129,14 +144,14 @@ final class Committer {
     private Workspace rebaseWorkspace(Workspace workspace, Rebaser rebaser, long minVersion) {
         long startNanos = System.nanoTime();
         Workspace rebased = rebaser.rebase(workspace, awaitState(minVersion));
-        caughtUp = System.nanoTime() - startNanos < MAX_CATCH_UP_DURATION.toNanos();
+        long durationNanos = System.nanoTime() - startNanos;
+        converged = durationNanos < SHORT_ROUND_DURATION.toNanos()
+                || (durationNanos < MAX_CATCH_UP_DURATION.toNanos() && durationNanos > lastRoundNanos / 4 * 3);
+        lastRoundNanos = durationNanos;
         return rebased;
     }
 
-    /** The workspace has just caught up, so other writers are held only for the commits of the last moments. */
-    private Workspace rebaseUnderReservation(Workspace workspace, Rebaser rebaser) {
-        TransactionChanges changes = workspace.toChanges();
-        announcer.announceFiles(changes);
+    private Workspace rebaseUnderReservation(Workspace workspace, TransactionChanges changes, Rebaser rebaser) {
         reservationToken = createNonce();
         OwnerRequest.Builder request = OwnerRequest.newBuilder()
                 .setReserve(OwnerRequest.Reserve.newBuilder()

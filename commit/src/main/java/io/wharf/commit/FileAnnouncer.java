@@ -7,13 +7,11 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /** Lets the nodes that follow a database prefetch the files of one commit, and waits for them for a bounded time. */
 final class FileAnnouncer {
@@ -23,7 +21,7 @@ final class FileAnnouncer {
     private final OwnerClient ownerClient;
     private final NodeServices node;
     private final Set<String> announcedKeys = new HashSet<>();
-    private @Nullable CompletableFuture<@Nullable Void> announcement;
+    private CompletableFuture<?> announcement = CompletableFuture.allOf();
 
     FileAnnouncer(OwnerClient ownerClient, NodeServices node) {
         this.ownerClient = ownerClient;
@@ -48,16 +46,16 @@ final class FileAnnouncer {
     /** Like {@link #announceFiles}, but does not wait. Returns false if no file is new. */
     boolean startAnnouncement(TransactionChanges changes) {
         long newBytes = addNewFiles(changes);
-        announcement = newBytes == 0
-                ? null
-                : CompletableFuture.runAsync(() -> sendAnnouncement(changes, newBytes), node.executor());
+        if (newBytes > 0) {
+            announcement = CompletableFuture.allOf(announcement, CompletableFuture.runAsync(() -> sendAnnouncement(changes, newBytes), node.executor()));
+        }
         return newBytes > 0;
     }
 
-    /** Returns whether the started announcement has ended within {@code timeout}, or throws its error. */
+    /** Returns whether all started announcements have ended within {@code timeout}, or throws the error of one. */
     boolean awaitAnnouncement(Duration timeout) {
         try {
-            Uninterruptibles.getUninterruptibly(Objects.requireNonNull(announcement), timeout);
+            Uninterruptibles.getUninterruptibly(announcement, timeout);
             return true;
         } catch (TimeoutException exception) {
             return false;

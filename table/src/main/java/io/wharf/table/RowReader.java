@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Reads rows by their addresses. */
 public final class RowReader {
@@ -35,10 +37,10 @@ public final class RowReader {
                 : ((MemoryChunk) segment).selectColumns(columns).gather(positions, positions.length);
     }
 
-    /** Returns {@code columns} at the ascending {@code addresses}. */
+    /** Returns {@code columns} at the ascending {@code addresses}. It calls {@code reader} for several files in parallel. */
     public static RowBatch readAddresses(
             TableSnapshot table, List<ColumnDefinition> columns, long[] addresses, SegmentReader reader) {
-        List<RowBatch> batches = new ArrayList<>();
+        List<CompletableFuture<RowBatch>> reads = new ArrayList<>();
         for (int index = 0; index < addresses.length; ) {
             SegmentData segment = table.getSegment(addresses[index]).data();
             long firstAddress = segment.getFirstRowId();
@@ -47,8 +49,11 @@ public final class RowReader {
             for (; index < addresses.length && addresses[index] < endAddress; index++) {
                 positions.add((int) (addresses[index] - firstAddress));
             }
-            batches.add(reader.readPositions(segment, columns, positions.toIntArray()));
+            Supplier<RowBatch> read = () -> reader.readPositions(segment, columns, positions.toIntArray());
+            reads.add(segment instanceof StoredFile file && index < addresses.length
+                    ? file.getStorage().getIndexReaders().submitTask(read)
+                    : CompletableFuture.completedFuture(read.get()));
         }
-        return RowBatch.concatenate(ColumnLists.listColumnTypes(columns), batches);
+        return RowBatch.concatenate(ColumnLists.listColumnTypes(columns), reads.stream().map(WorkerPool::awaitResult).toList());
     }
 }

@@ -3,7 +3,6 @@ package io.wharf.table;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.KeyBatch;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -21,6 +20,21 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
         for (int index = 0; index < oldAddresses.length; index++) {
             if (oldAddresses[index] != newAddresses[index] && !staged.isMovedRow(oldAddresses[index])) {
                 written.set(index);
+            }
+        }
+        return written;
+    }
+
+    /** Returns the indexes of those of {@code keys} whose rows earlier statements wrote, in {@code before} or in {@code newBefore}. */
+    public BitSet findEarlierWrittenKeys(Workspace newBefore, RowBatch keys) {
+        BitSet written = new BitSet();
+        if (after.getStagedTable(tableId).replacesRows()) {
+            written.set(0, keys.rowCount());
+            return written;
+        }
+        for (Workspace earlier : List.of(before, newBefore)) {
+            if (hasWrites(earlier)) {
+                written.or(new StatementChanges(Workspace.begin(earlier.getBase()), earlier, tableId).findWrittenKeys(keys));
             }
         }
         return written;
@@ -51,25 +65,30 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
     }
 
     /**
-     * Returns the primary keys whose committed or uncommitted rows differ between {@code before} and {@code newBefore}, some
-     * of them twice. A table that was altered, truncated or dropped in between is error 40001.
+     * Returns the distinct primary keys whose committed or uncommitted rows differ between {@code before} and {@code
+     * newBefore}. A table that was altered, truncated or dropped in between is error 40001.
      */
     public RowBatch findChangedKeys(Workspace newBefore) {
         checkDefinition(newBefore);
         if (!getView(before).hasPrimaryKey()) {
             return new RowBatch(List.of(), 0);
         }
-        List<RowBatch> keys =
-                new ArrayList<>(List.of(new RowDifference(getView(before), getView(newBefore)).readKeys()));
-        if (hasWrites(before) && !before.getStagedTable(tableId).replacesRows()) {
-            keys.add(new RowDifference(getCommitted(before), getCommitted(newBefore)).readKeys());
+        RowBatch viewKeys = new RowDifference(getView(before), getView(newBefore)).readKeys();
+        if (!hasWrites(before) || before.getStagedTable(tableId).replacesRows()) {
+            return viewKeys;
         }
-        return RowBatch.concatenate(ColumnLists.listColumnTypes(getView(before).getKeyColumns()), keys);
+        RowBatch keys = RowBatch.concatenate(
+                ColumnLists.listColumnTypes(getView(before).getKeyColumns()),
+                List.of(viewKeys, new RowDifference(getCommitted(before), getCommitted(newBefore)).readKeys()));
+        BitSet distinct = KeyBatch.encodeKeys(keys).findRepeatedKeys();
+        distinct.flip(0, keys.rowCount());
+        return keys.gather(distinct.stream().toArray(), distinct.cardinality());
     }
 
     /**
      * Returns {@code newBefore} with the statement's changes, except those of {@code keys}, in time that does not depend on
-     * the size of the changes. {@code keys} includes {@link #findChangedKeys}. If the table has no primary key, and the
+     * the size of the changes. {@code keys} includes those of {@link #findChangedKeys} that this or an earlier statement wrote.
+     * If the table has no primary key, and the
      * earlier statements' changes to it differ, it is error 40001.
      */
     public Workspace moveOnto(Workspace newBefore, RowBatch keys) {
@@ -137,6 +156,7 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
                 .toArray();
         try (TableWriter writer = target.openWriter(tableId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.assumeVacantKeys();
+            writer.extendInlineLimit();
             writer.deleteRows(deletedAddresses, deletedAddresses.length);
             if (copiedAddresses.length > 0) {
                 writer.appendRows(RowReader.readAddresses(

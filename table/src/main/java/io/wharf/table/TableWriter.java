@@ -21,6 +21,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class TableWriter implements AutoCloseable {
     static final long INLINE_BYTE_LIMIT = 1 << 20;
 
+    /** See {@link #extendInlineLimit}. */
+    private static final int CATCH_UP_INLINE_FACTOR = 3;
+
     /** Nodes prefetch a small announcement whole, so the files of a very large write must not arrive one by one. */
     private static final int MAX_EARLY_ANNOUNCEMENT_COUNT = 16;
 
@@ -46,6 +49,7 @@ public final class TableWriter implements AutoCloseable {
     private TableState acceptedRows;
 
     private boolean keysAreVacant;
+    private boolean extendsInlineLimit;
     /** The number of appended rows minus the number of deleted rows. */
     private long rowCountChange;
 
@@ -110,24 +114,34 @@ public final class TableWriter implements AutoCloseable {
         keysAreVacant = true;
     }
 
+    /**
+     * Lets rows that fit the inline limit by themselves stay inline beside several times as many earlier ones. Otherwise the
+     * rounds of a catch-up would keep uploading the rows that changed during their previous upload.
+     */
+    public void extendInlineLimit() {
+        extendsInlineLimit = true;
+    }
+
     /** Checks the keys (23505 or 21000), waits for the uploads, and returns the workspace with the statement's changes. */
     public Workspace finish() {
         TableState masked = deletes.buildTable();
         TableState table = masked;
         boolean keysAreChecked = !table.hasPrimaryKey() || policy == RepeatedKeyPolicy.SKIP || !fileWriter.hasRows();
-        if (!keysAreChecked && fitsInline(0, 0)) {
+        boolean ownRowsFit = fitsInline(0, 0, 1);
+        int limitFactor = ownRowsFit && extendsInlineLimit ? CATCH_UP_INLINE_FACTOR : 1;
+        if (!keysAreChecked && ownRowsFit) {
             checkBufferedKeys(masked);
             keysAreChecked = true;
         }
         // A workspace has at most one chunk for each table. A chunk that cannot grow is replaced with its live rows.
         TableSegment chunk = table.findLastChunk(RowIdSpace.STAGED);
         Workspace target = workspace;
-        if (chunk != null && fileWriter.hasRows() && !canAppendTo((MemoryChunk) chunk.getRows())) {
+        if (chunk != null && fileWriter.hasRows() && !canAppendTo((MemoryChunk) chunk.getRows(), limitFactor)) {
             fileWriter.appendRows(chunk.loadLiveRows(table.getDefinition().columns(), 0));
             table = table.withTree(table.getTree().removeSegment(chunk));
             target = workspace.withMovedChunk(original.getDefinition().id(), chunk);
         }
-        if (fitsInline(0, 0)) {
+        if (fitsInline(0, 0, limitFactor)) {
             table = fileWriter.hasRows() ? table.appendRows(RowIdSpace.STAGED, concatenateBufferedRows()) : table;
             fileWriter.close();
             return target.withWrite(table, MaskEdits.findDeletedIds(masked, original));
@@ -183,15 +197,15 @@ public final class TableWriter implements AutoCloseable {
         return rowCountChange == 0 ? RepeatedKeyPolicy.UNIQUE_VIOLATION : policy;
     }
 
-    private boolean canAppendTo(MemoryChunk chunk) {
-        return !chunk.isSealed() && fitsInline(chunk.getRowCount(), chunk.getSizeBytes());
+    private boolean canAppendTo(MemoryChunk chunk, int limitFactor) {
+        return !chunk.isSealed() && fitsInline(chunk.getRowCount(), chunk.getSizeBytes(), limitFactor);
     }
 
-    private boolean fitsInline(int additionalRowCount, long additionalBytes) {
+    private boolean fitsInline(int additionalRowCount, long additionalBytes, int limitFactor) {
         return fileWriter.getFileCount() == 0
                 && fileWriter.getBufferedRowCount() + additionalRowCount
-                        <= storage.getOptions().inlineRowLimit()
-                && fileWriter.getBufferedBytes() + additionalBytes <= INLINE_BYTE_LIMIT;
+                        <= limitFactor * storage.getOptions().inlineRowLimit()
+                && fileWriter.getBufferedBytes() + additionalBytes <= limitFactor * INLINE_BYTE_LIMIT;
     }
 
     private BitSet appendRowsWithNewKeys(RowBatch rows) {

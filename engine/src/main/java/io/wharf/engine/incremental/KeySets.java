@@ -18,8 +18,13 @@ public final class KeySets {
     private KeySets() {}
 
     public static RowBatch filterRows(RowBatch rows, IntPredicate isSelected) {
-        int[] indexes = IntStream.range(0, rows.rowCount()).filter(isSelected).toArray();
-        return indexes.length == rows.rowCount() ? rows : rows.gather(indexes, indexes.length);
+        int[] indexes = new int[rows.rowCount()];
+        int count = 0;
+        for (int row = 0; row < indexes.length; row++) {
+            indexes[count] = row;
+            count += isSelected.test(row) ? 1 : 0;
+        }
+        return count == rows.rowCount() ? rows : rows.gather(indexes, count);
     }
 
     public static RowBatch removeNulls(RowBatch keys) {

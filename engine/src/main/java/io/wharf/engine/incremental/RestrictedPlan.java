@@ -1,8 +1,10 @@
 package io.wharf.engine.incremental;
 
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.KeyPath;
@@ -51,6 +53,34 @@ public final class RestrictedPlan {
         return keys.rowCount() == 0
                 ? RowBatch.of(path.withKeys(expressions).getKeyTypes(), List.of())
                 : runner.projectPlan(materializePlan(restrictPlan(path, keys)), expressions, snapshot);
+    }
+
+    /**
+     * Returns the distinct {@code keys} without those for which {@code path} yields no row whatever the target holds, because a
+     * source lacks them. {@link AffectedKeys} reports each key that such a source gains or loses.
+     */
+    public RowBatch selectSourceKeys(KeyPath path, RowBatch keys) {
+        if (keys.rowCount() == 0) {
+            return keys;
+        }
+        List<SqlType> types = keys.columns().stream().map(ColumnVector::getType).toList();
+        List<KeyPath> inputs = path.listInputs();
+        if (inputs.isEmpty() || path.plan() instanceof Plan.Aggregate) {
+            return Plans.containsNode(path.plan(), KeyPath::isTargetScan) || !Determinism.isDeterministic(path.plan())
+                    ? keys
+                    : KeySets.unionKeys(types, List.of(computeValues(path, keys, path.keys())));
+        }
+        RowBatch selected = inputs.size() == 1
+                ? selectSourceKeys(inputs.getFirst(), keys)
+                : KeySets.unionKeys(types, inputs.stream().map(input -> selectSourceKeys(input, keys)).toList());
+        List<Expression> outerKeys = inputs.getFirst().keys();
+        for (KeyPath.Link link : path.listRequiredLinks()) {
+            if (Set.copyOf(link.outerKeys()).equals(Set.copyOf(outerKeys))) {
+                selected = selectSourceKeys(link.inner(), selected.selectColumns(link.outerKeys().stream().map(outerKeys::indexOf).toList()))
+                        .selectColumns(outerKeys.stream().map(link.outerKeys()::indexOf).toList());
+            }
+        }
+        return selected;
     }
 
     static Plan replaceNode(Plan plan, Plan node, Plan replacement) {
@@ -105,7 +135,7 @@ public final class RestrictedPlan {
                     : change.lookup.findAddresses(path, keys, source);
             PlanRunner.checkResultSize(
                     2L * Long.BYTES * addresses.length * scan.outputs().size());
-            return change.lookup.readRows(scan, change.neededSymbols, source, addresses, !isTarget);
+            return change.lookup.readRows(scan, change.neededSymbols, source, addresses);
         }
         if (Plans.containsNode(path.plan(), KeyPath::isTargetScan)) {
             throw new RerunRequiredException("relates changed rows of another table to columns of its target");

@@ -2,8 +2,8 @@ package io.wharf.engine.incremental;
 
 import io.wharf.data.Values;
 import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.vector.Vectors;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import java.util.Objects;
@@ -72,8 +72,11 @@ public final class RowIndex {
 
     private boolean equalsRow(int row, RowBatch probes, int probe) {
         for (int index = 0; index < keys.columns().size(); index++) {
-            if (!Objects.equals(
-                    normalizeValue(keys.getColumn(index), row), normalizeValue(probes.getColumn(index), probe))) {
+            ColumnVector column = keys.getColumn(index);
+            ColumnVector probeColumn = probes.getColumn(index);
+            if (!(Vectors.hasExactEquality(column.getType())
+                    ? Vectors.areNotDistinct(column, row, probeColumn, probe)
+                    : Objects.equals(normalizeValue(column, row), normalizeValue(probeColumn, probe)))) {
                 return false;
             }
         }
@@ -83,11 +86,10 @@ public final class RowIndex {
     private static int[] hashRows(RowBatch rows) {
         int[] hashes = new int[rows.rowCount()];
         for (ColumnVector column : rows.columns()) {
+            boolean isExact = Vectors.hasExactEquality(column.getType());
             for (int row = 0; row < hashes.length; row++) {
-                hashes[row] = HashCommon.mix(hashes[row]
-                        + (column instanceof LongVector numbers && !column.isNull(row)
-                                ? Long.hashCode(numbers.getLong(row))
-                                : Objects.hashCode(normalizeValue(column, row))));
+                hashes[row] = 31 * hashes[row]
+                        + (isExact ? Vectors.hashValue(column, row) : HashCommon.mix(Objects.hashCode(normalizeValue(column, row))));
             }
         }
         return hashes;

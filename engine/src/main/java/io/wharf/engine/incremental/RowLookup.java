@@ -45,12 +45,8 @@ import java.util.stream.LongStream;
  * serve every snapshot of every round. What does not fit the statement's reservation is read by page or by a query.
  */
 public final class RowLookup {
-    /** Decoding a larger table would take seconds. */
-    private static final long MAX_DECODED_TABLE_ROW_COUNT = 8_000_000;
     /** More values prune the files by their range instead of one by one. */
     private static final int MAX_LISTED_VALUE_COUNT = 1000;
-
-    private record FileColumn(String objectKey, ColumnDefinition column) {}
 
     private record FileKeys(String objectKey, KeyPath path) {}
 
@@ -58,7 +54,7 @@ public final class RowLookup {
 
     private final PlanRunner runner;
     private final WriteReservation reservation;
-    private final Map<FileColumn, ColumnVector> fileColumns = new HashMap<>();
+    private final DecodedColumns decodedColumns = new DecodedColumns(this::tryReserveBytes);
     private final Map<FileKeys, RowIndex> fileIndexes = new HashMap<>();
     private final Map<KeyPath, IndexedRows> subplanRows = new HashMap<>();
     private final Set<KeyPath> queriedPaths = new HashSet<>();
@@ -73,7 +69,7 @@ public final class RowLookup {
     public RowBatch readValues(
             Plan.TableScan scan, List<Expression> expressions, DatabaseSnapshot snapshot, long[] addresses) {
         return runner.projectRows(
-                readRows(scan, collectSymbols(expressions), snapshot, addresses, false),
+                readRows(scan, collectSymbols(expressions), snapshot, addresses),
                 scan.outputs(),
                 expressions,
                 snapshot);
@@ -108,8 +104,7 @@ public final class RowLookup {
             Plan.TableScan scan,
             Set<Symbol> symbols,
             DatabaseSnapshot snapshot,
-            long[] addresses,
-            boolean keepsColumns) {
+            long[] addresses) {
         TableSnapshot table = runner.getTable(scan, snapshot);
         List<Symbol> readSymbols =
                 scan.columns().stream().filter(symbols::contains).toList();
@@ -117,9 +112,7 @@ public final class RowLookup {
                 table,
                 listColumns(scan, readSymbols),
                 addresses,
-                keepsColumns && table.getRowCount() <= MAX_DECODED_TABLE_ROW_COUNT
-                        ? this::readDecodedRows
-                        : RowReader::readPositions);
+                decodedColumns::readPositions);
         List<ColumnVector> outputs = new ArrayList<>();
         Map<SqlType, ColumnVector> nullVectors = new HashMap<>();
         for (Symbol symbol : scan.columns()) {
@@ -222,30 +215,6 @@ public final class RowLookup {
                 listColumns((Plan.TableScan) path.plan(), symbols),
                 Indexes.createRange(0, segment.getRowCount()));
         return runner.projectRows(rows, symbols, path.keys(), snapshot);
-    }
-
-    private RowBatch readDecodedRows(SegmentData segment, List<ColumnDefinition> columns, int[] positions) {
-        if (!(segment instanceof DataFile file)) {
-            return RowReader.readPositions(segment, columns, positions);
-        }
-        List<ColumnVector> vectors = new ArrayList<>();
-        for (ColumnDefinition column : columns) {
-            FileColumn key = new FileColumn(file.getObjectKey(), column);
-            ColumnVector decoded = fileColumns.get(key);
-            if (decoded == null && !memoryExhausted) {
-                decoded = RowReader.readPositions(file, List.of(column), Indexes.createRange(0, file.getRowCount()))
-                        .getColumn(0);
-                if (tryReserveBytes(decoded.getSizeBytes())) {
-                    fileColumns.put(key, decoded);
-                }
-            }
-            vectors.add(
-                    decoded == null
-                            ? RowReader.readPositions(file, List.of(column), positions)
-                                    .getColumn(0)
-                            : decoded.gather(positions, positions.length));
-        }
-        return new RowBatch(vectors, positions.length);
     }
 
     /** Returns {@code outputs} of the rows with {@code keys}, from only the files whose bounds admit the first key column. */

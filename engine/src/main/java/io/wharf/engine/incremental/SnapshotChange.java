@@ -129,7 +129,7 @@ public final class SnapshotChange {
                 plan,
                 node -> KeyPath.isTargetScan(node)
                         ? runner.addRelation(
-                                lookup.readRows((Plan.TableScan) node, neededSymbols, newer.snapshot, addresses, false),
+                                lookup.readRows((Plan.TableScan) node, neededSymbols, newer.snapshot, addresses),
                                 node.outputs())
                         : node));
     }
@@ -229,7 +229,7 @@ public final class SnapshotChange {
 
     private RowBatch aggregateRows(Plan aggregate, Plan.TableScan scan, Side side, long[] addresses) {
         Plan rows = runner.addRelation(
-                lookup.readRows(scan, findNeededSymbols(aggregate), side.snapshot, addresses, false), scan.outputs());
+                lookup.readRows(scan, findNeededSymbols(aggregate), side.snapshot, addresses), scan.outputs());
         return runner.runPlan(
                 Plans.rewrite(aggregate, node -> node instanceof Plan.TableScan ? rows : node), side.snapshot);
     }

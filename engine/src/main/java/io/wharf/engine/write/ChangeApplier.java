@@ -5,6 +5,7 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.executor.ChangeWriter;
 import io.wharf.sql.command.Write;
+import io.wharf.table.TableWriter;
 import io.wharf.table.Workspace;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,11 @@ final class ChangeApplier implements AutoCloseable {
         if (write.replacesKeys()) {
             writer.getTableWriter().assumeVacantKeys();
         }
+    }
+
+    /** See {@link TableWriter#extendInlineLimit}. */
+    void extendInlineLimit() {
+        writer.getTableWriter().extendInlineLimit();
     }
 
     /** Applies all of {@code changes}, and closes the stream. */

@@ -69,6 +69,7 @@ final class KeyRecomputation {
         StaleChanges stale = finder.findStaleChanges(changes, before);
         Workspace kept = deleteRows(changes.moveOnto(before, stale.primaryKeys()), stale.insertedAddresses());
         try (ChangeApplier applier = applierFactory.apply(kept)) {
+            applier.extendInlineLimit();
             RowBatch keys = applyChanges(stale, kept, applier);
             Workspace after = applier.finishChanges();
             long discardedCount = stale.insertedAddresses().size();

@@ -86,11 +86,19 @@ final class StaleChangeFinder {
             throw new RerunRequiredException("has WHEN NOT MATCHED BY SOURCE and a changed subquery");
         }
         RowBatch sourceKeys = new AffectedKeys(change).findKeys(analysis.changes());
-        return analysis.isByPrimaryKey()
-                ? new StaleChanges(
-                        KeySets.unionKeys(keyTypes, List.of(changedKeys, KeySets.removeNulls(sourceKeys))),
-                        KeySets.unionKeys(analysis.changes().getKeyTypes(), List.of(changedKeys, sourceKeys)))
-                : findByOtherKey(analysis, changes, before, changedKeys, sourceKeys);
+        if (!analysis.isByPrimaryKey()) {
+            return findByOtherKey(analysis, changes, before, changedKeys, sourceKeys);
+        }
+        RowBatch joinedKeys = analysis.keepsTargetRows()
+                ? changedKeys
+                : new RestrictedPlan(change).selectSourceKeys(analysis.changes(), changedKeys);
+        return new StaleChanges(
+                KeySets.unionKeys(keyTypes, List.of(joinedKeys, selectEarlierKeys(changes, before, changedKeys), KeySets.removeNulls(sourceKeys))),
+                KeySets.unionKeys(analysis.changes().getKeyTypes(), List.of(joinedKeys, sourceKeys)));
+    }
+
+    private static RowBatch selectEarlierKeys(StatementChanges changes, Workspace before, RowBatch keys) {
+        return KeySets.filterRows(keys, changes.findEarlierWrittenKeys(before, keys)::get);
     }
 
     private StaleChanges findWithoutKey(RowBatch changedKeys) {
@@ -119,7 +127,8 @@ final class StaleChangeFinder {
 
     private StaleChanges findByOtherKey(
             KeyAnalysis keys, StatementChanges changes, Workspace before, RowBatch changedKeys, RowBatch affectedKeys) {
-        RowBatch collidingKeys = findCollidingInserts(keys, changes, changedKeys);
+        RowBatch writtenKeys = KeySets.filterRows(changedKeys, writtenKeyFinder.apply(changedKeys)::get);
+        RowBatch collidingKeys = findCollidingInserts(keys, changes, writtenKeys);
         RowBatch sourceKeys = KeySets.unionKeys(
                 keys.changes().getKeyTypes(), List.of(affectedKeys, collidingKeys, findRematchedKeys(keys)));
         if (!keys.keptByInserts() && sourceKeys.rowCount() + collidingKeys.rowCount() > 0) {
@@ -136,8 +145,9 @@ final class StaleChangeFinder {
             return new StaleChanges(changedKeys, sourceKeys, LongList.of(stagedAddresses), LongList.of());
         }
         List<RowBatch> primaryKeys =
-                new ArrayList<>(List.of(changedKeys, readPrimaryKeys(keys, stagedRows, stagedAddresses)));
+                new ArrayList<>(List.of(writtenKeys, selectEarlierKeys(changes, before, changedKeys), readPrimaryKeys(keys, stagedRows, stagedAddresses)));
         if (keys.join() != null) {
+            primaryKeys.add(keys.keepsTargetRows() ? changedKeys : findJoinedRows(keys, before.getSnapshot()));
             RowBatch probes = KeySets.convertKeys(
                     KeySets.removeNulls(sourceKeys), keys.target().getKeyTypes());
             primaryKeys.add(readPrimaryKeys(
@@ -146,9 +156,17 @@ final class StaleChangeFinder {
         return new StaleChanges(KeySets.unionKeys(keyTypes, primaryKeys), sourceKeys);
     }
 
-    /** Returns the keys of the statement's inserts whose primary keys are among {@code changedKeys}. */
-    private RowBatch findCollidingInserts(KeyAnalysis keys, StatementChanges changes, RowBatch changedKeys) {
-        RowBatch writtenKeys = KeySets.filterRows(changedKeys, writtenKeyFinder.apply(changedKeys)::get);
+    /** Returns the primary keys of the target's new and updated rows that a source row may match. */
+    private RowBatch findJoinedRows(KeyAnalysis keys, DatabaseSnapshot snapshot) {
+        long[] addresses = change.getDifference(keys.getTargetScan()).getAddedAddresses();
+        RowBatch values = lookup.readValues(keys.getTargetScan(), keys.target().keys(), snapshot, addresses);
+        RowBatch joinedValues = new RestrictedPlan(change)
+                .selectSourceKeys(keys.changes(), KeySets.unionKeys(keys.target().getKeyTypes(), List.of(KeySets.removeNulls(values))));
+        return readPrimaryKeys(keys, snapshot, new RowIndex(joinedValues).findMatchingProbes(values).stream().mapToLong(index -> addresses[index]).toArray());
+    }
+
+    /** Returns the keys of the statement's inserts whose primary keys are among {@code writtenKeys}. */
+    private RowBatch findCollidingInserts(KeyAnalysis keys, StatementChanges changes, RowBatch writtenKeys) {
         if (writtenKeys.rowCount() == 0) {
             return writtenKeys;
         }

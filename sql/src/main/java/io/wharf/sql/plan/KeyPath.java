@@ -203,6 +203,21 @@ public record KeyPath(Plan plan, List<Expression> keys, List<Expression> conjunc
         return links.isEmpty() ? null : links.getFirst();
     }
 
+    /** Returns the links in which an outer row needs a match to yield any output: those of an inner join, and of IN in a filter. */
+    public List<Link> listRequiredLinks() {
+        Stream<Link> links = switch (plan) {
+            case Plan.Join join when join.kind() == Plan.JoinKind.INNER -> Stream.ofNullable(findJoinLink(join));
+            case Plan.Filter filter ->
+                Expressions.splitConjuncts(filter.condition()).stream()
+                        .filter(conjunct -> conjunct instanceof Expression.SubqueryComparison comparison
+                                && !comparison.all()
+                                && Plans.getFreeSymbols(comparison.query()).isEmpty())
+                        .flatMap(conjunct -> Stream.ofNullable(findSubqueryLink(conjunct)));
+            default -> Stream.empty();
+        };
+        return links.toList();
+    }
+
     private @Nullable Link findMembershipLink(Expression.SubqueryComparison comparison, List<Symbol> outerSymbols) {
         boolean nullSensitive = comparison.all()
                 || !(plan instanceof Plan.Filter filter

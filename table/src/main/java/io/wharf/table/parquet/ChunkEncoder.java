@@ -28,9 +28,6 @@ final class ChunkEncoder {
     /** A read of one row fetches a whole data page and dictionary. */
     private static final int MAX_MEAN_PAGE_BYTES = 160 << 10;
 
-    /** Without a dictionary, values are wide or are decoded from the start of their page. */
-    private static final int SHORT_PAGE_ROW_COUNT = ParquetWriter.PAGE_ROW_COUNT / 5;
-
     private static final int MAX_DICTIONARY_BYTES = 2 << 20;
     private static final int PAGE_HEADROOM_BYTES = 1024;
 
@@ -126,7 +123,7 @@ final class ChunkEncoder {
         if (dictionary != null) {
             return ParquetWriter.PAGE_ROW_COUNT;
         }
-        int rowCount = SHORT_PAGE_ROW_COUNT;
+        int rowCount = ParquetWriter.SHORT_PAGE_ROW_COUNT;
         long bytesPerRow = values.getSizeBytes() / column.size();
         while (rowCount > 1 && rowCount * bytesPerRow > MAX_MEAN_PAGE_BYTES) {
             rowCount /= 2;
