@@ -47,7 +47,9 @@ final class FileAnnouncer {
     boolean startAnnouncement(TransactionChanges changes) {
         long newBytes = addNewFiles(changes);
         if (newBytes > 0) {
-            announcement = CompletableFuture.allOf(announcement, CompletableFuture.runAsync(() -> sendAnnouncement(changes, newBytes), node.executor()));
+            announcement = CompletableFuture.allOf(
+                    announcement,
+                    CompletableFuture.runAsync(() -> sendAnnouncement(changes, newBytes), node.executor()));
         }
         return newBytes > 0;
     }

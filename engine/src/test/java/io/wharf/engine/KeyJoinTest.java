@@ -37,6 +37,7 @@ class KeyJoinTest extends EngineTestBase {
             "WITH c AS MATERIALIZED (SELECT * FROM s) MERGE INTO t USING (SELECT * FROM c WHERE n > (SELECT min(n) FROM c)) s ON @ON WHEN MATCHED THEN DELETE",
             "UPDATE t SET label = t.label || s.label, added = t.added + 1 FROM s WHERE @ON AND s.n % 5 <> 0 AND t.amount <> s.amount AND t.label <> 'v3'",
             "DELETE FROM t USING s, generate_series(1, 2) g WHERE @ON AND s.n % 4 < g RETURNING t.*",
+            "UPDATE t SET n = n + 1 WHERE (@KEY) IN (SELECT @KEY FROM s, generate_series(1, 40)) AND n <> 4",
             "INSERT INTO t (@KEY, n, amount) SELECT @KEY, n, amount FROM s WHERE n IS NOT NULL"
                     + " ON CONFLICT (@KEY) DO UPDATE SET amount = excluded.amount + t.amount WHERE t.flag",
             "INSERT INTO t (@KEY, n) SELECT @KEY, n FROM s, generate_series(1, 2) WHERE n IS NOT NULL ON CONFLICT DO NOTHING");

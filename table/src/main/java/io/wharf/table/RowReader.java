@@ -50,10 +50,13 @@ public final class RowReader {
                 positions.add((int) (addresses[index] - firstAddress));
             }
             Supplier<RowBatch> read = () -> reader.readPositions(segment, columns, positions.toIntArray());
-            reads.add(segment instanceof StoredFile file && index < addresses.length
-                    ? file.getStorage().getIndexReaders().submitTask(read)
-                    : CompletableFuture.completedFuture(read.get()));
+            reads.add(
+                    segment instanceof StoredFile file && index < addresses.length
+                            ? file.getStorage().getIndexReaders().submitTask(read)
+                            : CompletableFuture.completedFuture(read.get()));
         }
-        return RowBatch.concatenate(ColumnLists.listColumnTypes(columns), reads.stream().map(WorkerPool::awaitResult).toList());
+        return RowBatch.concatenate(
+                ColumnLists.listColumnTypes(columns),
+                reads.stream().map(WorkerPool::awaitResult).toList());
     }
 }

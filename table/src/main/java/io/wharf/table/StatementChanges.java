@@ -34,7 +34,8 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
         }
         for (Workspace earlier : List.of(before, newBefore)) {
             if (hasWrites(earlier)) {
-                written.or(new StatementChanges(Workspace.begin(earlier.getBase()), earlier, tableId).findWrittenKeys(keys));
+                written.or(new StatementChanges(Workspace.begin(earlier.getBase()), earlier, tableId)
+                        .findWrittenKeys(keys));
             }
         }
         return written;

@@ -1,8 +1,8 @@
 package io.wharf.data.vector;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Batches with the same columns, whose rows are numbered consecutively. */
 public final class BatchList {
@@ -33,8 +33,8 @@ public final class BatchList {
         return firstRowNumbers[batches.size()];
     }
 
-    /** Returns the columns at {@code columnIndexes} of the rows with {@code rowNumbers}, of which there is at least one. */
-    public RowBatch gatherRows(List<Integer> columnIndexes, int[] rowNumbers) {
+    /** Returns the function from the index of a column to its values in the rows with {@code rowNumbers}, of which there is at least one. */
+    public IntFunction<ColumnVector> selectRows(int[] rowNumbers) {
         // Consecutive rows of one batch form a run, which is copied in one loop.
         int[] rowIndexes = new int[rowNumbers.length];
         int[] runBatches = new int[rowNumbers.length];
@@ -52,16 +52,15 @@ public final class BatchList {
             rowIndexes[index] = rowNumber - firstRowNumbers[batch];
         }
         runStarts[runCount] = rowNumbers.length;
-        List<ColumnVector> columns = new ArrayList<>(columnIndexes.size());
-        for (int columnIndex : columnIndexes) {
+        int lastRun = runCount - 1;
+        return columnIndex -> {
             ColumnVector[] vectors =
                     batches.stream().map(rows -> rows.getColumn(columnIndex)).toArray(ColumnVector[]::new);
             VectorBuilder builder = new VectorBuilder(vectors[0].getType(), rowNumbers.length);
-            for (int run = 0; run < runCount; run++) {
+            for (int run = 0; run <= lastRun; run++) {
                 builder.appendSelected(vectors[runBatches[run]], rowIndexes, runStarts[run], runStarts[run + 1]);
             }
-            columns.add(builder.build());
-        }
-        return new RowBatch(columns, rowNumbers.length);
+            return builder.build();
+        };
     }
 }

@@ -51,8 +51,10 @@ final class DecodedColumns {
                 results.put(column, decoded.gather(positions, positions.length));
             }
         }
-        List<ColumnDefinition> missing = columns.stream().filter(column -> !results.containsKey(column)).toList();
-        Streams.forEachPair(missing.stream(), RowReader.readPositions(file, missing, positions).columns().stream(), results::put);
+        List<ColumnDefinition> missing =
+                columns.stream().filter(column -> !results.containsKey(column)).toList();
+        Streams.forEachPair(
+                missing.stream(), RowReader.readPositions(file, missing, positions).columns().stream(), results::put);
         return new RowBatch(columns.stream().map(results::get).toList(), positions.length);
     }
 
@@ -60,8 +62,11 @@ final class DecodedColumns {
     private @Nullable ColumnVector findColumn(DataFile file, ColumnDefinition column, long pageRowCount) {
         FileColumn key = new FileColumn(file.getObjectKey(), column);
         ColumnVector decoded = vectors.get(key);
-        if (decoded == null && !full && decodedRowCounts.merge(key, pageRowCount, Long::sum) - pageRowCount >= file.getRowCount()) {
-            decoded = RowReader.readPositions(file, List.of(column), Indexes.createRange(0, file.getRowCount())).getColumn(0);
+        if (decoded == null
+                && !full
+                && decodedRowCounts.merge(key, pageRowCount, Long::sum) - pageRowCount >= file.getRowCount()) {
+            decoded = RowReader.readPositions(file, List.of(column), Indexes.createRange(0, file.getRowCount()))
+                    .getColumn(0);
             keepColumn(key, decoded);
         }
         return decoded;

@@ -72,12 +72,22 @@ public final class RestrictedPlan {
         }
         RowBatch selected = inputs.size() == 1
                 ? selectSourceKeys(inputs.getFirst(), keys)
-                : KeySets.unionKeys(types, inputs.stream().map(input -> selectSourceKeys(input, keys)).toList());
+                : KeySets.unionKeys(
+                        types,
+                        inputs.stream()
+                                .map(input -> selectSourceKeys(input, keys))
+                                .toList());
         List<Expression> outerKeys = inputs.getFirst().keys();
         for (KeyPath.Link link : path.listRequiredLinks()) {
             if (Set.copyOf(link.outerKeys()).equals(Set.copyOf(outerKeys))) {
-                selected = selectSourceKeys(link.inner(), selected.selectColumns(link.outerKeys().stream().map(outerKeys::indexOf).toList()))
-                        .selectColumns(outerKeys.stream().map(link.outerKeys()::indexOf).toList());
+                selected = selectSourceKeys(
+                                link.inner(),
+                                selected.selectColumns(link.outerKeys().stream()
+                                        .map(outerKeys::indexOf)
+                                        .toList()))
+                        .selectColumns(outerKeys.stream()
+                                .map(link.outerKeys()::indexOf)
+                                .toList());
             }
         }
         return selected;

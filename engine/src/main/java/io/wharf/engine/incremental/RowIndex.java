@@ -89,7 +89,9 @@ public final class RowIndex {
             boolean isExact = Vectors.hasExactEquality(column.getType());
             for (int row = 0; row < hashes.length; row++) {
                 hashes[row] = 31 * hashes[row]
-                        + (isExact ? Vectors.hashValue(column, row) : HashCommon.mix(Objects.hashCode(normalizeValue(column, row))));
+                        + (isExact
+                                ? Vectors.hashValue(column, row)
+                                : HashCommon.mix(Objects.hashCode(normalizeValue(column, row))));
             }
         }
         return hashes;

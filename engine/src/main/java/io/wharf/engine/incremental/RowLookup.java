@@ -100,19 +100,12 @@ public final class RowLookup {
     }
 
     /** Returns the outputs of {@code scan} at the ascending {@code addresses}, with NULL for those that are not in {@code symbols}. */
-    RowBatch readRows(
-            Plan.TableScan scan,
-            Set<Symbol> symbols,
-            DatabaseSnapshot snapshot,
-            long[] addresses) {
+    RowBatch readRows(Plan.TableScan scan, Set<Symbol> symbols, DatabaseSnapshot snapshot, long[] addresses) {
         TableSnapshot table = runner.getTable(scan, snapshot);
         List<Symbol> readSymbols =
                 scan.columns().stream().filter(symbols::contains).toList();
         RowBatch rows = RowReader.readAddresses(
-                table,
-                listColumns(scan, readSymbols),
-                addresses,
-                decodedColumns::readPositions);
+                table, listColumns(scan, readSymbols), addresses, decodedColumns::readPositions);
         List<ColumnVector> outputs = new ArrayList<>();
         Map<SqlType, ColumnVector> nullVectors = new HashMap<>();
         for (Symbol symbol : scan.columns()) {

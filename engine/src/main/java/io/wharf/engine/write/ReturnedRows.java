@@ -3,6 +3,7 @@ package io.wharf.engine.write;
 import com.google.common.base.Suppliers;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.BatchList;
+import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.incremental.KeySets;
 import io.wharf.engine.incremental.RowIndex;
@@ -10,6 +11,7 @@ import io.wharf.sql.command.Write;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -36,10 +38,13 @@ public final class ReturnedRows {
             rows.andNot(part.removedRows);
             if (!rows.isEmpty()) {
                 part.removedRows.or(rows);
-                oldRows.add(new BatchList(part.batches)
-                        .gatherRows(
-                                listIndexes(0, write.returning().size()),
-                                rows.stream().toArray()));
+                IntFunction<ColumnVector> columns =
+                        new BatchList(part.batches).selectRows(rows.stream().toArray());
+                oldRows.add(new RowBatch(
+                        IntStream.range(0, write.returning().size())
+                                .mapToObj(columns)
+                                .toList(),
+                        rows.cardinality()));
             }
         }
         parts.addAll(replacement.parts);

@@ -93,7 +93,12 @@ final class StaleChangeFinder {
                 ? changedKeys
                 : new RestrictedPlan(change).selectSourceKeys(analysis.changes(), changedKeys);
         return new StaleChanges(
-                KeySets.unionKeys(keyTypes, List.of(joinedKeys, selectEarlierKeys(changes, before, changedKeys), KeySets.removeNulls(sourceKeys))),
+                KeySets.unionKeys(
+                        keyTypes,
+                        List.of(
+                                joinedKeys,
+                                selectEarlierKeys(changes, before, changedKeys),
+                                KeySets.removeNulls(sourceKeys))),
                 KeySets.unionKeys(analysis.changes().getKeyTypes(), List.of(joinedKeys, sourceKeys)));
     }
 
@@ -144,8 +149,10 @@ final class StaleChangeFinder {
             }
             return new StaleChanges(changedKeys, sourceKeys, LongList.of(stagedAddresses), LongList.of());
         }
-        List<RowBatch> primaryKeys =
-                new ArrayList<>(List.of(writtenKeys, selectEarlierKeys(changes, before, changedKeys), readPrimaryKeys(keys, stagedRows, stagedAddresses)));
+        List<RowBatch> primaryKeys = new ArrayList<>(List.of(
+                writtenKeys,
+                selectEarlierKeys(changes, before, changedKeys),
+                readPrimaryKeys(keys, stagedRows, stagedAddresses)));
         if (keys.join() != null) {
             primaryKeys.add(keys.keepsTargetRows() ? changedKeys : findJoinedRows(keys, before.getSnapshot()));
             RowBatch probes = KeySets.convertKeys(
@@ -161,8 +168,16 @@ final class StaleChangeFinder {
         long[] addresses = change.getDifference(keys.getTargetScan()).getAddedAddresses();
         RowBatch values = lookup.readValues(keys.getTargetScan(), keys.target().keys(), snapshot, addresses);
         RowBatch joinedValues = new RestrictedPlan(change)
-                .selectSourceKeys(keys.changes(), KeySets.unionKeys(keys.target().getKeyTypes(), List.of(KeySets.removeNulls(values))));
-        return readPrimaryKeys(keys, snapshot, new RowIndex(joinedValues).findMatchingProbes(values).stream().mapToLong(index -> addresses[index]).toArray());
+                .selectSourceKeys(
+                        keys.changes(),
+                        KeySets.unionKeys(keys.target().getKeyTypes(), List.of(KeySets.removeNulls(values))));
+        return readPrimaryKeys(
+                keys,
+                snapshot,
+                new RowIndex(joinedValues)
+                        .findMatchingProbes(values).stream()
+                                .mapToLong(index -> addresses[index])
+                                .toArray());
     }
 
     /** Returns the keys of the statement's inserts whose primary keys are among {@code writtenKeys}. */

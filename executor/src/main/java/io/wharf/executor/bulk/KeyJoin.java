@@ -1,22 +1,30 @@
 package io.wharf.executor.bulk;
 
+import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.BatchList;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.local.vector.Vectors;
+import io.wharf.executor.merge.MergeOperator;
+import io.wharf.sql.plan.Symbol;
 import io.wharf.table.BulkKeyLookup;
+import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.SegmentData;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a {@link KeyJoinPlan}. It reads the source in windows of bounded size, finds the addresses of each window's keys,
+ * One run of a {@link MergeOperator} on a source of any size. It reads the source in windows of bounded size, finds the addresses of each window's keys,
  * and creates a task for each slice of the window.
  */
 final class KeyJoin implements TaskStream.TaskSource {
@@ -33,8 +41,9 @@ final class KeyJoin implements TaskStream.TaskSource {
     private final DatabaseSnapshot snapshot;
     private final RowStream source;
     private final TargetOrder order;
-    private final SliceJoin matchedJoin;
-    private final SliceJoin unmatchedJoin;
+    private final MergeOperator merge;
+    private final SegmentColumns targetColumns;
+    private final ExecutionContext context;
     private final long maxWindowBytes;
     private final Runnable releaseAction;
     private final ArrayDeque<Supplier<List<RowBatch>>> tasks = new ArrayDeque<>();
@@ -42,19 +51,19 @@ final class KeyJoin implements TaskStream.TaskSource {
 
     /** Closing it closes {@code source} and runs {@code releaseAction}. */
     KeyJoin(
-            TableDefinition table,
-            DatabaseSnapshot snapshot,
+            MergeOperator merge,
+            DataFileCache files,
+            ExecutionContext context,
             RowStream source,
-            SliceJoin matchedJoin,
-            SliceJoin unmatchedJoin,
             long maxWindowBytes,
             Runnable releaseAction) {
-        this.table = table;
-        this.snapshot = snapshot;
+        this.table = merge.getTarget().table();
+        this.snapshot = context.snapshot();
         this.source = source;
         this.order = new TargetOrder(List.copyOf(snapshot.getTable(table.id()).getSegments()));
-        this.matchedJoin = matchedJoin;
-        this.unmatchedJoin = unmatchedJoin;
+        this.merge = merge;
+        this.targetColumns = new SegmentColumns(merge.getTarget(), files);
+        this.context = context;
         this.maxWindowBytes = maxWindowBytes;
         this.releaseAction = releaseAction;
     }
@@ -86,7 +95,28 @@ final class KeyJoin implements TaskStream.TaskSource {
     }
 
     private List<RowBatch> joinSlice(BatchList window, TargetOrder.Slice slice) {
-        return (slice.segment() == null ? unmatchedJoin : matchedJoin).joinSlice(window, slice);
+        int rowCount = slice.rowNumbers().length;
+        IntFunction<ColumnVector> sourceVectors = window.selectRows(slice.rowNumbers());
+        SegmentData segment = slice.segment();
+        if (segment == null) {
+            return merge.computeUnmatchedChanges(rowCount, sourceVectors, context);
+        }
+        List<Symbol> symbols = merge.getTargetColumns();
+        RowBatch targetRows = targetColumns.readRows(segment, symbols, slice.positions());
+        ColumnVector addresses = createAddresses(segment.getFirstRowId(), slice.positions());
+        return merge.computeMatchedChanges(
+                rowCount,
+                sourceVectors,
+                symbol -> symbols.contains(symbol) ? targetRows.getColumn(symbols.indexOf(symbol)) : addresses,
+                context);
+    }
+
+    private static ColumnVector createAddresses(long firstAddress, int[] positions) {
+        long[] addresses = new long[positions.length];
+        for (int index = 0; index < addresses.length; index++) {
+            addresses[index] = firstAddress + positions[index];
+        }
+        return new LongVector(SqlType.BIGINT, addresses.length, null, addresses);
     }
 
     private BatchList readWindow() {

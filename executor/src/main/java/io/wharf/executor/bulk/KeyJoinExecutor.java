@@ -1,11 +1,16 @@
 package io.wharf.executor.bulk;
 
+import com.google.common.base.Suppliers;
 import io.wharf.common.HeapBudget;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PhysicalPlan;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.merge.KeyedWrite;
+import io.wharf.executor.merge.MergeOperator;
+import io.wharf.executor.merge.RowProgram;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DataFileCache;
@@ -22,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the query of a bulk MERGE, upsert, UPDATE FROM or DELETE USING that joins on the target's primary key. It finds the
- * target rows through the key indexes, and decodes only their pages.  See journal/key-join.md.
+ * target rows through the key indexes, and decodes only their pages. See journal/key-join.md.
  */
 public final class KeyJoinExecutor implements AutoCloseable {
     /**
@@ -55,7 +60,6 @@ public final class KeyJoinExecutor implements AutoCloseable {
     private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
 
     public KeyJoinExecutor(DataFileCache files, Settings settings) {
-
         this.files = files;
         this.settings = settings;
         pool = Executors.newFixedThreadPool(
@@ -66,8 +70,35 @@ public final class KeyJoinExecutor implements AutoCloseable {
 
     /** Returns null unless {@code plan} has the form of a key join. {@code executor} runs its source and expressions. */
     public @Nullable KeyJoinQuery compileKeyJoin(Plan plan, QueryExecutor executor) {
-        KeyJoinPlan keyJoin = KeyJoinPlan.analyzePlan(plan);
-        return keyJoin == null ? null : new KeyJoinQuery(plan, keyJoin, this, executor);
+        Plan changes = plan instanceof Plan.With with ? with.input() : plan;
+        KeyedWrite write = KeyedWrite.analyzePlan(changes, false);
+        if (write == null || !write.lookup().hasVariableKey() || !hasUnboundedRows(write.source())) {
+            return null;
+        }
+        KeyedWrite.Lookup lookup = write.lookup();
+        // The key is computed for every source row, even where the residual would have kept it from raising an error.
+        if (!Expressions.isRepeatable(lookup.residual())
+                || (!lookup.residual().equals(Expressions.TRUE)
+                        && lookup.keys().stream().anyMatch(Expressions::mayRejectInput))) {
+            return null;
+        }
+        MergeOperator merge = new MergeOperator(write, executor);
+        Plan source =
+                plan instanceof Plan.With with ? new Plan.With(with.tables(), merge.getSource()) : merge.getSource();
+        boolean hasKeyList = !(RowProgram.findInput(changes) instanceof Plan.Join);
+        return new KeyJoinQuery(
+                plan,
+                merge,
+                Suppliers.memoize(() -> executor.prepareBulkQuery(source)),
+                hasKeyList || lookup.filtersTarget(),
+                this);
+    }
+
+    private static boolean hasUnboundedRows(Plan plan) {
+        return plan instanceof Plan.TableScan
+                || plan instanceof Plan.TableFunction
+                || plan instanceof Plan.CommonTableScan
+                || Plans.getInputs(plan).stream().anyMatch(KeyJoinExecutor::hasUnboundedRows);
     }
 
     /** Returns null unless {@code plan} only projects a table. The other executors are better at filters. */
@@ -83,13 +114,21 @@ public final class KeyJoinExecutor implements AutoCloseable {
 
     /** Returns null if the node already runs {@link #MAX_RUNNING_COUNT} joins. */
     @Nullable
-    RowStream tryStartJoin(
-            KeyJoinPlan plan, QueryExecutor executor, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
+    RowStream tryStartJoin(MergeOperator merge, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
         if (!permits.tryAcquire()) {
             return null;
         }
         try {
-            return startJoin(plan, executor, sourceQuery, context);
+            return new TaskStream(
+                    new KeyJoin(
+                            merge,
+                            files,
+                            context,
+                            sourceQuery.get().execute(context),
+                            settings.maxWindowBytes,
+                            permits::release),
+                    workers,
+                    context.cancellation());
         } catch (RuntimeException | StackOverflowError failure) {
             permits.release();
             throw failure;
@@ -101,7 +140,7 @@ public final class KeyJoinExecutor implements AutoCloseable {
         pool.shutdown();
     }
 
-    boolean isApplicable(Plan plan, KeyJoinPlan keyJoin, DatabaseSnapshot snapshot) {
+    boolean isApplicable(Plan plan, MergeOperator merge, DatabaseSnapshot snapshot) {
         List<Plan> nodes = new ArrayList<>();
         Plans.forEachNode(plan, nodes::add);
         long rowCount = 0;
@@ -116,26 +155,9 @@ public final class KeyJoinExecutor implements AutoCloseable {
             }
         }
         return rowCount >= settings.minRowCount
-                && (!keyJoin.readsTargetFiles()
+                && (merge.getTargetColumns().isEmpty()
                         || SegmentColumns.allowRandomAccess(
-                                snapshot.getTable(keyJoin.target().table().id()).getSegments()));
-    }
-
-    private RowStream startJoin(
-            KeyJoinPlan plan, QueryExecutor delegate, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
-        SliceJoin matchedJoin = new SliceJoin(plan, plan.matchedPrograms(), files, delegate, context);
-        SliceJoin unmatchedJoin = new SliceJoin(plan, plan.unmatchedPrograms(), files, delegate, context);
-        RowStream source = sourceQuery.get().execute(context);
-        return new TaskStream(
-                new KeyJoin(
-                        plan.target().table(),
-                        context.snapshot(),
-                        source,
-                        matchedJoin,
-                        unmatchedJoin,
-                        settings.maxWindowBytes,
-                        permits::release),
-                workers,
-                context.cancellation());
+                                snapshot.getTable(merge.getTarget().table().id())
+                                        .getSegments()));
     }
 }

@@ -1,51 +1,54 @@
 package io.wharf.executor.bulk;
 
-import com.google.common.base.Suppliers;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PhysicalPlan;
 import io.wharf.executor.PreparedQuery;
-import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.QueryProfile;
 import io.wharf.executor.explain.PlanText;
+import io.wharf.executor.merge.MergeOperator;
 import io.wharf.sql.plan.Plan;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The physical plan of a {@link KeyJoinPlan}. */
+/** The physical plan of a {@link KeyJoin}. */
 public final class KeyJoinQuery implements PhysicalPlan {
     private final Plan plan;
-    private final KeyJoinPlan keyJoin;
-    private final KeyJoinExecutor joins;
-    private final QueryExecutor executor;
+    private final MergeOperator merge;
     private final Supplier<PreparedQuery> sourceQuery;
+    private final boolean filtersTarget;
+    private final KeyJoinExecutor joins;
 
-    /** {@code executor} runs the source and the expressions. */
-    KeyJoinQuery(Plan plan, KeyJoinPlan keyJoin, KeyJoinExecutor joins, QueryExecutor executor) {
+    KeyJoinQuery(
+            Plan plan,
+            MergeOperator merge,
+            Supplier<PreparedQuery> sourceQuery,
+            boolean filtersTarget,
+            KeyJoinExecutor joins) {
         this.plan = plan;
-        this.keyJoin = keyJoin;
+        this.merge = merge;
+        this.sourceQuery = sourceQuery;
+        this.filtersTarget = filtersTarget;
         this.joins = joins;
-        this.executor = executor;
-        this.sourceQuery = Suppliers.memoize(() -> executor.prepareBulkQuery(keyJoin.source()));
     }
 
-    /** See {@link KeyJoinPlan#filtersTarget}. */
+    /** Returns whether a condition on the target, which may be a list of keys, may leave few rows. */
     public boolean filtersTarget() {
-        return keyJoin.filtersTarget();
+        return filtersTarget;
     }
 
     @Override
     public @Nullable RowStream tryExecute(ExecutionContext context) {
-        return joins.isApplicable(plan, keyJoin, context.snapshot())
-                ? joins.tryStartJoin(keyJoin, executor, sourceQuery, context)
+        return joins.isApplicable(plan, merge, context.snapshot())
+                ? joins.tryStartJoin(merge, sourceQuery, context)
                 : null;
     }
 
     @Override
     public @Nullable List<String> tryExplain(ExecutionContext context) {
-        return joins.isApplicable(plan, keyJoin, context.snapshot())
+        return joins.isApplicable(plan, merge, context.snapshot())
                 ? describeJoin("", sourceQuery.get().explainPlan(context))
                 : null;
     }
@@ -67,7 +70,7 @@ public final class KeyJoinQuery implements PhysicalPlan {
     private List<String> describeJoin(String measurement, List<String> sourceLines) {
         return Stream.concat(
                         Stream.of(
-                                "Key join on " + keyJoin.target().table().name() + measurement + ", with the source:"),
+                                "Key join on " + merge.getTarget().table().name() + measurement + ", with the source:"),
                         sourceLines.stream().map(line -> PlanText.INDENT + line))
                 .toList();
     }

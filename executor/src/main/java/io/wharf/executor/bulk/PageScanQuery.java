@@ -6,6 +6,7 @@ import io.wharf.executor.PhysicalPlan;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.QueryProfile;
 import io.wharf.executor.explain.PlanText;
+import io.wharf.executor.merge.RowProgram;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.Segment;

@@ -52,10 +52,8 @@ public final class PointWrite {
     /** Returns empty if {@code write} is no point write. */
     public static Optional<PointWrite> prepareWrite(Write write, List<SqlType> parameterTypes, QueryExecutor executor) {
         PointWritePlan plan = PointWritePlan.analyzeWrite(write);
-        return plan == null
-                ? Optional.empty()
-                : Optional.ofNullable(RowCountBound.findBound(plan.source()))
-                        .map(bound -> new PointWrite(write, plan, bound, parameterTypes, executor));
+        return Optional.ofNullable(RowCountBound.findBound(plan.source()))
+                .map(bound -> new PointWrite(write, plan, bound, parameterTypes, executor));
     }
 
     /** Returns the most rows that an execution changes, or empty if {@code parameters} make it a bulk write. */

@@ -10,6 +10,7 @@ import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.executor.local.vector.Vectors;
+import io.wharf.executor.merge.KeyedWrite;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
@@ -34,7 +35,7 @@ final class TargetReader {
 
     /** Reads those of {@code usedSymbols} that are columns of {@code target}. */
     TargetReader(Plan.TableScan target, List<Symbol> usedSymbols, QueryExecutor executor) {
-        List<Symbol> key = PointWritePlan.listKeySymbols(target);
+        List<Symbol> key = KeyedWrite.listKeySymbols(target);
         List<Symbol> columns =
                 target.columns().stream().filter(usedSymbols::contains).toList();
         tableId = target.table().id();

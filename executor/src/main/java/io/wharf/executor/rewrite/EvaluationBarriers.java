@@ -1,8 +1,8 @@
 package io.wharf.executor.rewrite;
 
 import io.wharf.data.SqlType;
-import io.wharf.executor.bulk.JoinCondition;
-import io.wharf.executor.bulk.KeyJoinPlan;
+import io.wharf.executor.merge.JoinCondition;
+import io.wharf.executor.merge.KeyedWrite;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -229,10 +229,10 @@ public final class EvaluationBarriers {
      * joins and point writes evaluate it only on matched rows, as PostgreSQL does with an index scan.
      */
     private boolean readsMatchedTarget(Expression conjunct, List<Expression> guards, Plan.Join join) {
-        boolean targetIsLeft = KeyJoinPlan.isTarget(join.left());
+        boolean targetIsLeft = KeyedWrite.isTarget(join.left());
         Plan source = targetIsLeft ? join.right() : join.left();
         return (targetIsLeft ? join.left() : join.right()) instanceof Plan.TableScan target
-                && KeyJoinPlan.isTarget(target)
+                && KeyedWrite.isTarget(target)
                 && exposesOutputs(conjunct, target)
                 // A conjunct that also reads one of several source tables may be the join key of that table.
                 && isLocalTo(conjunct, source instanceof Plan.Join ? target : join)

@@ -1,4 +1,4 @@
-package io.wharf.executor.bulk;
+package io.wharf.executor.merge;
 
 import io.wharf.data.SqlType;
 import io.wharf.executor.pruning.ConstantFolder;

@@ -1,4 +1,4 @@
-package io.wharf.executor.bulk;
+package io.wharf.executor.merge;
 
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.ExecutionContext;
@@ -38,7 +38,7 @@ public record RowProgram(Plan plan, List<Symbol> inputs) {
     }
 
     /** Returns the filters and projections at the top of {@code plan}, without the columns that no output needs. */
-    static RowProgram extractProgram(Plan plan) {
+    public static RowProgram extractProgram(Plan plan) {
         Plan pruned = pruneColumns(plan, new HashSet<>(plan.outputs()));
         return new RowProgram(pruned, findInput(pruned).outputs());
     }
@@ -53,7 +53,7 @@ public record RowProgram(Plan plan, List<Symbol> inputs) {
     }
 
     /** Returns the thread-safe function from a batch of {@link #inputs} to the outputs. */
-    Function<RowBatch, List<RowBatch>> prepareProgram(QueryExecutor executor, ExecutionContext context) {
+    public Function<RowBatch, List<RowBatch>> prepareProgram(QueryExecutor executor, ExecutionContext context) {
         PreparedQuery query = executor.prepareQuery(plan);
         return batch -> query.execute(context.withInput(batch)).readAllBatches();
     }

@@ -1,8 +1,8 @@
-package io.wharf.executor.bulk;
+package io.wharf.executor.merge;
 
-import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.KeyPath;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
@@ -31,12 +31,12 @@ public record JoinCondition(List<Expression> keys, List<Expression> others) {
         for (int columnIndex : target.table().primaryKey()) {
             Symbol column = target.columns().get(columnIndex);
             Optional<Expression> equality = candidates.stream()
-                    .filter(conjunct -> findPartner(conjunct, column, source) != null)
+                    .filter(conjunct -> findPartner(conjunct, column, source, target) != null)
                     .findFirst();
             if (equality.isEmpty()) {
                 return null;
             }
-            keys.add(Objects.requireNonNull(findPartner(equality.get(), column, source)));
+            keys.add(Objects.requireNonNull(findPartner(equality.get(), column, source, target)));
             others.remove(equality.get());
         }
         return new JoinCondition(keys, others);
@@ -46,15 +46,10 @@ public record JoinCondition(List<Expression> keys, List<Expression> others) {
         return plan.outputs().containsAll(Expressions.getReferencedSymbols(expression));
     }
 
-    private static @Nullable Expression findPartner(Expression conjunct, Symbol column, Plan source) {
-        if (conjunct instanceof Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
-                && operator == ComparisonOperator.EQUAL) {
-            Expression reference = new Expression.Column(column);
-            Expression partner = left.equals(reference) ? right : right.equals(reference) ? left : null;
-            return partner != null && refersOnlyTo(partner, source) && Expressions.isRepeatable(partner)
-                    ? partner
-                    : null;
-        }
-        return null;
+    private static @Nullable Expression findPartner(Expression conjunct, Symbol column, Plan source, Plan target) {
+        KeyPath.Link equality = KeyPath.findEqualities(target, source.outputs(), List.of(conjunct));
+        return equality != null && equality.inner().keys().getFirst().equals(new Expression.Column(column))
+                ? equality.outerKeys().getFirst()
+                : null;
     }
 }
