@@ -39,17 +39,21 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
 
     /** Moves those of the first {@code count} positions whose LONG value is in the range to the front, and returns their number. */
     public final int retainInRange(int[] positions, int count, long minimum, long maximum) {
-        // Shifted like this, one signed comparison tests both bounds.
-        long offset = Long.MIN_VALUE - minimum;
+        
         int matchCount = 0;
         for (int start = 0; start < count; start += Long.SIZE) {
             int end = Math.min(count, start + Long.SIZE);
-            long flags =
-                    matchSlots(positions, start, end, offset, maximum + offset) & ~matchNulls(positions, start, end);
-            matchCount = Positions.moveFlagged(positions, start, flags, matchCount);
-        }
-        return matchCount;
-    }
+            matchCount = Positions.moveFlagged(positions, start, matchRange(positions, start, end, minimum, maximum), matchCount);
+}
+return matchCount;
+}
+
+/** Like {@link #matchSlots} for the positions whose LONG value is in the range. */
+final long matchRange(int[] positions, int start, int end, long minimum, long maximum) {
+// Shifted like this, one signed comparison tests both bounds.
+long offset = Long.MIN_VALUE - minimum;
+return matchSlots(positions, start, end, offset, maximum + offset) & ~matchNulls(positions, start, end);
+}
 
     /**
      * Returns a flag, lowest bit first, for each of the at most 64 positions from {@code positions[start]} up to {@code positions[end]}:

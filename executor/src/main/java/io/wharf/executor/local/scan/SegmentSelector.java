@@ -248,7 +248,7 @@ record SegmentSelector(
                     ? null
                     : reader.findInRange(range.column(), range.minimum(), range.maximum(), maxCount);
             if (positions != null) {
-                range.retainMatches(reader.getValues(range.column()), positions);
+                range.retainMatches(reader, positions);
                 return Positions.sortPositions(positions, reader.getRowCount());
             }
         }

@@ -224,7 +224,7 @@ public final class TableAccess {
                 if (range.isEmpty()) {
                     return;
                 }
-                range.retainMatches(rows.reader().getValues(range.column()), rows.positions());
+                range.retainMatches(rows.reader(), rows.positions());
             }
             execution.extendBudget(rows.positions().size());
             execution.chargeRows(rows.positions().size());

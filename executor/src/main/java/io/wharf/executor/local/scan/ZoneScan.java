@@ -118,23 +118,14 @@ public record ZoneScan(
         words[0] &= -1L << start;
         words[words.length - 1] &= -1L >>> -end;
         for (int remaining = openRanges; remaining != 0; remaining &= remaining - 1) {
-            ColumnRange range = segment.getFirstRange(remaining);
-            StoredColumn values = getReader().getValues(range.column());
-            for (int index = 0; index < words.length; index++) {
-                int wordStart = firstPosition + index * Long.SIZE;
-                words[index] &= words[index] == 0
-                        ? 0
-                        : values.matchRange(
-                                wordStart, Math.min(end, wordStart + Long.SIZE), range.minimum(), range.maximum());
-            }
+            segment.getFirstRange(remaining).retainMatches(getReader(), words, firstPosition, end);
         }
         return Positions.listSetBits(words, firstPosition);
     }
 
     private void retainInRanges(IntArrayList positions) {
         for (int remaining = openRanges; remaining != 0 && !positions.isEmpty(); remaining &= remaining - 1) {
-            ColumnRange range = segment.getFirstRange(remaining);
-            range.retainMatches(getReader().getValues(range.column()), positions);
+            segment.getFirstRange(remaining).retainMatches(getReader(), positions);
         }
     }
 

@@ -1,0 +1,42 @@
+package io.wharf.executor.local.column;
+
+import java.nio.MappedByteBuffer;
+
+/**
+ * Loads scattered cache lines of mapped columns before they are read. A cache miss takes about 400 ns, but the processor overlaps
+ * those of one short loop, which reads of a few values in each of many segments are not. One thread uses it.
+ */
+public final class Prefetcher {
+    /** With fewer segments, there are too few cache misses to overlap. */
+    public static final int MIN_SEGMENT_COUNT = 4;
+
+    /** The loop that reads this many values of one segment overlaps its own cache misses. */
+    static final int MAX_RUN_LENGTH = 48;
+
+    private static final int CAPACITY = 64;
+
+    private final MappedByteBuffer[] buffers = new MappedByteBuffer[CAPACITY];
+    private final int[] offsets = new int[CAPACITY];
+    private int count;
+
+    void addAddress(MappedByteBuffer buffer, int offset) {
+        buffers[count] = buffer;
+        offsets[count++] = offset;
+        if (count == CAPACITY) {
+            loadAddresses();
+        }
+    }
+
+    /** Loads the addresses that were added since the last call. */
+    public void loadAddresses() {
+        MappedByteBuffer[] sources = buffers;
+        int[] sourceOffsets = offsets;
+        int sum = 0;
+        for (int index = count - 1; index >= 0; index--) {
+            sum += sources[index].get(sourceOffsets[index]);
+        }
+        // The compiler would remove loads whose result is not stored.
+        sourceOffsets[0] = sum;
+        count = 0;
+    }
+}
