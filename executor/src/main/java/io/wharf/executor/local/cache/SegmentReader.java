@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.executor.local.column.ByteRange;
@@ -119,7 +120,12 @@ public final class SegmentReader {
         return Positions.of(positions);
     }
 
-    /** Returns whether {@link #findCandidates} returns only positions that hold a key. */
+    /** Prefetches what {@link #findCandidates} reads first. {@code keys} is not empty. */
+public void prefetchIndex(ColumnDefinition column, KeySet keys, Prefetcher prefetcher) {
+structures.getColumn(column).getIndex(data).prefetchBucket(keys, 0, prefetcher);
+}
+
+/** Returns whether {@link #findCandidates} returns only positions that hold a key. */
     public boolean hasExactIndex(ColumnDefinition column) {
         EqualityIndex index = structures.getColumn(column).getIndex(data);
         // The index of a buffer that still grows may be replaced between two calls.

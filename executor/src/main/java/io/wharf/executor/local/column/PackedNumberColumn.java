@@ -62,7 +62,12 @@ final class PackedNumberColumn extends PackedColumn {
     }
 
     @Override
-    long matchSlots(int[] positions, int start, int end, long offset, long limit) {
+public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {
+slots.prefetchLongs(positions, start, end, prefetcher);
+}
+
+@Override
+long matchSlots(int[] positions, int start, int end, long offset, long limit) {
         return slots.matchLongs(positions, start, end, offset, limit);
     }
 

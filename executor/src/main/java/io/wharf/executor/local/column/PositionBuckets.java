@@ -28,7 +28,11 @@ final class PositionBuckets {
         return bucketCount;
     }
 
-    Positions getBucket(int bucketId) {
+    void prefetchBucket(int bucketId, Prefetcher prefetcher) {
+offsets.prefetchLong(bucketId, prefetcher);
+}
+
+Positions getBucket(int bucketId) {
         return new Positions(positions, offsets.getInt(bucketId), offsets.getInt(bucketId + 1));
     }
 

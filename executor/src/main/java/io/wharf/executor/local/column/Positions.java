@@ -108,7 +108,14 @@ public final class Positions {
         return new Positions(array, packed, findFirstAtLeast(startPosition), findFirstAtLeast(endPosition));
     }
 
-    public void appendTo(IntArrayList target) {
+    public void prefetchPositions(Prefetcher prefetcher) {
+if (packed != null && start < end) {
+packed.prefetchLong(start, prefetcher);
+packed.prefetchLong(end - 1, prefetcher);
+}
+}
+
+public void appendTo(IntArrayList target) {
         int targetIndex = target.size();
         target.size(target.size() + size());
         int[] elements = target.elements();

@@ -97,7 +97,10 @@ return matchSlots(positions, start, end, offset, maximum + offset) & ~matchNulls
         throw createNoSlotsError();
     }
 
-    /** As {@link ValueIds#gatherIds}. */
+    /** Prefetches the first load of each value at {@code positions[start]} up to {@code positions[end]}. */
+public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {}
+
+/** As {@link ValueIds#gatherIds}. */
     public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {
         return ValueIds.usePositions(positions, start, end, firstId, size, ids);
     }

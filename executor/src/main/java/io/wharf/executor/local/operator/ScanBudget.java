@@ -50,10 +50,12 @@ record ScanBudget(long nanosPerRow, long chargePerRow) {
     /** Returns the zones of {@code scan}, and extends the budget of {@code execution} for them. */
     List<ZoneScan> admitZones(BoundScan scan, Execution execution) {
         List<ZoneScan> zones = scan.listZones();
-        long candidateCount = ZoneScan.countCandidates(zones);
-        execution.extendBudget(Math.max(
-                scan.getGeneralCost(),
-                candidateCount <= MAX_SCAN_NANOS / nanosPerRow ? candidateCount * chargePerRow : 0));
-        return zones;
-    }
+        execution.extendBudget(computeExtension(scan, ZoneScan.countCandidates(zones)));
+return zones;
+}
+
+/** Returns the rows by which {@code candidateCount} candidates of {@code scan} extend the budget. */
+long computeExtension(BoundScan scan, long candidateCount) {
+return Math.max(scan.getGeneralCost(), candidateCount <= MAX_SCAN_NANOS / nanosPerRow ? candidateCount * chargePerRow : 0);
+}
 }

@@ -1,5 +1,7 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.executor.local.column.Zone;
+import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
@@ -33,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  * ordered index yields a value that no row of the result sorts after.
  */
 final class TopRowSearch {
-    /** A zone and the best rank that any of its rows can have. A lower rank sorts earlier. */
-    private record Candidate(ZoneScan zone, long bestRank) {}
+    
 
     /** The rows found so far. A zone whose best rank exceeds {@code lastRank} cannot contribute. */
     private record Result(TableRows rows, boolean full, long lastRank) {}
@@ -118,21 +119,21 @@ final class TopRowSearch {
     }
 
     TableRows findRows(Execution execution) {
-        PriorityQueue<Candidate> queue = new PriorityQueue<>(Comparator.comparingLong(Candidate::bestRank));
-        budget.admitZones(bindScan(execution), execution).forEach(zone -> queue.add(createCandidate(zone)));
+        ZoneQueue queue = new ZoneQueue(bindScan(execution), this::findBestRank, budget, execution);
         Result result = createEmptyResult();
         List<ZoneScan> pendingZones = new ArrayList<>();
         long pendingRowCount = 0;
         long batchRowCount = limit;
-        while (!queue.isEmpty()
-                && queue.element().bestRank() <= result.lastRank()
-                && !(keys.isEmpty() && result.full())) {
-            ZoneScan zone = queue.remove().zone();
+        while (!(keys.isEmpty() && result.full())) {
+ZoneScan zone = queue.pollZone(result.lastRank());
+if (zone == null) {
+break;
+}
             if (zone.canSplit()
                     && (keys.isEmpty()
                             || (rankColumn != null
                                     && zone.getReader().getZoneMap(rankColumn).isOrdered()))) {
-                zone.splitZone().forEach(child -> queue.add(createCandidate(child)));
+                zone.splitZone().forEach(queue::addZone);
                 continue;
             }
             pendingZones.add(zone);
@@ -193,13 +194,13 @@ final class TopRowSearch {
         return key.descending() ? ~values.getLong(index) : values.getLong(index);
     }
 
-    private Candidate createCandidate(ZoneScan zone) {
-        if (rankColumn == null) {
-            return new Candidate(zone, zone.zone().level());
-        }
-        SortKey key = keys.getFirst();
-        Bounds bounds = zone.getReader().getZoneMap(rankColumn).getBounds(zone.zone());
-        long bestRank = key.descending() ? ~bounds.maximum() : bounds.minimum();
-        return new Candidate(zone, bounds.hasNull() && key.nullsFirst() ? Long.MIN_VALUE : bestRank);
-    }
+    private long findBestRank(SegmentReader reader, Zone zone) {
+if (rankColumn == null) {
+return zone.level();
+}
+SortKey key = keys.getFirst();
+Bounds bounds = reader.getZoneMap(rankColumn).getBounds(zone);
+long bestRank = key.descending() ? ~bounds.maximum() : bounds.minimum();
+return bounds.hasNull() && key.nullsFirst() ? Long.MIN_VALUE : bestRank;
+}
 }

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Bounds;
 import io.wharf.executor.local.column.Positions;
@@ -24,7 +25,13 @@ public final class SegmentScan {
         return reader;
     }
 
-    /** Returns the zone that covers the segment, or null if no row can match. */
+    void prefetchCandidates(Prefetcher prefetcher) {
+if (candidates != null) {
+candidates.prefetchPositions(prefetcher);
+}
+}
+
+/** Returns the zone that covers the segment, or null if no row can match. */
     public @Nullable ZoneScan findRootZone() {
         return createZoneScan(Zone.getRoot(reader.getRowCount()), (1 << ranges.size()) - 1, candidates);
     }

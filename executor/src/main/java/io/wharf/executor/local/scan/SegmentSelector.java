@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -131,7 +132,7 @@ record SegmentSelector(
         for (SegmentRows rows : cache.admitLookup(table, found, valueUses)) {
             segments.add(new SegmentScan(rows.reader(), ranges, Positions.of(rows.positions())));
         }
-        return new BoundScan(segments, 0);
+        return BoundScan.of(segments);
     }
 
     private BoundScan selectByIndexes(List<IndexProbe> probes) {
@@ -148,10 +149,40 @@ record SegmentSelector(
         probes.sort(Comparator.comparingInt(IndexProbe::getLookupCount));
         extendBudgetForLookups(probes, readers.size(), rowCount);
         List<SegmentScan> segments = new ArrayList<>(readers.size());
-        for (SegmentReader reader : readers) {
-            if (isOutsideRanges(reader)) {
-                continue;
-            }
+for (SegmentReader reader : readers) {
+segments.add(new SegmentScan(reader, ranges, null));
+}
+return new BoundScan(segments, selected -> probeSegments(selected, probes), rowCount);
+}
+
+/** Returns those of {@code unprobed} in which a row can match, each with its candidates. */
+private List<SegmentScan> probeSegments(List<SegmentScan> unprobed, List<IndexProbe> probes) {
+List<SegmentReader> readers = new ArrayList<>(unprobed.size());
+for (SegmentScan segment : unprobed) {
+if (!isOutsideRanges(segment.getReader())) {
+readers.add(segment.getReader());
+}
+}
+if (readers.size() < Prefetcher.MIN_SEGMENT_COUNT || probes.isEmpty()
+|| !(probes.getFirst() instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys)) || keys.size() == 0) {
+return findCandidates(readers, probes);
+}
+Prefetcher prefetcher = new Prefetcher();
+for (SegmentReader reader : readers) {
+reader.prefetchIndex(filter.columns().getFirst(), keys, prefetcher);
+}
+prefetcher.loadAddresses();
+List<SegmentScan> segments = findCandidates(readers, probes);
+for (SegmentScan segment : segments) {
+segment.prefetchCandidates(prefetcher);
+}
+prefetcher.loadAddresses();
+return segments;
+}
+
+private List<SegmentScan> findCandidates(List<SegmentReader> readers, List<IndexProbe> probes) {
+List<SegmentScan> segments = new ArrayList<>(readers.size());
+for (SegmentReader reader : readers) {
             ProbeResult probed = findCandidates(reader, probes);
             Positions candidates = probed == null ? null : probed.positions();
             if (candidates == null || candidates.size() > MAX_CANDIDATES_WITHOUT_RANGE_INDEX) {
@@ -166,7 +197,7 @@ record SegmentSelector(
                         candidates));
             }
         }
-        return new BoundScan(segments, rowCount);
+        return segments;
     }
 
     /** Returns the fewest candidates that any probe yields, or null if none narrows the segment. The cheapest probe is first. */

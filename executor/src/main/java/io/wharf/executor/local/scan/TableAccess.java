@@ -154,7 +154,7 @@ public final class TableAccess {
         List<ColumnRange> ranges = filter.bindRanges(execution);
         for (ColumnRange range : ranges) {
             if (range.isEmpty()) {
-                return new BoundScan(List.of(), 0);
+                return BoundScan.of(List.of());
             }
         }
         List<IndexProbe> probes = filter.bindProbes(ranges, extraProbe, execution);

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.executor.local.column.Prefetcher;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
@@ -120,18 +121,17 @@ public final class TableRows extends Rows {
         }
         long[] ids = new long[getRowCount()];
         long nextId = 0;
-        for (int run = 0; run < readers.size(); run++) {
-            nextId = readers.get(run)
-                    .getValues(column)
-                    .gatherValueIds(positions, getRunStart(run), runEnds[run], nextId, ids);
+StoredColumn[] values = openColumn(column);
+for (int run = 0; run < values.length; run++) {
+nextId = values[run].gatherValueIds(positions, getRunStart(run), runEnds[run], nextId, ids);
         }
         return ids;
     }
 
     private ColumnVector readColumn(ColumnDefinition column) {
         VectorBuilder builder = new VectorBuilder(column.type(), getRowCount());
-        for (int run = 0; run < readers.size(); run++) {
-            readers.get(run).getValues(column).appendValues(builder, positions, getRunStart(run), runEnds[run]);
+        StoredColumn[] values = openColumn(column);
+for (int run = 0; run < values.length; run++) { values[run].appendValues(builder, positions, getRunStart(run), runEnds[run]);
         }
         return builder.build();
     }
@@ -139,10 +139,11 @@ public final class TableRows extends Rows {
     private ColumnVector readLongColumn(ColumnDefinition column) {
         long[] slots = new long[getRowCount()];
         boolean[] nulls = null;
+StoredColumn[] runValues = openColumn(column);
         for (int run = 0; run < readers.size(); run++) {
             int start = getRunStart(run);
             int end = runEnds[run];
-            StoredColumn values = readers.get(run).getValues(column);
+            StoredColumn values = runValues[run];
             values.gatherSlots(positions, start, end, slots);
             for (int index = values.hasNulls() ? start : end; index < end; index += Long.SIZE) {
                 for (long flags = values.matchNulls(positions, index, Math.min(end, index + Long.SIZE));
@@ -158,7 +159,23 @@ public final class TableRows extends Rows {
         return new LongVector(column.type(), slots.length, nulls, slots);
     }
 
-    private int getRunStart(int run) {
+    /** Returns {@code column} in the segment of each run, and prefetches its values. */
+private StoredColumn[] openColumn(ColumnDefinition column) {
+StoredColumn[] values = new StoredColumn[readers.size()];
+for (int run = 0; run < values.length; run++) {
+values[run] = readers.get(run).getValues(column);
+}
+if (values.length >= Prefetcher.MIN_SEGMENT_COUNT) {
+Prefetcher prefetcher = new Prefetcher();
+for (int run = 0; run < values.length; run++) {
+values[run].prefetchValues(positions, getRunStart(run), runEnds[run], prefetcher);
+}
+prefetcher.loadAddresses();
+}
+return values;
+}
+
+private int getRunStart(int run) {
         return run == 0 ? 0 : runEnds[run - 1];
     }
 
