@@ -28,7 +28,9 @@ public record ColumnDefinition(
      * a column's type can change, and transactions that do not both commit can assign one id to different columns.
      */
     public boolean hasSameValues(ColumnDefinition other) {
-        return id == other.id && Objects.equals(type, other.type) && Objects.equals(missingValueText, other.missingValueText);
+        return id == other.id
+                && Objects.equals(type, other.type)
+                && Objects.equals(missingValueText, other.missingValueText);
     }
 
     /** Returns the boxed value of rows written before the column was added. */

@@ -6,6 +6,7 @@ import io.wharf.executor.QueryExecutor;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.parser.Parser;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** A node's parsed statement texts and, through them, their plans. Thread-safe and bounded. */
 public final class StatementCache {
@@ -17,9 +18,12 @@ public final class StatementCache {
     private static final long MAX_TOTAL_TEXT_LENGTH = 2 << 20;
     private static final int MIN_ENTRY_WEIGHT = 128;
 
+    private static final int RECENT_HASH_COUNT = 1 << 16;
+
     private record Key(String databaseId, String sql) {}
 
     private final QueryExecutor executor;
+    private final AtomicIntegerArray recentHashes = new AtomicIntegerArray(RECENT_HASH_COUNT);
     private final Cache<Key, List<SharedStatement>> statementsByText = Caffeine.newBuilder()
             .maximumWeight(MAX_TOTAL_TEXT_LENGTH)
             .<Key, List<SharedStatement>>weigher((key, _) -> Math.max(key.sql().length(), MIN_ENTRY_WEIGHT))
@@ -43,7 +47,18 @@ public final class StatementCache {
         List<SharedStatement> statements = parseText(sql);
         boolean mayHoldPassword =
                 statements.stream().anyMatch(statement -> statement.findUtility() instanceof AccessCommand);
-        return mayHoldPassword ? statements : statementsByText.get(key, _ -> statements);
+        return mayHoldPassword || !(sql.contains("$1") || recordText(key))
+                ? statements
+                : statementsByText.get(key, _ -> statements);
+    }
+
+    /**
+     * Returns whether {@code key} was recorded recently. The plans of texts whose constants never repeat would live just long enough
+     * for the garbage collector to copy them.
+     */
+    private boolean recordText(Key key) {
+        int hash = key.hashCode();
+        return recentHashes.getAndSet(Math.floorMod(hash, RECENT_HASH_COUNT), hash) == hash;
     }
 
     private List<SharedStatement> parseText(String sql) {

@@ -1,6 +1,5 @@
 package io.wharf.executor.local;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -79,30 +79,48 @@ class LocalExecutorTest {
     }
 
     @Test
-void agreesOnWindowsOverManyFilesWithLateRows(@TempDir Path directory) {
-AtomicInteger fallbackCount = new AtomicInteger();
-try (MutatingDatabase database = new MutatingDatabase(directory, 0);
-GeneralExecutor general = new GeneralExecutor(database.getFileCache(), GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
-LocalExecutor local = new LocalExecutor(new ObservedExecutor(general, (_, _) -> fallbackCount.incrementAndGet()), database.getFileCache(), createCacheSettings(0, directory.resolve("columns")))) {
-for (int fileIndex = 0; fileIndex < 9; fileIndex++) {
-database.insertFactsWithLateRows(12_000);
-}
-Random random = new Random(0);
-for (int round = 0; round < 30; round++) {
-String window = "FROM facts WHERE %s AND created >= timestamp '2026-03-07' + interval '%d seconds' AND created < timestamp '2026-03-07' + interval '%d seconds'"
-.formatted(round % 5 == 0 ? "true" : "customer = " + random.nextInt(1 << round % 9), random.nextInt(70_000), random.nextInt(70_000, 170_000));
-for (String pattern : List.of("SELECT status, count(*), sum(id), max(note) %s GROUP BY 1 ORDER BY 1", "SELECT id, note %s ORDER BY created DESC, id LIMIT 100", "SELECT id %s ORDER BY created, id LIMIT 5")) {
-QueryGenerator.Query query = new QueryGenerator.Query(pattern.formatted(window), List.of(), true);
-Plan plan = TestQueries.bindQuery(query, database.getSnapshot());
-compareResults(new CheckedQuery(query, new PhysicalPlanner(local).prepareQuery(plan), general.prepareQuery(plan)), database.getSnapshot(), 0);
-}
-}
-assertThat(fallbackCount.get()).as("queries that the local executor passed on").isLessThan(10);
-}
-}
+    void agreesOnWindowsOverManyFilesWithLateRows(@TempDir Path directory) {
+        AtomicInteger fallbackCount = new AtomicInteger();
+        try (MutatingDatabase database = new MutatingDatabase(directory, 0);
+                GeneralExecutor general = new GeneralExecutor(
+                        database.getFileCache(),
+                        GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
+                LocalExecutor local = new LocalExecutor(
+                        new ObservedExecutor(general, (_, _) -> fallbackCount.incrementAndGet()),
+                        database.getFileCache(),
+                        createCacheSettings(0, directory.resolve("columns")))) {
+            for (int fileIndex = 0; fileIndex < 9; fileIndex++) {
+                database.insertFactsWithLateRows(12_000);
+            }
+            Random random = new Random(0);
+            for (int round = 0; round < 30; round++) {
+                String window =
+                        "FROM facts WHERE %s AND created >= timestamp '2026-03-07' + interval '%d seconds' AND created < timestamp '2026-03-07' + interval '%d seconds'"
+                                .formatted(
+                                        round % 5 == 0 ? "true" : "customer = " + random.nextInt(1 << round % 9),
+                                        random.nextInt(70_000),
+                                        random.nextInt(70_000, 170_000));
+                for (String pattern : List.of(
+                        "SELECT status, count(*), sum(id), max(note) %s GROUP BY 1 ORDER BY 1",
+                        "SELECT id, note %s ORDER BY created DESC, id LIMIT 100",
+                        "SELECT id %s ORDER BY created, id LIMIT 5")) {
+                    QueryGenerator.Query query = new QueryGenerator.Query(pattern.formatted(window), List.of(), true);
+                    Plan plan = TestQueries.bindQuery(query, database.getSnapshot());
+                    compareResults(
+                            new CheckedQuery(
+                                    query, new PhysicalPlanner(local).prepareQuery(plan), general.prepareQuery(plan)),
+                            database.getSnapshot(),
+                            0);
+                }
+            }
+            assertThat(fallbackCount.get())
+                    .as("queries that the local executor passed on")
+                    .isLessThan(10);
+        }
+    }
 
-@Test
-void reportsInvalidTimeZoneInRangeCondition(@TempDir Path directory) {
+    @Test
+    void reportsInvalidTimeZoneInRangeCondition(@TempDir Path directory) {
         try (MutatingDatabase database = new MutatingDatabase(directory, 0);
                 GeneralExecutor general = new GeneralExecutor(
                         database.getFileCache(),

@@ -175,14 +175,17 @@ public final class MutatingDatabase implements AutoCloseable {
     }
 
     /** Inserts rows in bulk, among which one in 500 is an update with an old time. */
-public void insertFactsWithLateRows(int rowCount) {
-long firstId = nextId;
-nextId += rowCount;
-long[] ids = LongStream.range(firstId, nextId).map(id -> random.nextInt(500) == 0 ? random.nextLong(firstId) : id).distinct().toArray();
-commitChanges(writeRows(FACTS, ids, true).toChanges());
-}
+    public void insertFactsWithLateRows(int rowCount) {
+        long firstId = nextId;
+        nextId += rowCount;
+        long[] ids = LongStream.range(firstId, nextId)
+                .map(id -> random.nextInt(500) == 0 ? random.nextLong(firstId) : id)
+                .distinct()
+                .toArray();
+        commitChanges(writeRows(FACTS, ids, true).toChanges());
+    }
 
-private long[] chooseIds(int count) {
+    private long[] chooseIds(int count) {
         return random.longs(count, 0, nextId).distinct().toArray();
     }
 

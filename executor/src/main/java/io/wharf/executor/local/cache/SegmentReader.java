@@ -1,6 +1,5 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.executor.local.column.ByteRange;
@@ -10,6 +9,7 @@ import io.wharf.executor.local.column.FunctionIndex;
 import io.wharf.executor.local.column.KeySet;
 import io.wharf.executor.local.column.OrderedIndex;
 import io.wharf.executor.local.column.Positions;
+import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
@@ -121,11 +121,11 @@ public final class SegmentReader {
     }
 
     /** Prefetches what {@link #findCandidates} reads first. {@code keys} is not empty. */
-public void prefetchIndex(ColumnDefinition column, KeySet keys, Prefetcher prefetcher) {
-structures.getColumn(column).getIndex(data).prefetchBucket(keys, 0, prefetcher);
-}
+    public void prefetchIndex(ColumnDefinition column, KeySet keys, Prefetcher prefetcher) {
+        structures.getColumn(column).getIndex(data).prefetchBucket(keys, 0, prefetcher);
+    }
 
-/** Returns whether {@link #findCandidates} returns only positions that hold a key. */
+    /** Returns whether {@link #findCandidates} returns only positions that hold a key. */
     public boolean hasExactIndex(ColumnDefinition column) {
         EqualityIndex index = structures.getColumn(column).getIndex(data);
         // The index of a buffer that still grows may be replaced between two calls.

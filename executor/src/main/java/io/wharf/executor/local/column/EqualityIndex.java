@@ -68,21 +68,20 @@ public final class EqualityIndex {
 
     /** Returns a superset of the covered positions that hold value {@code keyIndex} of {@code keys}. */
     public Positions findPositions(KeySet keys, int keyIndex) {
-int bucketId = findBucketId(keys, keyIndex);
-return bucketId < 0 ? Positions.EMPTY : buckets.getBucket(bucketId);
-}
+        int bucketId = findBucketId(keys, keyIndex);
+        return bucketId < 0 ? Positions.EMPTY : buckets.getBucket(bucketId);
+    }
 
-/** Prefetches what {@link #findPositions} reads. */
-public void prefetchBucket(KeySet keys, int keyIndex, Prefetcher prefetcher) {
-buckets.prefetchBucket(Math.max(0, findBucketId(keys, keyIndex)), prefetcher);
-}
+    /** Prefetches what {@link #findPositions} reads. */
+    public void prefetchBucket(KeySet keys, int keyIndex, Prefetcher prefetcher) {
+        buckets.prefetchBucket(Math.max(0, findBucketId(keys, keyIndex)), prefetcher);
+    }
 
-/** Returns -1 if no bucket can hold the key. */
-private int findBucketId(KeySet keys, int keyIndex) {
+    /** Returns -1 if no bucket can hold the key. */
+    private int findBucketId(KeySet keys, int keyIndex) {
         long bucketId = direct
                 ? ((LongVector) keys.getValues()).getLong(keyIndex) - minimum
                 : keys.getHash(keyIndex) & (buckets.getBucketCount() - 1);
-        return bucketId < 0 || bucketId >= buckets.getBucketCount()
-                ? -1 : (int) bucketId;
+        return bucketId < 0 || bucketId >= buckets.getBucketCount() ? -1 : (int) bucketId;
     }
 }

@@ -27,8 +27,8 @@ public final class Outliers {
 
     /** An outlier is a NULL, or a value more than one interquartile range beyond a quartile. Returns null if most blocks have one. */
     static @Nullable Outliers findOutliers(StoredColumn column) {
-        int[] samplePositions =
-                column.samplePositions(Math.max(1, column.size() / SAMPLE_COUNT)).toArray();
+        int[] samplePositions = column.samplePositions(Math.max(1, column.size() / SAMPLE_COUNT))
+                .toArray();
         long[] samples = new long[samplePositions.length];
         column.gatherSlots(samplePositions, 0, samples.length, samples);
         Arrays.sort(samples);

@@ -112,12 +112,12 @@ final class PackedBytesColumn extends PackedColumn {
     }
 
     @Override
-public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {
-(codes == null ? offsets : codes).prefetchLongs(positions, start, end, prefetcher);
-}
+    public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {
+        (codes == null ? offsets : codes).prefetchLongs(positions, start, end, prefetcher);
+    }
 
-@Override
-public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {
+    @Override
+    public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {
         if (codes == null) {
             return super.gatherValueIds(positions, start, end, firstId, ids);
         }

@@ -126,19 +126,19 @@ final class PackedLongs {
     }
 
     void prefetchLong(int index, Prefetcher prefetcher) {
-if (mapped != null) {
-prefetcher.addAddress(mapped, HEADER_BYTES + (int) (((long) index * bitWidth) >>> 3));
-}
-}
+        if (mapped != null) {
+            prefetcher.addAddress(mapped, HEADER_BYTES + (int) (((long) index * bitWidth) >>> 3));
+        }
+    }
 
-/** Prefetches what {@link #gatherLongs} reads. */
-void prefetchLongs(int[] indexes, int start, int end, Prefetcher prefetcher) {
-for (int index = start; index < end && end - start <= Prefetcher.MAX_RUN_LENGTH; index++) {
-prefetchLong(indexes[index], prefetcher);
-}
-}
+    /** Prefetches what {@link #gatherLongs} reads. */
+    void prefetchLongs(int[] indexes, int start, int end, Prefetcher prefetcher) {
+        for (int index = start; index < end && end - start <= Prefetcher.MAX_RUN_LENGTH; index++) {
+            prefetchLong(indexes[index], prefetcher);
+        }
+    }
 
-/** Stores the values from {@code start} up to {@code end} in {@code target}, from {@code targetIndex}. */
+    /** Stores the values from {@code start} up to {@code end} in {@code target}, from {@code targetIndex}. */
     void unpackInts(int start, int end, int[] target, int targetIndex) {
         byte[] heapBytes = array;
         MappedByteBuffer mappedBytes = mapped;

@@ -62,12 +62,12 @@ final class PackedNumberColumn extends PackedColumn {
     }
 
     @Override
-public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {
-slots.prefetchLongs(positions, start, end, prefetcher);
-}
+    public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {
+        slots.prefetchLongs(positions, start, end, prefetcher);
+    }
 
-@Override
-long matchSlots(int[] positions, int start, int end, long offset, long limit) {
+    @Override
+    long matchSlots(int[] positions, int start, int end, long offset, long limit) {
         return slots.matchLongs(positions, start, end, offset, limit);
     }
 

@@ -29,10 +29,10 @@ final class PositionBuckets {
     }
 
     void prefetchBucket(int bucketId, Prefetcher prefetcher) {
-offsets.prefetchLong(bucketId, prefetcher);
-}
+        offsets.prefetchLong(bucketId, prefetcher);
+    }
 
-Positions getBucket(int bucketId) {
+    Positions getBucket(int bucketId) {
         return new Positions(positions, offsets.getInt(bucketId), offsets.getInt(bucketId + 1));
     }
 

@@ -109,13 +109,13 @@ public final class Positions {
     }
 
     public void prefetchPositions(Prefetcher prefetcher) {
-if (packed != null && start < end) {
-packed.prefetchLong(start, prefetcher);
-packed.prefetchLong(end - 1, prefetcher);
-}
-}
+        if (packed != null && start < end) {
+            packed.prefetchLong(start, prefetcher);
+            packed.prefetchLong(end - 1, prefetcher);
+        }
+    }
 
-public void appendTo(IntArrayList target) {
+    public void appendTo(IntArrayList target) {
         int targetIndex = target.size();
         target.size(target.size() + size());
         int[] elements = target.elements();

@@ -39,21 +39,22 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
 
     /** Moves those of the first {@code count} positions whose LONG value is in the range to the front, and returns their number. */
     public final int retainInRange(int[] positions, int count, long minimum, long maximum) {
-        
+
         int matchCount = 0;
         for (int start = 0; start < count; start += Long.SIZE) {
             int end = Math.min(count, start + Long.SIZE);
-            matchCount = Positions.moveFlagged(positions, start, matchRange(positions, start, end, minimum, maximum), matchCount);
-}
-return matchCount;
-}
+            matchCount = Positions.moveFlagged(
+                    positions, start, matchRange(positions, start, end, minimum, maximum), matchCount);
+        }
+        return matchCount;
+    }
 
-/** Like {@link #matchSlots} for the positions whose LONG value is in the range. */
-final long matchRange(int[] positions, int start, int end, long minimum, long maximum) {
-// Shifted like this, one signed comparison tests both bounds.
-long offset = Long.MIN_VALUE - minimum;
-return matchSlots(positions, start, end, offset, maximum + offset) & ~matchNulls(positions, start, end);
-}
+    /** Like {@link #matchSlots} for the positions whose LONG value is in the range. */
+    final long matchRange(int[] positions, int start, int end, long minimum, long maximum) {
+        // Shifted like this, one signed comparison tests both bounds.
+        long offset = Long.MIN_VALUE - minimum;
+        return matchSlots(positions, start, end, offset, maximum + offset) & ~matchNulls(positions, start, end);
+    }
 
     /**
      * Returns a flag, lowest bit first, for each of the at most 64 positions from {@code positions[start]} up to {@code positions[end]}:
@@ -98,9 +99,9 @@ return matchSlots(positions, start, end, offset, maximum + offset) & ~matchNulls
     }
 
     /** Prefetches the first load of each value at {@code positions[start]} up to {@code positions[end]}. */
-public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {}
+    public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {}
 
-/** As {@link ValueIds#gatherIds}. */
+    /** As {@link ValueIds#gatherIds}. */
     public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {
         return ValueIds.usePositions(positions, start, end, firstId, size, ids);
     }

@@ -1,9 +1,9 @@
 package io.wharf.executor.local.column;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.wharf.data.vector.LongVector;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Bounds} of each {@link Zone} of a LONG column. It is also valid for any prefix of the rows that it covers. */
 public final class ZoneMap {
@@ -13,22 +13,22 @@ public final class ZoneMap {
     private static final double ORDERED_FRACTION = 0.7;
 
     /** Its bounds, and its flags in {@link Outliers}. */
-private static final int BYTES_PER_ZONE = 48;
+    private static final int BYTES_PER_ZONE = 48;
 
-/** Testing one scattered position costs as much as searching this many for outliers. */
-private static final int ROWS_PER_TEST = 16;
+    /** Testing one scattered position costs as much as searching this many for outliers. */
+    private static final int ROWS_PER_TEST = 16;
 
     private final int rowCount;
     private final Bounds[][] levels;
     private final boolean ordered;
     private final int overlappingLeafCount;
-private final AtomicInteger remainingTestCount;
-private volatile @Nullable Outliers outliers;
+    private final AtomicInteger remainingTestCount;
+    private volatile @Nullable Outliers outliers;
 
     private ZoneMap(int rowCount, Bounds[][] levels) {
         this.rowCount = rowCount;
         this.levels = levels;
-this.remainingTestCount = new AtomicInteger(rowCount / ROWS_PER_TEST);
+        this.remainingTestCount = new AtomicInteger(rowCount / ROWS_PER_TEST);
         Bounds[] leaves = levels[0];
         int ascendingCount = 0;
         int descendingCount = 0;
@@ -82,20 +82,20 @@ this.remainingTestCount = new AtomicInteger(rowCount / ROWS_PER_TEST);
     }
 
     /**
- * Returns the outliers of {@code column}, whose rows this map covers, before {@code testCount} of its values are tested. Returns
- * null if there are many, and until such tests have cost as much as the search.
- */
-public @Nullable Outliers findOutliers(StoredColumn column, int testCount) {
-if (remainingTestCount.get() > 0 && column.size() == rowCount) {
-int previousCount = remainingTestCount.getAndAdd(-testCount);
-if (previousCount > 0 && previousCount <= testCount) {
-outliers = Outliers.findOutliers(column);
-}
-}
-return outliers;
-}
+     * Returns the outliers of {@code column}, whose rows this map covers, before {@code testCount} of its values are tested. Returns
+     * null if there are many, and until such tests have cost as much as the search.
+     */
+    public @Nullable Outliers findOutliers(StoredColumn column, int testCount) {
+        if (remainingTestCount.get() > 0 && column.size() == rowCount) {
+            int previousCount = remainingTestCount.getAndAdd(-testCount);
+            if (previousCount > 0 && previousCount <= testCount) {
+                outliers = Outliers.findOutliers(column);
+            }
+        }
+        return outliers;
+    }
 
-/** Returns whether the values mostly rise or mostly fall with the position. */
+    /** Returns whether the values mostly rise or mostly fall with the position. */
     public boolean isOrdered() {
         return ordered;
     }

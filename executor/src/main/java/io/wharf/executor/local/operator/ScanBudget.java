@@ -51,11 +51,13 @@ record ScanBudget(long nanosPerRow, long chargePerRow) {
     List<ZoneScan> admitZones(BoundScan scan, Execution execution) {
         List<ZoneScan> zones = scan.listZones();
         execution.extendBudget(computeExtension(scan, ZoneScan.countCandidates(zones)));
-return zones;
-}
+        return zones;
+    }
 
-/** Returns the rows by which {@code candidateCount} candidates of {@code scan} extend the budget. */
-long computeExtension(BoundScan scan, long candidateCount) {
-return Math.max(scan.getGeneralCost(), candidateCount <= MAX_SCAN_NANOS / nanosPerRow ? candidateCount * chargePerRow : 0);
-}
+    /** Returns the rows by which {@code candidateCount} candidates of {@code scan} extend the budget. */
+    long computeExtension(BoundScan scan, long candidateCount) {
+        return Math.max(
+                scan.getGeneralCost(),
+                candidateCount <= MAX_SCAN_NANOS / nanosPerRow ? candidateCount * chargePerRow : 0);
+    }
 }

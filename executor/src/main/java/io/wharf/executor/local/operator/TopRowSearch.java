@@ -1,15 +1,15 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.executor.local.column.Zone;
-import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Bounds;
 import io.wharf.executor.local.column.ByteRange;
+import io.wharf.executor.local.column.Zone;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.scan.BoundScan;
@@ -24,9 +24,7 @@ import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * ordered index yields a value that no row of the result sorts after.
  */
 final class TopRowSearch {
-    
 
     /** The rows found so far. A zone whose best rank exceeds {@code lastRank} cannot contribute. */
     private record Result(TableRows rows, boolean full, long lastRank) {}
@@ -125,10 +122,10 @@ final class TopRowSearch {
         long pendingRowCount = 0;
         long batchRowCount = limit;
         while (!(keys.isEmpty() && result.full())) {
-ZoneScan zone = queue.pollZone(result.lastRank());
-if (zone == null) {
-break;
-}
+            ZoneScan zone = queue.pollZone(result.lastRank());
+            if (zone == null) {
+                break;
+            }
             if (zone.canSplit()
                     && (keys.isEmpty()
                             || (rankColumn != null
@@ -195,12 +192,12 @@ break;
     }
 
     private long findBestRank(SegmentReader reader, Zone zone) {
-if (rankColumn == null) {
-return zone.level();
-}
-SortKey key = keys.getFirst();
-Bounds bounds = reader.getZoneMap(rankColumn).getBounds(zone);
-long bestRank = key.descending() ? ~bounds.maximum() : bounds.minimum();
-return bounds.hasNull() && key.nullsFirst() ? Long.MIN_VALUE : bestRank;
-}
+        if (rankColumn == null) {
+            return zone.level();
+        }
+        SortKey key = keys.getFirst();
+        Bounds bounds = reader.getZoneMap(rankColumn).getBounds(zone);
+        long bestRank = key.descending() ? ~bounds.maximum() : bounds.minimum();
+        return bounds.hasNull() && key.nullsFirst() ? Long.MIN_VALUE : bestRank;
+    }
 }

@@ -56,7 +56,8 @@ final class ZoneQueue {
     /** Removes and returns the first zone, or returns null if none has a rank of at most {@code maxRank}. */
     @Nullable
     ZoneScan pollZone(long maxRank) {
-        while (hasRankAtMost(segments, maxRank) && !hasRankAtMost(zones, segments.element().rank())) {
+        while (hasRankAtMost(segments, maxRank)
+                && !hasRankAtMost(zones, segments.element().rank())) {
             addSegmentBatch(maxRank);
         }
         return hasRankAtMost(zones, maxRank) ? zones.remove().value() : null;

@@ -1,8 +1,8 @@
 package io.wharf.executor.local.scan;
 
-import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * One execution of a {@link TableAccess}.
@@ -10,22 +10,23 @@ import java.util.List;
  * @param indexSearch narrows some of {@code segments} to their candidates
  * @param unprunedRowCount how many rows a scan without indexes would read
  */
-public record BoundScan(List<SegmentScan> segments, UnaryOperator<List<SegmentScan>> indexSearch, long unprunedRowCount) {
+public record BoundScan(
+        List<SegmentScan> segments, UnaryOperator<List<SegmentScan>> indexSearch, long unprunedRowCount) {
     private static final int GENERAL_SCAN_SPEEDUP = 8;
 
     static BoundScan of(List<SegmentScan> segments) {
-return new BoundScan(segments, UnaryOperator.identity(), 0);
-}
+        return new BoundScan(segments, UnaryOperator.identity(), 0);
+    }
 
-/** Returns disjoint zones that hold all matching rows. Each call searches the indexes. */
-public List<ZoneScan> listZones() {
-return listZones(segments);
-}
+    /** Returns disjoint zones that hold all matching rows. Each call searches the indexes. */
+    public List<ZoneScan> listZones() {
+        return listZones(segments);
+    }
 
-/** The same for {@code selected}, which are some of the segments. */
-public List<ZoneScan> listZones(List<SegmentScan> selected) {
-List<ZoneScan> zones = new ArrayList<>(selected.size());
-for (SegmentScan segment : indexSearch.apply(selected)) {
+    /** The same for {@code selected}, which are some of the segments. */
+    public List<ZoneScan> listZones(List<SegmentScan> selected) {
+        List<ZoneScan> zones = new ArrayList<>(selected.size());
+        for (SegmentScan segment : indexSearch.apply(selected)) {
             ZoneScan root = segment.findRootZone();
             if (root != null) {
                 root.collectZones(zones);

@@ -1,14 +1,14 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.column.Outliers;
-import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.data.CastContext;
 import io.wharf.data.Casts;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.vector.LongVector;
+import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Bounds;
+import io.wharf.executor.local.column.Outliers;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -115,30 +115,39 @@ public record ColumnRange(ColumnDefinition column, long minimum, long maximum) {
     }
 
     /** Removes from {@code positions} those at which the column of {@code reader} is outside the range. */
-void retainMatches(SegmentReader reader, IntArrayList positions) {
-StoredColumn values = reader.getValues(column);
-Outliers outliers = findOutliers(reader, values, positions.size());
-positions.size(outliers == null
-? values.retainInRange(positions.elements(), positions.size(), minimum, maximum)
-: outliers.retainInRange(values, positions.elements(), positions.size(), minimum, maximum, includesAll(outliers.getInlierBounds())));
-}
+    void retainMatches(SegmentReader reader, IntArrayList positions) {
+        StoredColumn values = reader.getValues(column);
+        Outliers outliers = findOutliers(reader, values, positions.size());
+        positions.size(
+                outliers == null
+                        ? values.retainInRange(positions.elements(), positions.size(), minimum, maximum)
+                        : outliers.retainInRange(
+                                values,
+                                positions.elements(),
+                                positions.size(),
+                                minimum,
+                                maximum,
+                                includesAll(outliers.getInlierBounds())));
+    }
 
-/** The same for the bitmap {@code words} of the positions from {@code start}, a multiple of 64, up to {@code end}. */
-void retainMatches(SegmentReader reader, long[] words, int start, int end) {
-StoredColumn values = reader.getValues(column);
-Outliers outliers = findOutliers(reader, values, words.length);
-long inlierFlags = outliers != null && includesAll(outliers.getInlierBounds()) ? -1 : 0;
-for (int index = 0; index < words.length; index++) {
-int wordStart = start + index * Long.SIZE;
-words[index] &= words[index] == 0 || (outliers != null && !outliers.hasOutlier(wordStart))
-? inlierFlags
-: values.matchRange(wordStart, Math.min(end, wordStart + Long.SIZE), minimum, maximum);
-}
-}
+    /** The same for the bitmap {@code words} of the positions from {@code start}, a multiple of 64, up to {@code end}. */
+    void retainMatches(SegmentReader reader, long[] words, int start, int end) {
+        StoredColumn values = reader.getValues(column);
+        Outliers outliers = findOutliers(reader, values, words.length);
+        long inlierFlags = outliers != null && includesAll(outliers.getInlierBounds()) ? -1 : 0;
+        for (int index = 0; index < words.length; index++) {
+            int wordStart = start + index * Long.SIZE;
+            words[index] &= words[index] == 0 || (outliers != null && !outliers.hasOutlier(wordStart))
+                    ? inlierFlags
+                    : values.matchRange(wordStart, Math.min(end, wordStart + Long.SIZE), minimum, maximum);
+        }
+    }
 
-/** Returns null unless the range has all inliers or none. */
-private @Nullable Outliers findOutliers(SegmentReader reader, StoredColumn values, int testCount) {
-Outliers outliers = isSingleValue() ? null : reader.getZoneMap(column).findOutliers(values, testCount);
-return outliers != null && (includesAll(outliers.getInlierBounds()) || excludesAll(outliers.getInlierBounds())) ? outliers : null;
-}
+    /** Returns null unless the range has all inliers or none. */
+    private @Nullable Outliers findOutliers(SegmentReader reader, StoredColumn values, int testCount) {
+        Outliers outliers = isSingleValue() ? null : reader.getZoneMap(column).findOutliers(values, testCount);
+        return outliers != null && (includesAll(outliers.getInlierBounds()) || excludesAll(outliers.getInlierBounds()))
+                ? outliers
+                : null;
+    }
 }

@@ -1,9 +1,9 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Bounds;
 import io.wharf.executor.local.column.Positions;
+import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.executor.local.column.Zone;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +26,12 @@ public final class SegmentScan {
     }
 
     void prefetchCandidates(Prefetcher prefetcher) {
-if (candidates != null) {
-candidates.prefetchPositions(prefetcher);
-}
-}
+        if (candidates != null) {
+            candidates.prefetchPositions(prefetcher);
+        }
+    }
 
-/** Returns the zone that covers the segment, or null if no row can match. */
+    /** Returns the zone that covers the segment, or null if no row can match. */
     public @Nullable ZoneScan findRootZone() {
         return createZoneScan(Zone.getRoot(reader.getRowCount()), (1 << ranges.size()) - 1, candidates);
     }

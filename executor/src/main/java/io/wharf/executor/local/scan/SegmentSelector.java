@@ -1,6 +1,5 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -12,6 +11,7 @@ import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.cache.TableCache.SegmentRows;
 import io.wharf.executor.local.column.KeySet;
 import io.wharf.executor.local.column.Positions;
+import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.executor.local.column.Zone;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
@@ -149,40 +149,42 @@ record SegmentSelector(
         probes.sort(Comparator.comparingInt(IndexProbe::getLookupCount));
         extendBudgetForLookups(probes, readers.size(), rowCount);
         List<SegmentScan> segments = new ArrayList<>(readers.size());
-for (SegmentReader reader : readers) {
-segments.add(new SegmentScan(reader, ranges, null));
-}
-return new BoundScan(segments, selected -> probeSegments(selected, probes), rowCount);
-}
+        for (SegmentReader reader : readers) {
+            segments.add(new SegmentScan(reader, ranges, null));
+        }
+        return new BoundScan(segments, selected -> probeSegments(selected, probes), rowCount);
+    }
 
-/** Returns those of {@code unprobed} in which a row can match, each with its candidates. */
-private List<SegmentScan> probeSegments(List<SegmentScan> unprobed, List<IndexProbe> probes) {
-List<SegmentReader> readers = new ArrayList<>(unprobed.size());
-for (SegmentScan segment : unprobed) {
-if (!isOutsideRanges(segment.getReader())) {
-readers.add(segment.getReader());
-}
-}
-if (readers.size() < Prefetcher.MIN_SEGMENT_COUNT || probes.isEmpty()
-|| !(probes.getFirst() instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys)) || keys.size() == 0) {
-return findCandidates(readers, probes);
-}
-Prefetcher prefetcher = new Prefetcher();
-for (SegmentReader reader : readers) {
-reader.prefetchIndex(filter.columns().getFirst(), keys, prefetcher);
-}
-prefetcher.loadAddresses();
-List<SegmentScan> segments = findCandidates(readers, probes);
-for (SegmentScan segment : segments) {
-segment.prefetchCandidates(prefetcher);
-}
-prefetcher.loadAddresses();
-return segments;
-}
+    /** Returns those of {@code unprobed} in which a row can match, each with its candidates. */
+    private List<SegmentScan> probeSegments(List<SegmentScan> unprobed, List<IndexProbe> probes) {
+        List<SegmentReader> readers = new ArrayList<>(unprobed.size());
+        for (SegmentScan segment : unprobed) {
+            if (!isOutsideRanges(segment.getReader())) {
+                readers.add(segment.getReader());
+            }
+        }
+        if (readers.size() < Prefetcher.MIN_SEGMENT_COUNT
+                || probes.isEmpty()
+                || !(probes.getFirst() instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys))
+                || keys.size() == 0) {
+            return findCandidates(readers, probes);
+        }
+        Prefetcher prefetcher = new Prefetcher();
+        for (SegmentReader reader : readers) {
+            reader.prefetchIndex(filter.columns().getFirst(), keys, prefetcher);
+        }
+        prefetcher.loadAddresses();
+        List<SegmentScan> segments = findCandidates(readers, probes);
+        for (SegmentScan segment : segments) {
+            segment.prefetchCandidates(prefetcher);
+        }
+        prefetcher.loadAddresses();
+        return segments;
+    }
 
-private List<SegmentScan> findCandidates(List<SegmentReader> readers, List<IndexProbe> probes) {
-List<SegmentScan> segments = new ArrayList<>(readers.size());
-for (SegmentReader reader : readers) {
+    private List<SegmentScan> findCandidates(List<SegmentReader> readers, List<IndexProbe> probes) {
+        List<SegmentScan> segments = new ArrayList<>(readers.size());
+        for (SegmentReader reader : readers) {
             ProbeResult probed = findCandidates(reader, probes);
             Positions candidates = probed == null ? null : probed.positions();
             if (candidates == null || candidates.size() > MAX_CANDIDATES_WITHOUT_RANGE_INDEX) {

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.column.Prefetcher;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
@@ -9,6 +8,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.cache.SegmentReader;
+import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.sql.plan.Symbol;
@@ -121,9 +121,9 @@ public final class TableRows extends Rows {
         }
         long[] ids = new long[getRowCount()];
         long nextId = 0;
-StoredColumn[] values = openColumn(column);
-for (int run = 0; run < values.length; run++) {
-nextId = values[run].gatherValueIds(positions, getRunStart(run), runEnds[run], nextId, ids);
+        StoredColumn[] values = openColumn(column);
+        for (int run = 0; run < values.length; run++) {
+            nextId = values[run].gatherValueIds(positions, getRunStart(run), runEnds[run], nextId, ids);
         }
         return ids;
     }
@@ -131,7 +131,8 @@ nextId = values[run].gatherValueIds(positions, getRunStart(run), runEnds[run], n
     private ColumnVector readColumn(ColumnDefinition column) {
         VectorBuilder builder = new VectorBuilder(column.type(), getRowCount());
         StoredColumn[] values = openColumn(column);
-for (int run = 0; run < values.length; run++) { values[run].appendValues(builder, positions, getRunStart(run), runEnds[run]);
+        for (int run = 0; run < values.length; run++) {
+            values[run].appendValues(builder, positions, getRunStart(run), runEnds[run]);
         }
         return builder.build();
     }
@@ -139,7 +140,7 @@ for (int run = 0; run < values.length; run++) { values[run].appendValues(builder
     private ColumnVector readLongColumn(ColumnDefinition column) {
         long[] slots = new long[getRowCount()];
         boolean[] nulls = null;
-StoredColumn[] runValues = openColumn(column);
+        StoredColumn[] runValues = openColumn(column);
         for (int run = 0; run < readers.size(); run++) {
             int start = getRunStart(run);
             int end = runEnds[run];
@@ -160,22 +161,22 @@ StoredColumn[] runValues = openColumn(column);
     }
 
     /** Returns {@code column} in the segment of each run, and prefetches its values. */
-private StoredColumn[] openColumn(ColumnDefinition column) {
-StoredColumn[] values = new StoredColumn[readers.size()];
-for (int run = 0; run < values.length; run++) {
-values[run] = readers.get(run).getValues(column);
-}
-if (values.length >= Prefetcher.MIN_SEGMENT_COUNT) {
-Prefetcher prefetcher = new Prefetcher();
-for (int run = 0; run < values.length; run++) {
-values[run].prefetchValues(positions, getRunStart(run), runEnds[run], prefetcher);
-}
-prefetcher.loadAddresses();
-}
-return values;
-}
+    private StoredColumn[] openColumn(ColumnDefinition column) {
+        StoredColumn[] values = new StoredColumn[readers.size()];
+        for (int run = 0; run < values.length; run++) {
+            values[run] = readers.get(run).getValues(column);
+        }
+        if (values.length >= Prefetcher.MIN_SEGMENT_COUNT) {
+            Prefetcher prefetcher = new Prefetcher();
+            for (int run = 0; run < values.length; run++) {
+                values[run].prefetchValues(positions, getRunStart(run), runEnds[run], prefetcher);
+            }
+            prefetcher.loadAddresses();
+        }
+        return values;
+    }
 
-private int getRunStart(int run) {
+    private int getRunStart(int run) {
         return run == 0 ? 0 : runEnds[run - 1];
     }
 

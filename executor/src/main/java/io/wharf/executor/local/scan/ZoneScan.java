@@ -2,7 +2,6 @@ package io.wharf.executor.local.scan;
 
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Positions;
-import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.Zone;
 import io.wharf.table.DeletionMask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,21 +1,21 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.data.vector.VectorBuilder;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.vector.BufferValueIds;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -89,30 +89,33 @@ class StoredColumnTest {
     }
 
     @Test
-void givesEqualValueIdsOnlyToEqualValuesOfAGrowingBuffer() {
-Random random = new Random(3);
-VectorBuilder buffer = new VectorBuilder(SqlType.TEXT, 0);
-BufferValueIds valueIds = new BufferValueIds();
-List<ColumnVector> prefixes = new ArrayList<>();
-for (int round = 0; round < 100; round++) {
-random.ints(20, 0, 400).forEach(value -> buffer.appendValue(value < 20 ? null : "x".repeat(value % 20) + value));
-prefixes.add(buffer.build());
-for (ColumnVector prefix : List.of(prefixes.getLast(), prefixes.get(random.nextInt(prefixes.size())))) {
-int[] positions = random.ints(random.nextInt(60), 0, prefix.size()).toArray();
-long[] ids = new long[positions.length];
-long endId = StoredColumn.wrapVector(prefix, valueIds).gatherValueIds(positions, 0, ids.length, 7, ids);
-Map<Long, String> valuesById = new HashMap<>();
-for (int index = 0; index < ids.length; index++) {
-String value = String.valueOf(prefix.getValue(positions[index]));
-assertThat(ids[index]).isBetween(7L, endId - 1);
-assertThat(valuesById.computeIfAbsent(ids[index], _ -> value)).isEqualTo(value);
-}
-}
-}
-}
+    void givesEqualValueIdsOnlyToEqualValuesOfAGrowingBuffer() {
+        Random random = new Random(3);
+        VectorBuilder buffer = new VectorBuilder(SqlType.TEXT, 0);
+        BufferValueIds valueIds = new BufferValueIds();
+        List<ColumnVector> prefixes = new ArrayList<>();
+        for (int round = 0; round < 100; round++) {
+            random.ints(20, 0, 400)
+                    .forEach(value -> buffer.appendValue(value < 20 ? null : "x".repeat(value % 20) + value));
+            prefixes.add(buffer.build());
+            for (ColumnVector prefix : List.of(prefixes.getLast(), prefixes.get(random.nextInt(prefixes.size())))) {
+                int[] positions =
+                        random.ints(random.nextInt(60), 0, prefix.size()).toArray();
+                long[] ids = new long[positions.length];
+                long endId = StoredColumn.wrapVector(prefix, valueIds).gatherValueIds(positions, 0, ids.length, 7, ids);
+                Map<Long, String> valuesById = new HashMap<>();
+                for (int index = 0; index < ids.length; index++) {
+                    String value = String.valueOf(prefix.getValue(positions[index]));
+                    assertThat(ids[index]).isBetween(7L, endId - 1);
+                    assertThat(valuesById.computeIfAbsent(ids[index], _ -> value))
+                            .isEqualTo(value);
+                }
+            }
+        }
+    }
 
-@Test
-void keepsTheScaleOfEachNumeric() {
+    @Test
+    void keepsTheScaleOfEachNumeric() {
         for (String last : List.of("0", "123456789012345678", "1e-32")) {
             List<BigDecimal> values = Stream.of("1.50", "-0.001", "-99999999999999999", "1e-31", last)
                     .map(text -> new BigDecimal(text))
