@@ -71,7 +71,7 @@ public final class JsonObjects {
         }
     }
 
-    private static ByteString encodeValue(Object value) {
+    public static ByteString encodeValue(Object value) {
         try {
             return ByteString.copyFrom(MAPPER.writeValueAsBytes(MAPPER.createObjectNode()
                     .put("formatVersion", FORMAT_VERSION)
@@ -81,7 +81,7 @@ public final class JsonObjects {
         }
     }
 
-    private static <T> T decodeValue(String key, ByteString content, Class<T> type) {
+    public static <T> T decodeValue(String key, ByteString content, Class<T> type) {
         try {
             JsonNode root = MAPPER.readTree(content.newInput());
             int formatVersion = root.path("formatVersion").asInt();

@@ -1,5 +1,12 @@
 package io.wharf.cluster.inprocess;
 
+import java.io.IOException;
+import io.wharf.store.InMemoryObjectStore;
+import io.wharf.maintenance.collection.StorageVerifier;
+import io.wharf.maintenance.backup.BucketLocation;
+import io.wharf.maintenance.backup.BackupWriter;
+import io.wharf.maintenance.backup.BackupManifest;
+import io.wharf.maintenance.backup.BackupRestorer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +77,30 @@ class GarbageCollectionTest extends InProcessCluster {
                     .allSatisfy((id, value) -> assertThat(value).isZero());
         }
         collectUntilOnlyRemain(Set.of());
+    }
+
+    @Test
+    void backupContinuesFromANewerCheckpointAfterItsFilesAreCollected() throws IOException {
+        trimLog(maintenance, atOwner, atOwner.putCounter(20, 1));
+        FaultyStore source = startNode("dev-0").store;
+        source.injectOnce(Operation.LIST, "/counters/", request -> {
+            rewriteTable(1);
+            collectUntilOnlyRemain(Set.of());
+            return request.get();
+        });
+        BucketLocation location = new BucketLocation(new InMemoryObjectStore());
+
+        BackupWriter first = new BackupWriter(source, createTableStorage(store), location);
+        assertThat(first.writeBackup().listObjects()).extracting(BackupManifest.Copy::key).containsAll(listReferencedKeys());
+        BackupWriter second = new BackupWriter(source, createTableStorage(store), location);
+        long otherBytes = second.writeBackup().listObjects().stream().filter(object -> !object.key().contains("/data/")).mapToLong(BackupManifest.Copy::sizeBytes).sum();
+        assertThat(second.getCopiedBytes()).isLessThanOrEqualTo(otherBytes);
+
+        InMemoryObjectStore restored = new InMemoryObjectStore();
+        new BackupRestorer(location, null).restoreBackup(restored);
+        StorageVerifier.Report report = new StorageVerifier(restored, createTableStorage(restored)).verifyCluster();
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.objectCount()).isGreaterThanOrEqualTo(listReferencedKeys().size());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import com.google.common.io.Closer;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.server.config.Configuration;
@@ -19,22 +20,16 @@ import picocli.CommandLine.Command;
         name = "verify",
         description = "Checks that every object that a retained snapshot needs exists and matches its checksum.")
 final class VerifyCommand implements Callable<Integer> {
-    private static final long CACHE_BYTES = 1L << 30;
+    
 
     @ArgGroup(multiplicity = "1")
     private ClusterTarget target = new ClusterTarget();
 
     @Override
     public Integer call() throws IOException {
-        Configuration configuration = target.readConfiguration();
-        Path cacheDirectory = Files.createTempDirectory("wharf-verify");
-        try (StoreConnection connection = new StoreConnection(configuration);
-                DuckDbInstance duckDb = ComputeNode.openFileCodec(cacheDirectory);
-                TableStorage tableStorage = new TableStorage(
-                        connection.getStore(),
-                        duckDb,
-                        TableStorage.Options.createDefault(cacheDirectory, CACHE_BYTES))) {
-            StorageVerifier.Report report = new StorageVerifier(connection.getStore(), tableStorage).verifyCluster();
+try (Closer closer = Closer.create()) {
+ClusterTarget.Storage storage = target.openStorage(closer);
+StorageVerifier.Report report = new StorageVerifier(storage.store(), storage.tables()).verifyCluster();
             report.problems().forEach(System.out::println);
             System.out.printf(
                     "Checked %,d objects of %,d bytes: %s problems.%n",
@@ -42,8 +37,6 @@ final class VerifyCommand implements Callable<Integer> {
                     report.byteCount(),
                     report.problems().isEmpty() ? "no" : report.problems().size());
             return report.problems().isEmpty() ? 0 : 1;
-        } finally {
-            Directories.deleteDirectory(cacheDirectory);
         }
     }
 }

@@ -32,7 +32,9 @@ import picocli.CommandLine.Command;
             WitnessCommand.class,
             ShardsCommand.class,
             ComputeCommand.class,
-            VerifyCommand.class
+            VerifyCommand.class,
+BackupCommand.class,
+RestoreCommand.class
         },
         mixinStandardHelpOptions = true,
         version = "Wharf 0.1.0",

@@ -66,6 +66,10 @@ public record ClusterDirectory(Path path) {
         PrivateFiles.writeFile(getLayoutFile(), ClusterLayout.JSON.writeValueAsString(layout));
     }
 
+    void deleteLayout() throws IOException {
+ Files.delete(getLayoutFile());
+ }
+
     /** Excludes other commands that change the cluster until the result is closed. */
     FileChannel lockCluster() throws IOException {
         FileChannel channel =

@@ -73,7 +73,7 @@ public final class StoreConnection implements AutoCloseable {
                                 Objects.requireNonNull(tls.authorityFile())));
     }
 
-    private static S3ObjectStore openBucket(S3Config config) {
+    public static S3ObjectStore openBucket(S3Config config) {
         try {
             return S3ObjectStore.openStore(config, Catalog.TOPOLOGY_KEY);
         } catch (IllegalStateException | StoreUnavailableException exception) {

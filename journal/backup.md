@@ -1,0 +1,22 @@
+# Backup
+
+## Problem
+
+The only copy of a cluster was a copy of its storage directories, which needs all nodes stopped or paused, and is never incremental.
+
+## Options
+
+None was built besides the chosen one, so these are reasons and not measurements.
+
+| Option | Verdict |
+|---|---|
+| A logical dump through SQL | Not incremental, and it decodes and encodes every row |
+| Pin a snapshot, and copy its files | Pins belong to registered nodes. The command would have to join the cluster, and could then inherit leases |
+| Write a new checkpoint of the head into the backup | It needs a table state that reads from one store and uploads to another |
+| Copy the newest checkpoint, the log after it and their files, without a pin | Chosen. It reads only immutable objects, and needs no compute node |
+
+The collector can delete a file before it is copied, which happens only once the floor has passed the checkpoint. The backup then starts again from a newer
+checkpoint and skips the files that it has, so each attempt is shorter as long as it copies faster than the cluster writes.
+
+A first sketch shared all keys between backups. But a restored cluster has the same database ids, and writes other entries into the same slots, so its backup
+would have found the original's entries "already present". Only keys with a random part are shared.

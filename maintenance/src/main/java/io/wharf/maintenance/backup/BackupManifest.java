@@ -1,0 +1,21 @@
+package io.wharf.maintenance.backup;
+
+import io.wharf.catalog.AccessPolicy;
+import io.wharf.commit.log.LogRoot;
+import java.util.List;
+
+/** The description of one backup. It is written last, so a backup that has one is complete. */
+public record BackupManifest(String name, AccessPolicy policy, List<Database> databases) {
+    static final String KEY_PREFIX = "backups/";
+    static final String KEY_SUFFIX = ".json";
+
+    /** A database as of {@code version}: the checkpoint that {@code root} names, the log after it, and their files. */
+    public record Database(String id, String name, String groupName, long version, long epoch, LogRoot root, List<Copy> objects) {}
+
+    /** The object {@code key} of the cluster, which the backup holds as {@code backupKey}. */
+    public record Copy(String key, String backupKey, long sizeBytes, int crc32c) {}
+
+    public List<Copy> listObjects() {
+        return databases.stream().flatMap(database -> database.objects().stream()).toList();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.maintenance.backup;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,32 @@
+package io.wharf.server.cli;
+
+import com.google.common.io.Closer;
+import io.wharf.maintenance.backup.BackupManifest;
+import io.wharf.maintenance.backup.BackupWriter;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code wharf backup}. */
+@Command(name = "backup", description = "Copies all databases and roles of a running cluster, except files that LOCATION has.")
+final class BackupCommand implements Callable<Integer> {
+    @ArgGroup(multiplicity = "1")
+    private ClusterTarget target = new ClusterTarget();
+
+    @Mixin
+    private LocationOptions location = new LocationOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        try (Closer closer = Closer.create()) {
+            ClusterTarget.Storage storage = target.openStorage(closer);
+            BackupWriter writer = new BackupWriter(storage.store(), storage.tables(), location.openLocation(closer));
+            BackupManifest manifest = writer.writeBackup();
+            System.out.printf("Backup %s has %,d databases and %,d bytes, of which %,d were copied.%n", manifest.name(), manifest.databases().size(),
+                    manifest.listObjects().stream().mapToLong(BackupManifest.Copy::sizeBytes).sum(), writer.getCopiedBytes());
+            return 0;
+        }
+    }
+}
