@@ -17,7 +17,7 @@ public final class CancellationPoints {
         this.check = check;
     }
 
-    /** Runs {@code work}, which must have no side effects, and ends it with any exception that {@code check} throws. */
+    /** Runs {@code work}, which must be safe to abandon, and ends it with any exception that {@code check} throws. */
     public static <T> T runCancellable(Runnable check, Supplier<T> work) {
         return ScopedValue.where(CURRENT, new CancellationPoints(check)).call(work::get);
     }
@@ -27,7 +27,12 @@ public final class CancellationPoints {
     public static void reportStep() {
         if (CURRENT.isBound() && ++CURRENT.get().stepCount % STEPS_PER_CHECK == 0) {
             Thread.yield();
-            CURRENT.get().check.run();
+            checkCancelled();
         }
+    }
+
+    /** Runs the check of the enclosing {@link #runCancellable}. */
+    public static void checkCancelled() {
+        CURRENT.get().check.run();
     }
 }

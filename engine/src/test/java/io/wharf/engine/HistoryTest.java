@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.engine.api.SqlSession;
+import io.wharf.table.DataFile;
+import io.wharf.table.Segment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -200,7 +202,50 @@ class HistoryTest extends EngineTestBase {
             remote.execute(restore);
             assertThat(local.queryValue(TOTALS + "accounts")).isEqualTo(totals);
         }
+        local.execute("DELETE FROM accounts");
+        remote.execute(restore);
+        assertThat(local.queryValue(TOTALS + "accounts")).isEqualTo(totals);
+        local.execute("DROP TABLE accounts; CREATE TABLE accounts (name text)");
         remote.expectError(restore, "42P07");
+    }
+
+    @Test
+    void vacuumFullRemovesDeletedRowsAndDroppedColumnsFromLiveSegments() {
+        loadFiles();
+        local.execute("DELETE FROM accounts WHERE id = 1");
+        String totals = local.queryValue(TOTALS + "accounts");
+        List<Segment> original = listAccountSegments();
+        remote.execute("VACUUM (FULL false) accounts");
+        assertThat(listAccountSegments()).isEqualTo(original);
+
+        remote.execute("VACUUM FULL accounts");
+        List<Segment> purged = listAccountSegments();
+        assertThat(purged).allMatch(segment -> segment.deletions().getDeletedCount() == 0);
+        assertThat(local.queryValue(TOTALS + "accounts")).isEqualTo(totals);
+
+        local.execute("ALTER TABLE accounts DROP balance");
+        remote.execute("VACUUM (FULL)");
+        assertThat(listAccountSegments())
+                .hasSameSizeAs(purged)
+                .extracting(HistoryTest::getObjectKey)
+                .doesNotContainAnyElementsOf(
+                        purged.stream().map(HistoryTest::getObjectKey).toList());
+        remote.expectError("BEGIN; VACUUM FULL", "25001");
+    }
+
+    private static String getObjectKey(Segment segment) {
+        return ((DataFile) segment.data()).getObjectKey();
+    }
+
+    private List<Segment> listAccountSegments() {
+        try (var pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            long tableId = pin.getState()
+                    .getCatalog()
+                    .findRelation("public", "accounts")
+                    .orElseThrow()
+                    .id();
+            return List.copyOf(pin.getState().getTable(tableId).getSegments());
+        }
     }
 
     @Test

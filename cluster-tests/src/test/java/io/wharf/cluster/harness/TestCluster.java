@@ -111,9 +111,16 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** Starts a cluster with one node in each of {@code groupNames} from the backup that {@code sourceArguments} select. */
-    public static TestCluster restoreBackup(Path directory, List<String> sourceArguments, String... groupNames) throws IOException {
+    public static TestCluster restoreBackup(Path directory, List<String> sourceArguments, String... groupNames)
+            throws IOException {
         TestCluster cluster = new TestCluster(directory, Programs::runWharf);
-        cluster.runWharf(Stream.concat(Stream.of("restore", "--base-port=" + cluster.ports.getBasePort(), "--config=" + writeConfiguration(directory, "", groupNames)), sourceArguments.stream()).toArray(String[]::new));
+        cluster.runWharf(Stream.concat(
+                        Stream.of(
+                                "restore",
+                                "--base-port=" + cluster.ports.getBasePort(),
+                                "--config=" + writeConfiguration(directory, "", groupNames)),
+                        sourceArguments.stream())
+                .toArray(String[]::new));
         return cluster;
     }
 

@@ -1,12 +1,5 @@
 package io.wharf.cluster.inprocess;
 
-import java.io.IOException;
-import io.wharf.store.InMemoryObjectStore;
-import io.wharf.maintenance.collection.StorageVerifier;
-import io.wharf.maintenance.backup.BucketLocation;
-import io.wharf.maintenance.backup.BackupWriter;
-import io.wharf.maintenance.backup.BackupManifest;
-import io.wharf.maintenance.backup.BackupRestorer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,12 +12,19 @@ import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.maintenance.backup.BackupManifest;
+import io.wharf.maintenance.backup.BackupRestorer;
+import io.wharf.maintenance.backup.BackupWriter;
+import io.wharf.maintenance.backup.BucketLocation;
 import io.wharf.maintenance.collection.GarbageCollector;
+import io.wharf.maintenance.collection.StorageVerifier;
+import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.Changes;
 import io.wharf.table.Workspace;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TransactionChanges;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -91,16 +91,22 @@ class GarbageCollectionTest extends InProcessCluster {
         BucketLocation location = new BucketLocation(new InMemoryObjectStore());
 
         BackupWriter first = new BackupWriter(source, createTableStorage(store), location);
-        assertThat(first.writeBackup().listObjects()).extracting(BackupManifest.Copy::key).containsAll(listReferencedKeys());
+        assertThat(first.writeBackup().listObjects())
+                .extracting(BackupManifest.Copy::key)
+                .containsAll(listReferencedKeys());
         BackupWriter second = new BackupWriter(source, createTableStorage(store), location);
-        long otherBytes = second.writeBackup().listObjects().stream().filter(object -> !object.key().contains("/data/")).mapToLong(BackupManifest.Copy::sizeBytes).sum();
+        long otherBytes = second.writeBackup().listObjects().stream()
+                .filter(object -> !object.key().contains("/data/"))
+                .mapToLong(BackupManifest.Copy::sizeBytes)
+                .sum();
         assertThat(second.getCopiedBytes()).isLessThanOrEqualTo(otherBytes);
 
         InMemoryObjectStore restored = new InMemoryObjectStore();
         new BackupRestorer(location, null).restoreBackup(restored);
         StorageVerifier.Report report = new StorageVerifier(restored, createTableStorage(restored)).verifyCluster();
         assertThat(report.problems()).isEmpty();
-        assertThat(report.objectCount()).isGreaterThanOrEqualTo(listReferencedKeys().size());
+        assertThat(report.objectCount())
+                .isGreaterThanOrEqualTo(listReferencedKeys().size());
     }
 
     @Test

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackupCommandTest {
     @Test
-    void restoresABackupTakenUnderLoadAsAnIndependentCluster(@TempDir Path directory, @TempDir Path newDirectory, @TempDir Path location) throws Exception {
+    void restoresABackupTakenUnderLoadAsAnIndependentCluster(
+            @TempDir Path directory, @TempDir Path newDirectory, @TempDir Path location) throws Exception {
         try (TestCluster original = TestCluster.start(directory, "ingest");
                 InsertLoad load = new InsertLoad(original, "pairs", "ingest-0")) {
             original.runPsql("ingest-0", """
@@ -33,10 +34,16 @@ class BackupCommandTest {
             original.runWharf("backup", location.toString());
             load.verifyHistory("ingest-0");
 
-            assertThatThrownBy(() -> Programs.runWharf(List.of("restore", location.toString(), "--config=" + original.getDirectory().resolve("wharf.toml"))).getCheckedOutput())
+            assertThatThrownBy(() -> Programs.runWharf(List.of(
+                                    "restore",
+                                    location.toString(),
+                                    "--config=" + original.getDirectory().resolve("wharf.toml")))
+                            .getCheckedOutput())
                     .hasMessageContaining("already holds a cluster");
             try (var files = Files.walk(location)) {
-                Path dataFile = files.filter(file -> file.toString().endsWith(".parquet")).findAny().orElseThrow();
+                Path dataFile = files.filter(file -> file.toString().endsWith(".parquet"))
+                        .findAny()
+                        .orElseThrow();
                 byte[] content = Files.readAllBytes(dataFile);
                 Files.write(dataFile, new byte[content.length]);
                 assertThatThrownBy(() -> TestCluster.restoreBackup(newDirectory, List.of(location.toString()), "etl"))
@@ -46,7 +53,8 @@ class BackupCommandTest {
 
             try (TestCluster restored = TestCluster.restoreBackup(newDirectory, List.of(location.toString()), "etl")) {
                 assertThat(restored.runWharf("verify")).contains("no problems");
-                assertThat(restored.queryLong("etl-0", "SELECT count(*) FROM pairs")).isGreaterThanOrEqualTo(rowCountBefore)
+                assertThat(restored.queryLong("etl-0", "SELECT count(*) FROM pairs"))
+                        .isGreaterThanOrEqualTo(rowCountBefore)
                         .isEqualTo(restored.queryLong("etl-0", "SELECT 2 * count(DISTINCT id) FROM pairs"));
                 restored.executeSql("etl-0", "INSERT INTO bulk (n) VALUES (1); DROP TABLE pairs");
                 Properties analyst = new Properties();

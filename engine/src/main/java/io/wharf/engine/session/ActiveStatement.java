@@ -52,7 +52,7 @@ final class ActiveStatement {
         return timeout != null && timeout.getDelay(TimeUnit.NANOSECONDS) <= 0;
     }
 
-    /** Runs {@code work}, which parses or binds a statement, until it is cancelled or {@code timeoutMillis} pass. 0 is no timeout. */
+    /** Runs {@code work}, which has no {@link StatementRun}, until it is cancelled or {@code timeoutMillis} pass. 0 is no timeout. */
     <T> T runPreparation(long timeoutMillis, Supplier<T> work) {
         long startNanos = System.nanoTime();
         preparationCancelled = false;

@@ -13,7 +13,9 @@ import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.executor.QueryProfile;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,10 +145,18 @@ final class UtilityExecutor {
                 yield name == null ? "DEALLOCATE ALL" : "DEALLOCATE";
             }
             case Command.Housekeeping housekeeping -> {
-                housekeeping
-                        .targetQueries()
-                        .forEach(sql -> commands.prepareStatement(
-                                session.parseStatements(sql).getFirst(), List.of()));
+                Set<Long> tableIds = new HashSet<>();
+                for (String sql : housekeeping.targetQueries()) {
+                    tableIds.addAll(commands.prepareStatement(
+                                    session.parseStatements(sql).getFirst(), List.of())
+                            .getLastPlan()
+                            .getBoundStatement()
+                            .readTableIds());
+                }
+                if (housekeeping.full()) {
+                    new TableVacuum(session)
+                            .vacuumTables(id -> housekeeping.targetQueries().isEmpty() || tableIds.contains(id));
+                }
                 yield housekeeping.commandTag();
             }
             default -> new ClusterCommands(session).executeCommand(command);

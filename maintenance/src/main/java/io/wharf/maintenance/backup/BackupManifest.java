@@ -10,12 +10,15 @@ public record BackupManifest(String name, AccessPolicy policy, List<Database> da
     static final String KEY_SUFFIX = ".json";
 
     /** A database as of {@code version}: the checkpoint that {@code root} names, the log after it, and their files. */
-    public record Database(String id, String name, String groupName, long version, long epoch, LogRoot root, List<Copy> objects) {}
+    public record Database(
+            String id, String name, String groupName, long version, long epoch, LogRoot root, List<Copy> objects) {}
 
     /** The object {@code key} of the cluster, which the backup holds as {@code backupKey}. */
     public record Copy(String key, String backupKey, long sizeBytes, int crc32c) {}
 
     public List<Copy> listObjects() {
-        return databases.stream().flatMap(database -> database.objects().stream()).toList();
+        return databases.stream()
+                .flatMap(database -> database.objects().stream())
+                .toList();
     }
 }

@@ -28,14 +28,20 @@ public final class BackupRestorer {
         this.location = location;
         List<String> names = location.listKeys(BackupManifest.KEY_PREFIX).stream()
                 .filter(key -> key.endsWith(BackupManifest.KEY_SUFFIX))
-                .map(key -> key.substring(BackupManifest.KEY_PREFIX.length(), key.length() - BackupManifest.KEY_SUFFIX.length()))
+                .map(key -> key.substring(
+                        BackupManifest.KEY_PREFIX.length(), key.length() - BackupManifest.KEY_SUFFIX.length()))
                 .toList();
         if (names.isEmpty() || (name != null && !names.contains(name))) {
-            throw new WharfException(SqlState.UNDEFINED_OBJECT, names.isEmpty() ? "the location has no complete backup" : "backup %s does not exist; the location has %s".formatted(name, names));
+            throw new WharfException(
+                    SqlState.UNDEFINED_OBJECT,
+                    names.isEmpty()
+                            ? "the location has no complete backup"
+                            : "backup %s does not exist; the location has %s".formatted(name, names));
         }
         this.manifest = Transfers.runTransfer(
                 BackupManifest.KEY_PREFIX + (name == null ? names.getLast() : name) + BackupManifest.KEY_SUFFIX,
-                (key, file) -> JsonObjects.decodeValue(key, ByteString.copyFrom(Files.readAllBytes(fetchFile(key, file))), BackupManifest.class));
+                (key, file) -> JsonObjects.decodeValue(
+                        key, ByteString.copyFrom(Files.readAllBytes(fetchFile(key, file))), BackupManifest.class));
     }
 
     public BackupManifest getManifest() {
@@ -55,12 +61,14 @@ public final class BackupRestorer {
             store.listAllObjects(log.getDatabasePrefix()).forEach(object -> store.deleteObject(object.key()));
             log.updateRoot(_ -> database.root());
             Lease vacantLease = new Lease(database.groupName(), "", 0, database.epoch());
-            records.put(database.id(), new DatabaseRecord(database.id(), database.name(), database.groupName(), vacantLease, false));
+            records.put(
+                    database.id(),
+                    new DatabaseRecord(database.id(), database.name(), database.groupName(), vacantLease, false));
         }
         Transfers.runTransfers(manifest.listObjects(), (object, file) -> {
             Transfers.verifyFile(fetchFile(object.backupKey(), file), object);
             store.putFile(object.key(), file);
-return object;
+            return object;
         });
         catalog.updateAccessPolicy(_ -> manifest.policy());
         catalog.updateTopology(topology -> {
@@ -72,7 +80,9 @@ return object;
     }
 
     private static WharfException createOccupiedError() {
-        return new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the storage already holds a cluster; restore into new storage, before any compute node starts");
+        return new WharfException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the storage already holds a cluster; restore into new storage, before any compute node starts");
     }
 
     private Path fetchFile(String key, Path file) throws IOException {

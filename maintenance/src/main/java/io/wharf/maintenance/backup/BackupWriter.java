@@ -39,7 +39,8 @@ import java.util.stream.LongStream;
  * checkpoint, whose files it mostly has. See journal/backup.md.
  */
 public final class BackupWriter {
-    private static final DateTimeFormatter NAME_FORMAT = DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
+    private static final DateTimeFormatter NAME_FORMAT =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
     private static final int MAX_ATTEMPT_COUNT = 20;
 
     private final ObjectStore store;
@@ -65,11 +66,12 @@ public final class BackupWriter {
         for (DatabaseRecord database : catalog.readTopology().getLiveDatabases()) {
             copyDatabase(database).ifPresent(databases::add);
         }
-        return Transfers.runTransfer(new BackupManifest(name, catalog.readAccessPolicy(), databases), (manifest, file) -> {
-            Files.write(file, JsonObjects.encodeValue(manifest).toByteArray());
-            location.putFile(BackupManifest.KEY_PREFIX + name + BackupManifest.KEY_SUFFIX, file);
-            return manifest;
-        });
+        return Transfers.runTransfer(
+                new BackupManifest(name, catalog.readAccessPolicy(), databases), (manifest, file) -> {
+                    Files.write(file, JsonObjects.encodeValue(manifest).toByteArray());
+                    location.putFile(BackupManifest.KEY_PREFIX + name + BackupManifest.KEY_SUFFIX, file);
+                    return manifest;
+                });
     }
 
     public long getCopiedBytes() {
@@ -85,7 +87,9 @@ public final class BackupWriter {
             try {
                 LogFollower follower = new LogFollower(log, tableStorage);
                 follower.readToEnd();
-                return Optional.of(follower.getHead()).filter(head -> !head.isDropped()).map(head -> copySnapshot(database, log, root, head));
+                return Optional.of(follower.getHead())
+                        .filter(head -> !head.isDropped())
+                        .map(head -> copySnapshot(database, log, root, head));
             } catch (WharfException exception) {
                 if (attemptCount == MAX_ATTEMPT_COUNT || !isCollected(log, root)) {
                     throw exception;
@@ -102,13 +106,20 @@ public final class BackupWriter {
         long baseVersion = root.checkpointVersion();
         Set<ObjectReference> references = ConcurrentHashMap.newKeySet();
         references.addAll(Checkpoints.listChunks(log, root));
-        references.addAll(new HistoryReader(log, tableStorage).readVersion(baseVersion).state().listObjects());
+        references.addAll(new HistoryReader(log, tableStorage)
+                .readVersion(baseVersion)
+                .state()
+                .listObjects());
         List<Copy> objects = new ArrayList<>(Transfers.runTransfers(
-                LongStream.rangeClosed(baseVersion + 1, head.getVersion()).boxed().toList(), (version, file) -> {
+                LongStream.rangeClosed(baseVersion + 1, head.getVersion())
+                        .boxed()
+                        .toList(),
+                (version, file) -> {
                     String key = log.getEntryKey(version);
                     StoredEntry entry = log.readEntry(version).orElseThrow(() -> createMissingError(key));
                     entry.parseChanges().forEach(changes -> references.addAll(Changes.listObjects(changes)));
-                    return storePrivateFile(key, Files.write(file, entry.content().toByteArray()));
+                    return storePrivateFile(
+                            key, Files.write(file, entry.content().toByteArray()));
                 }));
         if (isCollected(log, root)) {
             // A trimmed slot may have been refilled by a former owner.
@@ -122,7 +133,14 @@ public final class BackupWriter {
         HistoryRetention history = root.history();
         LogRoot copiedRoot = new LogRoot(baseVersion, root.checkpointKey(), baseVersion, baseVersion, false, null)
                 .withRetention(history == null ? null : Duration.ofSeconds(history.seconds()));
-        return new BackupManifest.Database(database.id(), database.name(), database.preferredGroup(), head.getVersion(), head.epoch(), copiedRoot, objects);
+        return new BackupManifest.Database(
+                database.id(),
+                database.name(),
+                database.preferredGroup(),
+                head.getVersion(),
+                head.epoch(),
+                copiedRoot,
+                objects);
     }
 
     private Copy copySharedObject(ObjectReference reference, Path file) throws IOException {
@@ -154,6 +172,9 @@ public final class BackupWriter {
     }
 
     private static WharfException createMissingError(String key) {
-        return new WharfException(SqlState.SNAPSHOT_TOO_OLD, key + " is missing from storage; check the cluster with wharf verify, and raise history_retention if the backup is slower than the writes");
+        return new WharfException(
+                SqlState.SNAPSHOT_TOO_OLD,
+                key
+                        + " is missing from storage; check the cluster with wharf verify, and raise history_retention if the backup is slower than the writes");
     }
 }

@@ -18,6 +18,8 @@ public record BucketLocation(ObjectStore store) implements BackupLocation {
 
     @Override
     public List<String> listKeys(String prefix) {
-        return store.listAllObjects(prefix).stream().map(ObjectStore.ObjectSummary::key).toList();
+        return store.listAllObjects(prefix).stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .toList();
     }
 }

@@ -29,7 +29,9 @@ public record DirectoryLocation(Path directory) implements BackupLocation {
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-        for (Path parent = file.getParent(); parent != null && parent.startsWith(directory); parent = parent.getParent()) {
+        for (Path parent = file.getParent();
+                parent != null && parent.startsWith(directory);
+                parent = parent.getParent()) {
             try (FileChannel channel = FileChannel.open(parent)) {
                 channel.force(true);
             }
@@ -52,7 +54,10 @@ public record DirectoryLocation(Path directory) implements BackupLocation {
             return List.of();
         }
         try (Stream<Path> files = Files.walk(directory.resolve(prefix))) {
-            return files.filter(Files::isRegularFile).map(file -> directory.relativize(file).toString()).sorted().toList();
+            return files.filter(Files::isRegularFile)
+                    .map(file -> directory.relativize(file).toString())
+                    .sorted()
+                    .toList();
         }
     }
 }

@@ -26,7 +26,9 @@ final class Transfers {
 
     @CanIgnoreReturnValue
     static <T, R> List<R> runTransfers(Collection<T> items, Transfer<T, R> transfer) {
-        return items.stream().gather(Gatherers.mapConcurrent(CONCURRENCY, item -> runTransfer(item, transfer))).toList();
+        return items.stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENCY, item -> runTransfer(item, transfer)))
+                .toList();
     }
 
     @CanIgnoreReturnValue
@@ -49,7 +51,8 @@ final class Transfers {
 
     static void verifyFile(Path file, BackupManifest.Copy object) throws IOException {
         if (Files.size(file) != object.sizeBytes() || computeChecksum(file) != object.crc32c()) {
-            throw new WharfException(SqlState.DATA_CORRUPTED, object.backupKey() + " does not match its size and checksum");
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED, object.backupKey() + " does not match its size and checksum");
         }
     }
 }

@@ -10,7 +10,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code wharf backup}. */
-@Command(name = "backup", description = "Copies all databases and roles of a running cluster, except files that LOCATION has.")
+@Command(
+        name = "backup",
+        description = "Copies all databases and roles of a running cluster, except files that LOCATION has.")
 final class BackupCommand implements Callable<Integer> {
     @ArgGroup(multiplicity = "1")
     private ClusterTarget target = new ClusterTarget();
@@ -24,8 +26,14 @@ final class BackupCommand implements Callable<Integer> {
             ClusterTarget.Storage storage = target.openStorage(closer);
             BackupWriter writer = new BackupWriter(storage.store(), storage.tables(), location.openLocation(closer));
             BackupManifest manifest = writer.writeBackup();
-            System.out.printf("Backup %s has %,d databases and %,d bytes, of which %,d were copied.%n", manifest.name(), manifest.databases().size(),
-                    manifest.listObjects().stream().mapToLong(BackupManifest.Copy::sizeBytes).sum(), writer.getCopiedBytes());
+            System.out.printf(
+                    "Backup %s has %,d databases and %,d bytes, of which %,d were copied.%n",
+                    manifest.name(),
+                    manifest.databases().size(),
+                    manifest.listObjects().stream()
+                            .mapToLong(BackupManifest.Copy::sizeBytes)
+                            .sum(),
+                    writer.getCopiedBytes());
             return 0;
         }
     }

@@ -1,30 +1,26 @@
 package io.wharf.server.cli;
 
 import com.google.common.io.Closer;
-import io.wharf.store.ObjectStore;
 import io.wharf.duckdb.DuckDbInstance;
-import io.wharf.maintenance.collection.StorageVerifier;
-import io.wharf.server.node.ComputeNode;
-import io.wharf.server.node.Directories;
-import io.wharf.server.node.StoreConnection;
-import io.wharf.table.TableStorage;
-import java.nio.file.Files;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.ArgGroup;
-import picocli.CommandLine.Command;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.ConfigurationFile;
 import io.wharf.server.local.ClusterDirectory;
+import io.wharf.server.node.ComputeNode;
+import io.wharf.server.node.Directories;
+import io.wharf.server.node.StoreConnection;
+import io.wharf.store.ObjectStore;
+import io.wharf.table.TableStorage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The alternative options that name a local cluster or any cluster. */
 final class ClusterTarget {
- private static final long CACHE_BYTES = 1L << 30;
+    private static final long CACHE_BYTES = 1L << 30;
 
- record Storage(ObjectStore store, TableStorage tables) {}
+    record Storage(ObjectStore store, TableStorage tables) {}
 
     @Option(names = "--dir", paramLabel = "DIR", description = "The directory of a running local cluster.")
     private @Nullable Path clusterDirectory;
@@ -46,7 +42,8 @@ final class ClusterTarget {
         closer.register(() -> Directories.deleteDirectory(cacheDirectory));
         DuckDbInstance duckDb = ComputeNode.openFileCodec(cacheDirectory);
         closer.register(duckDb::close);
-        TableStorage tables = new TableStorage(connection.getStore(), duckDb, TableStorage.Options.createDefault(cacheDirectory, CACHE_BYTES));
+        TableStorage tables = new TableStorage(
+                connection.getStore(), duckDb, TableStorage.Options.createDefault(cacheDirectory, CACHE_BYTES));
         closer.register(tables::close);
         return new Storage(connection.getStore(), tables);
     }

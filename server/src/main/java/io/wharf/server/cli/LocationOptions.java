@@ -21,10 +21,15 @@ import picocli.CommandLine.Parameters;
 final class LocationOptions {
     private static final String S3_SCHEME = "s3://";
 
-    @Parameters(paramLabel = "LOCATION", description = "A directory, or s3://BUCKET/PREFIX with the AWS SDK's default credentials.")
+    @Parameters(
+            paramLabel = "LOCATION",
+            description = "A directory, or s3://BUCKET/PREFIX with the AWS SDK's default credentials.")
     private String location = "";
 
-    @Option(names = "--region", defaultValue = "${env:AWS_REGION:-us-east-1}", description = "The bucket's region. Default: AWS_REGION, or us-east-1.")
+    @Option(
+            names = "--region",
+            defaultValue = "${env:AWS_REGION:-us-east-1}",
+            description = "The bucket's region. Default: AWS_REGION, or us-east-1.")
     private String region = "";
 
     @Option(names = "--endpoint", paramLabel = "URL", description = "The bucket's server, if it is not AWS.")
@@ -38,7 +43,8 @@ final class LocationOptions {
             throw new UsageException("LOCATION must be a directory or begin with s3://, but was " + location);
         }
         List<String> parts = Splitter.on('/').limit(2).splitToList(location.substring(S3_SCHEME.length()));
-        S3ObjectStore bucket = StoreConnection.openBucket(new S3Config(parts.getFirst(), parts.size() > 1 ? parts.getLast() : "", region, endpoint, null, null));
+        S3ObjectStore bucket = StoreConnection.openBucket(
+                new S3Config(parts.getFirst(), parts.size() > 1 ? parts.getLast() : "", region, endpoint, null, null));
         closer.register(bucket::close);
         if (bucket.getObject(Catalog.TOPOLOGY_KEY).isPresent()) {
             throw new UsageException(location + " is the storage of a cluster; choose another prefix for backups");

@@ -30,7 +30,10 @@ final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--base-port", paramLabel = "N", description = "With --dir: as for cluster start.")
     private @Nullable Integer basePort;
 
-    @Option(names = "--config", paramLabel = "FILE", description = "The new cluster's configuration. Without --dir, its storage must be running and empty.")
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "The new cluster's configuration. Without --dir, its storage must be running and empty.")
     private @Nullable Path configurationFile;
 
     @Override
@@ -41,13 +44,18 @@ final class RestoreCommand implements Callable<Integer> {
         try (Closer closer = Closer.create()) {
             BackupRestorer restorer = new BackupRestorer(location.openLocation(closer), backupName);
             if (clusterDirectory != null) {
-                new LocalCluster(new ClusterDirectory(clusterDirectory)).restoreCluster(basePort, configurationFile, restorer);
+                new LocalCluster(new ClusterDirectory(clusterDirectory))
+                        .restoreCluster(basePort, configurationFile, restorer);
             } else {
-                try (StoreConnection connection = new StoreConnection(ConfigurationFile.readConfiguration(configurationFile))) {
+                try (StoreConnection connection =
+                        new StoreConnection(ConfigurationFile.readConfiguration(configurationFile))) {
                     restorer.restoreBackup(connection.getStore());
                 }
             }
-            System.out.printf("Restored %,d databases from backup %s.%n", restorer.getManifest().databases().size(), restorer.getManifest().name());
+            System.out.printf(
+                    "Restored %,d databases from backup %s.%n",
+                    restorer.getManifest().databases().size(),
+                    restorer.getManifest().name());
             return 0;
         }
     }

@@ -1,16 +1,8 @@
 package io.wharf.server.cli;
 
 import com.google.common.io.Closer;
-import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.maintenance.collection.StorageVerifier;
-import io.wharf.server.config.Configuration;
-import io.wharf.server.node.ComputeNode;
-import io.wharf.server.node.Directories;
-import io.wharf.server.node.StoreConnection;
-import io.wharf.table.TableStorage;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -20,16 +12,15 @@ import picocli.CommandLine.Command;
         name = "verify",
         description = "Checks that every object that a retained snapshot needs exists and matches its checksum.")
 final class VerifyCommand implements Callable<Integer> {
-    
 
     @ArgGroup(multiplicity = "1")
     private ClusterTarget target = new ClusterTarget();
 
     @Override
     public Integer call() throws IOException {
-try (Closer closer = Closer.create()) {
-ClusterTarget.Storage storage = target.openStorage(closer);
-StorageVerifier.Report report = new StorageVerifier(storage.store(), storage.tables()).verifyCluster();
+        try (Closer closer = Closer.create()) {
+            ClusterTarget.Storage storage = target.openStorage(closer);
+            StorageVerifier.Report report = new StorageVerifier(storage.store(), storage.tables()).verifyCluster();
             report.problems().forEach(System.out::println);
             System.out.printf(
                     "Checked %,d objects of %,d bytes: %s problems.%n",

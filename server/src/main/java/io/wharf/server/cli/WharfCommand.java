@@ -33,8 +33,8 @@ import picocli.CommandLine.Command;
             ShardsCommand.class,
             ComputeCommand.class,
             VerifyCommand.class,
-BackupCommand.class,
-RestoreCommand.class
+            BackupCommand.class,
+            RestoreCommand.class
         },
         mixinStandardHelpOptions = true,
         version = "Wharf 0.1.0",

@@ -67,8 +67,8 @@ public record ClusterDirectory(Path path) {
     }
 
     void deleteLayout() throws IOException {
- Files.delete(getLayoutFile());
- }
+        Files.delete(getLayoutFile());
+    }
 
     /** Excludes other commands that change the cluster until the result is closed. */
     FileChannel lockCluster() throws IOException {

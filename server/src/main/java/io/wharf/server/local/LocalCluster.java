@@ -1,10 +1,10 @@
 package io.wharf.server.local;
 
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterStatus;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.maintenance.backup.BackupRestorer;
-import io.wharf.catalog.Catalog;
-import io.wharf.catalog.ClusterStatus;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.ConfigurationFile;
@@ -66,7 +66,8 @@ public final class LocalCluster {
     }
 
     /** Creates and starts a cluster from a backup. Its administrator gets this directory's password. */
-    public void restoreCluster(@Nullable Integer basePort, @Nullable Path configurationFile, BackupRestorer restorer) throws IOException {
+    public void restoreCluster(@Nullable Integer basePort, @Nullable Path configurationFile, BackupRestorer restorer)
+            throws IOException {
         PrivateFiles.createDirectory(directory.path());
         try (var _ = directory.lockCluster()) {
             if (directory.hasCluster()) {
@@ -74,13 +75,21 @@ public final class LocalCluster {
             }
             configureCluster(basePort, configurationFile);
             ClusterLayout layout = directory.readLayout();
-            List<LocalNode> storageNodes = layout.nodes().stream().filter(node -> !node.isCompute()).toList();
+            List<LocalNode> storageNodes =
+                    layout.nodes().stream().filter(node -> !node.isCompute()).toList();
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
                 new NodeLauncher(directory).startNodes(storageNodes, Set.of(NodeState.UP));
                 restorer.restoreBackup(connection.getStore());
                 Catalog catalog = new Catalog(connection.getStore());
-                catalog.findRole(layout.user()).ifPresent(role -> catalog.putRole(
-                        new Role(role.id(), role.name(), true, true, true, ScramVerifier.createFromPassword(layout.password()), role.parentRoles())));
+                catalog.findRole(layout.user())
+                        .ifPresent(role -> catalog.putRole(new Role(
+                                role.id(),
+                                role.name(),
+                                true,
+                                true,
+                                true,
+                                ScramVerifier.createFromPassword(layout.password()),
+                                role.parentRoles())));
             } catch (IOException | RuntimeException exception) {
                 // Otherwise cluster start would open an empty warehouse here.
                 stopNodes(storageNodes);

@@ -48,7 +48,7 @@ final class CloneBinder {
         TableDefinition past = source.definition();
         RelationDefinition current =
                 catalog.findRelation(past.schemaName(), past.name()).orElse(null);
-        if (current instanceof TableDefinition table && table.id() == past.id()) {
+        if (current instanceof TableDefinition table && (table.id() == past.id() || isRecreation(table, past))) {
             checkViews(past, table);
             List<SchemaChange> changes = List.of(
                     new SchemaChange.TruncateTable(table.id()),
@@ -67,6 +67,16 @@ final class CloneBinder {
         TableDefinition target =
                 copyDefinition(past, creator.defineEmptyTable(new SchemaSyntax.NewRelation(name, false, false)));
         return new Command.CloneTable(creator.createRelation(RESTORE_TAG, target, false), source.scanId(), target.id());
+    }
+
+    /** Returns whether {@code past} was dropped, and {@code current} agrees with it on the column ids that both have. */
+    private boolean isRecreation(TableDefinition current, TableDefinition past) {
+        return catalog.getRelations().stream().noneMatch(relation -> relation.id() == past.id())
+                && past.columns().stream()
+                        .allMatch(column -> current.columns().stream()
+                                .allMatch(other -> other.id() != column.id()
+                                        || (other.name().equals(column.name())
+                                                && other.type().equals(column.type()))));
     }
 
     private TableDefinition resolveCurrentTable(TableSyntax.NamedTable syntax) {

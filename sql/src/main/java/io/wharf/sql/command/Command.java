@@ -119,6 +119,6 @@ public sealed interface Command
     record SetHistoryRetention(
             String databaseName, @Nullable String intervalText) implements Utility {}
 
-    /** VACUUM or ANALYZE, which background maintenance makes unnecessary. */
-    record Housekeeping(String commandTag, List<String> targetQueries) implements Utility {}
+    /** VACUUM or ANALYZE. Background maintenance makes them unnecessary, unless {@code full} asks to erase deleted values. */
+    record Housekeeping(String commandTag, boolean full, List<String> targetQueries) implements Utility {}
 }

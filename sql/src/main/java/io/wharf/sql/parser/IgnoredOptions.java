@@ -24,8 +24,9 @@ final class IgnoredOptions {
 
     private IgnoredOptions() {}
 
-    /** Parses the parenthesized options of {@code commandName}, which is VACUUM or ANALYZE. */
-    static void parseHousekeepingOptions(TokenStream tokens, String commandName) {
+    /** Parses the parenthesized options of {@code commandName}, which is VACUUM or ANALYZE. Returns whether FULL is on. */
+    static boolean parseHousekeepingOptions(TokenStream tokens, String commandName) {
+        boolean full = false;
         for (Option option : CopyParser.parseOptions(tokens)) {
             String name = option.name();
             if (!ANALYZE_OPTIONS.contains(name)
@@ -38,8 +39,11 @@ final class IgnoredOptions {
             String value = String.join(",", option.values());
             if (name.equals("buffer_usage_limit") && !isBufferLimit(value)) {
                 throw createInvalidValue(name, value);
+            } else if (name.equals("full")) {
+                full = !value.matches("(?i)false|off|0");
             }
         }
+        return full;
     }
 
     private static boolean isBufferLimit(String value) {

@@ -53,9 +53,9 @@ final class SessionParser {
             }
             case "close" -> new Command.CloseCursor(parseNameOrAll());
             case "fetch", "move" -> parseFetch(keyword.equals("move"));
-            case "checkpoint" -> new Command.Housekeeping("CHECKPOINT", List.of());
-            case "vacuum" -> new Command.Housekeeping("VACUUM", parseHousekeepingTargets("VACUUM"));
-            case "analyze", "analyse" -> new Command.Housekeeping("ANALYZE", parseHousekeepingTargets("ANALYZE"));
+            case "checkpoint" -> new Command.Housekeeping("CHECKPOINT", false, List.of());
+            case "vacuum" -> parseHousekeeping("VACUUM");
+            case "analyze", "analyse" -> parseHousekeeping("ANALYZE");
             default -> {
                 tokens.rewindTo(startIndex);
                 yield null;
@@ -63,15 +63,18 @@ final class SessionParser {
         };
     }
 
-    /** Skips the options of VACUUM or ANALYZE. Returns, for each table, a query that binds only if it and its columns exist. */
-    private List<String> parseHousekeepingTargets(String commandName) {
-        if (tokens.isAt("(")) {
-            IgnoredOptions.parseHousekeepingOptions(tokens, commandName);
-        }
-        for (String option : List.of("full", "freeze", "verbose", "analyze", "analyse")) {
+    /** Each table of the result has a query that binds only if it and its columns exist. */
+    private Command.Housekeeping parseHousekeeping(String commandName) {
+        boolean full = tokens.isAt("(")
+                ? IgnoredOptions.parseHousekeepingOptions(tokens, commandName)
+                : commandName.equals("VACUUM") && tokens.accept("full");
+        for (String option : List.of("freeze", "verbose", "analyze", "analyse")) {
             tokens.accept(option);
         }
-        return tokens.isAtStatementEnd() ? List.of() : tokens.parseList(this::parseHousekeepingTarget);
+        return new Command.Housekeeping(
+                commandName,
+                full,
+                tokens.isAtStatementEnd() ? List.of() : tokens.parseList(this::parseHousekeepingTarget));
     }
 
     private String parseHousekeepingTarget() {
