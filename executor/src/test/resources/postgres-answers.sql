@@ -265,6 +265,8 @@ select ltrim('  a ')
 --> [a ]
 select split_part('a,b,c',',',-1)
 --> [c]
+select length(replace(repeat('a',1000000) || 'b', repeat('a',50000) || 'b', 'x'))
+--> [950001]
 select split_part('abc','',1)
 --> [abc]
 select translate('hello','el','i')

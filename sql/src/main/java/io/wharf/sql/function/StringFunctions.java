@@ -1,6 +1,7 @@
 package io.wharf.sql.function;
 
-import com.google.common.base.Splitter;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -78,7 +79,16 @@ final class StringFunctions {
 
     /** An empty {@code delimiter} does not split. */
     static List<String> splitText(String text, String delimiter) {
-        return delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
+        List<String> fields = new ArrayList<>();
+        int start = 0;
+        int end = delimiter.isEmpty() ? -1 : TextSearch.findSubstring(text, delimiter, 0);
+        while (end >= 0) {
+            fields.add(text.substring(start, end));
+            start = end + delimiter.length();
+            end = TextSearch.findSubstring(text, delimiter, start);
+        }
+        fields.add(text.substring(start));
+        return fields;
     }
 
     private static void defineMeasures(Registry registry) {
@@ -92,7 +102,7 @@ final class StringFunctions {
         registry.define("position, strpos(text, text) -> int4")
                 .withSql("strpos({0}, {1})")
                 .withJava(call -> {
-                    int index = call.getText(0).indexOf(call.getText(1));
+                    int index = TextSearch.findSubstring(call.getText(0), call.getText(1), 0);
                     return index < 0 ? 0 : call.getText(0).codePointCount(0, index) + 1;
                 });
         registry.define("starts_with, ^@(text, text) -> bool")
@@ -129,9 +139,11 @@ final class StringFunctions {
     private static void defineEdits(Registry registry) {
         registry.define("replace(text, text, text) -> text")
                 .withSql("replace({0}, {1}, {2})")
-                .withJava(call -> call.getText(1).isEmpty()
-                        ? call.getText(0)
-                        : call.getText(0).replace(call.getText(1), call.getText(2)));
+                .withJava(call -> {
+ List<String> fields = splitText(call.getText(0), call.getText(1));
+ Results.checkGeneratedLength((fields.size() - 1L) * Math.max(0, call.getText(2).length() - call.getText(1).length()));
+ return String.join(call.getText(2), fields);
+ });
         registry.define("repeat(text, int4) -> text").withJava(call -> {
             Results.checkGeneratedLength(call.getText(0).length() * Math.max(0, call.getLong(1)));
             return call.getText(0).repeat(Math.max(0, call.getInt(1)));
@@ -164,15 +176,26 @@ final class StringFunctions {
     }
 
     private static String trimText(String text, String characters, boolean trimsStart, boolean trimsEnd) {
+IntUnaryOperator findIndex = indexCodePoints(characters);
         int start = 0;
         int end = text.length();
-        while (trimsStart && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
+        while (trimsStart && start < end && findIndex.applyAsInt(text.codePointAt(start)) >= 0) {
             start = text.offsetByCodePoints(start, 1);
         }
-        while (trimsEnd && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+        while (trimsEnd && start < end && findIndex.applyAsInt(text.codePointBefore(end)) >= 0) {
             end = text.offsetByCodePoints(end, -1);
         }
         return text.substring(start, end);
+    }
+
+    /** Returns a function for the first index of a code point among those of {@code characters}, or -1. */
+    private static IntUnaryOperator indexCodePoints(String characters) {
+        Int2IntOpenHashMap indexes = new Int2IntOpenHashMap(1);
+        indexes.defaultReturnValue(-1);
+        for (int offset = 0, index = 0; offset < characters.length(); offset = characters.offsetByCodePoints(offset, 1)) {
+            indexes.putIfAbsent(characters.codePointAt(offset), index++);
+        }
+        return indexes;
     }
 
     /** Returns whether DuckDB prints every argument as PostgreSQL does. */
@@ -243,15 +266,15 @@ final class StringFunctions {
     }
 
     private static String translateCharacters(Arguments call) {
-        String sources = call.getText(1);
+        IntUnaryOperator findIndex = indexCodePoints(call.getText(1));
         int[] targets = call.getText(2).codePoints().toArray();
         StringBuilder result = new StringBuilder();
         call.getText(0).codePoints().forEach(codePoint -> {
-            int index = sources.indexOf(codePoint);
+            int index = findIndex.applyAsInt(codePoint);
             if (index < 0) {
                 result.appendCodePoint(codePoint);
-            } else if (sources.codePointCount(0, index) < targets.length) {
-                result.appendCodePoint(targets[sources.codePointCount(0, index)]);
+            } else if (index < targets.length) {
+                result.appendCodePoint(targets[index]);
             }
         });
         return result.toString();
