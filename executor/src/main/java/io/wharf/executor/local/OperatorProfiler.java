@@ -4,13 +4,14 @@ import io.wharf.executor.explain.PlanText;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.summary.SummaryCache;
 import io.wharf.sql.plan.Plan;
 import java.util.IdentityHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Measures the rows and the time of local operators, for EXPLAIN ANALYZE. */
 final class OperatorProfiler {
-    private record Counters(LongAdder rowCount, LongAdder nanos) {}
+    private record Counters(LongAdder rowCount, LongAdder nanos, LongAdder summaryAnswerCount) {}
 
     private final IdentityHashMap<Plan, Counters> countersByNode = new IdentityHashMap<>();
 
@@ -19,12 +20,14 @@ final class OperatorProfiler {
         if (operator instanceof Pipeline && !isRoot) {
             return operator;
         }
-        Counters counters = countersByNode.computeIfAbsent(node, _ -> new Counters(new LongAdder(), new LongAdder()));
+        Counters counters = countersByNode.computeIfAbsent(
+                node, _ -> new Counters(new LongAdder(), new LongAdder(), new LongAdder()));
         return execution -> {
             long startNanos = System.nanoTime();
             Rows rows = operator.execute(execution);
             counters.nanos.add(System.nanoTime() - startNanos);
             counters.rowCount.add(rows.getRowCount());
+            counters.summaryAnswerCount.add(SummaryCache.takeAnswerFlag(execution) ? 1 : 0);
             return rows;
         };
     }
@@ -33,6 +36,7 @@ final class OperatorProfiler {
         Counters counters = countersByNode.get(node);
         return counters == null
                 ? " (pipelined)"
-                : PlanText.formatMeasurement(counters.rowCount.sum(), counters.nanos.sum());
+                : PlanText.formatMeasurement(counters.rowCount.sum(), counters.nanos.sum())
+                        + (counters.summaryAnswerCount.sum() > 0 ? " (from a summary)" : "");
     }
 }

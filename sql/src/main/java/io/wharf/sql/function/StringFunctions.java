@@ -1,13 +1,13 @@
 package io.wharf.sql.function;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.ArrayList;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.Casts;
 import io.wharf.data.SqlType;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntUnaryOperator;
@@ -140,10 +140,13 @@ final class StringFunctions {
         registry.define("replace(text, text, text) -> text")
                 .withSql("replace({0}, {1}, {2})")
                 .withJava(call -> {
- List<String> fields = splitText(call.getText(0), call.getText(1));
- Results.checkGeneratedLength((fields.size() - 1L) * Math.max(0, call.getText(2).length() - call.getText(1).length()));
- return String.join(call.getText(2), fields);
- });
+                    List<String> fields = splitText(call.getText(0), call.getText(1));
+                    Results.checkGeneratedLength((fields.size() - 1L)
+                            * Math.max(
+                                    0,
+                                    call.getText(2).length() - call.getText(1).length()));
+                    return String.join(call.getText(2), fields);
+                });
         registry.define("repeat(text, int4) -> text").withJava(call -> {
             Results.checkGeneratedLength(call.getText(0).length() * Math.max(0, call.getLong(1)));
             return call.getText(0).repeat(Math.max(0, call.getInt(1)));
@@ -176,7 +179,7 @@ final class StringFunctions {
     }
 
     private static String trimText(String text, String characters, boolean trimsStart, boolean trimsEnd) {
-IntUnaryOperator findIndex = indexCodePoints(characters);
+        IntUnaryOperator findIndex = indexCodePoints(characters);
         int start = 0;
         int end = text.length();
         while (trimsStart && start < end && findIndex.applyAsInt(text.codePointAt(start)) >= 0) {
@@ -192,7 +195,9 @@ IntUnaryOperator findIndex = indexCodePoints(characters);
     private static IntUnaryOperator indexCodePoints(String characters) {
         Int2IntOpenHashMap indexes = new Int2IntOpenHashMap(1);
         indexes.defaultReturnValue(-1);
-        for (int offset = 0, index = 0; offset < characters.length(); offset = characters.offsetByCodePoints(offset, 1)) {
+        for (int offset = 0, index = 0;
+                offset < characters.length();
+                offset = characters.offsetByCodePoints(offset, 1)) {
             indexes.putIfAbsent(characters.codePointAt(offset), index++);
         }
         return indexes;

@@ -240,7 +240,8 @@ final class AggregateSummary implements Summary {
     }
 
     /** Like {@link #listGroups}, but without keys there is always one row. */
-    Rows buildResult() {
+    @Override
+    public Rows buildResult() {
         return layout.keys().isEmpty() ? new GroupRows(new int[1]) : listGroups();
     }
 

@@ -10,24 +10,29 @@ record Bucket(Summary summary, long rowCount, long minimum, long maximum) {
 
     /** Returns this bucket with the rows of {@code added} and without those of {@code removed}. */
     Bucket applyChanges(List<Bucket> added, List<Bucket> removed) {
-        if (added.isEmpty() && removed.isEmpty()) {
-            return this;
-        }
-        Summary changed = summary.createCopy();
+        return added.isEmpty() && removed.isEmpty() ? this : createCopy().applyChangesInPlace(added, removed);
+    }
+
+    Bucket createCopy() {
+        return new Bucket(summary.createCopy(), rowCount, minimum, maximum);
+    }
+
+    /** Like {@link #applyChanges}, but modifies {@code summary}, so the result replaces this bucket. */
+    Bucket applyChangesInPlace(List<Bucket> added, List<Bucket> removed) {
         long newRowCount = rowCount;
         long newMinimum = minimum;
         long newMaximum = maximum;
         for (Bucket other : added) {
-            changed.addSummary(other.summary);
+            summary.addSummary(other.summary);
             newRowCount += other.rowCount;
             newMinimum = Math.min(newMinimum, other.minimum);
             newMaximum = Math.max(newMaximum, other.maximum);
         }
         for (Bucket other : removed) {
-            changed.subtractSummary(other.summary);
+            summary.subtractSummary(other.summary);
             newRowCount -= other.rowCount;
         }
-        return new Bucket(changed, newRowCount, newMinimum, newMaximum);
+        return new Bucket(summary, newRowCount, newMinimum, newMaximum);
     }
 
     Bucket subtractBucket(Bucket part) {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -48,6 +49,9 @@ final class BucketList {
     private final List<Range> ranges;
     private final EdgeCache edges;
 
+    /** The summaries that this list has copied. Until it is shared, it modifies them without another copy. */
+    private final List<Summary> ownSummaries = new ArrayList<>();
+
     BucketList() {
         this(List.of(new Range(Long.MIN_VALUE, 0, false, null)), new EdgeCache());
     }
@@ -59,6 +63,11 @@ final class BucketList {
 
     BucketList createCopy() {
         return new BucketList(ranges, edges.createCopy());
+    }
+
+    /** Must precede sharing. Releases the copies that no range has any more. */
+    void finishEditing() {
+        ownSummaries.clear();
     }
 
     boolean hasSameRanges(BucketList other) {
@@ -98,9 +107,19 @@ final class BucketList {
         for (int index = 0; index < ranges.size(); index++) {
             Bucket bucket = ranges.get(index).bucket();
             if (bucket != null) {
-                setBucket(index, bucket.applyChanges(listBuckets(added, index), listBuckets(removed, index)));
+                setBucket(index, changeBucket(bucket, listBuckets(added, index), listBuckets(removed, index)));
             }
         }
+    }
+
+    /** Like {@link Bucket#applyChanges} for a bucket that the result replaces. */
+    private Bucket changeBucket(Bucket bucket, List<Bucket> added, List<Bucket> removed) {
+        if (Iterables.all(Iterables.concat(added, removed), change -> change.rowCount() == 0)) {
+            return bucket;
+        }
+        Bucket own = ownSummaries.contains(bucket.summary()) ? bucket : bucket.createCopy();
+        ownSummaries.add(own.summary());
+        return own.applyChangesInPlace(added, removed);
     }
 
     private static List<Bucket> listBuckets(List<BucketBuilder> builders, int index) {
@@ -186,10 +205,10 @@ final class BucketList {
             upper = whole;
         } else if ((double) value - whole.minimum() < (double) whole.maximum() - value) {
             lower = edges.summarizeRange(new ValueRange(whole.minimum(), value), getMaxLookahead(), rows);
-            upper = whole.subtractBucket(lower).withBounds(value, whole.maximum());
+            upper = changeBucket(whole, List.of(), List.of(lower)).withBounds(value, whole.maximum());
         } else {
             upper = edges.summarizeRange(new ValueRange(value, getEnd(index)), getMaxLookahead(), rows);
-            lower = whole.subtractBucket(upper).withBounds(whole.minimum(), value - 1);
+            lower = changeBucket(whole, List.of(), List.of(upper)).withBounds(whole.minimum(), value - 1);
         }
         setBucket(index, lower);
         ranges.add(index + 1, new Range(value, clockSeconds, false, upper));
@@ -286,9 +305,15 @@ final class BucketList {
     }
 
     private void removeBoundary(int index) {
-        boolean hasBoth =
-                ranges.get(index - 1).bucket() != null && ranges.get(index).bucket() != null;
-        setBucket(index - 1, hasBoth ? combineBuckets(index - 1, index + 1) : null);
+        Bucket lower = ranges.get(index - 1).bucket();
+        Bucket upper = ranges.get(index).bucket();
+        if (lower == null || upper == null) {
+            setBucket(index - 1, null);
+        } else if (lower.rowCount() >= upper.rowCount()) {
+            setBucket(index - 1, changeBucket(lower, List.of(upper), List.of()));
+        } else {
+            setBucket(index - 1, changeBucket(upper, List.of(lower), List.of()));
+        }
         ranges.remove(index);
     }
 

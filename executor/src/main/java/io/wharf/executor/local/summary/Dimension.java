@@ -17,7 +17,6 @@ import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
-import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableDifference;
 import io.wharf.table.TableSnapshot;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -80,8 +79,7 @@ record Dimension(
     }
 
     /** Compares the columns that the query reads, so an update of another column affects no row. */
-    AffectedRows findAffectedRows(DatabaseSnapshot source, Execution execution) {
-        TableSnapshot sourceTable = source.getTable(access.getScan().table().id());
+    AffectedRows findAffectedRows(TableSnapshot sourceTable, Execution execution) {
         TableSnapshot targetTable = access.getTable(execution);
         if (sourceTable.equals(targetTable)) {
             return new AffectedRows.None();

@@ -5,16 +5,10 @@ import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.vector.Vectors;
-import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.Expressions;
-import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +28,7 @@ record PartialAggregation(
     /** Returns null if nothing can be deferred, or if an aggregate reads a joined table. */
     static @Nullable PartialAggregation splitPipeline(
             Pipeline pipeline, AggregateSummary.Layout layout, SummaryPlanner planner) {
-        Splitter splitter = new Splitter(pipeline.access().getScan());
+        PipelineSplitter splitter = new PipelineSplitter(pipeline.access().getScan(), true);
         List<Expression> conditions = new ArrayList<>();
         for (Expression condition : pipeline.access().getConditions()) {
             if (splitter.isLocal(condition) && splitter.findFilteredOperand(condition) == null) {
@@ -44,28 +38,26 @@ record PartialAggregation(
             }
         }
         pipeline.steps().forEach(splitter::addStep);
-        if (splitter.deferredSteps.isEmpty() || !splitter.localSymbols.containsAll(layout.listCallInputs())) {
+        if (!splitter.canDeferSteps(layout)) {
             return null;
         }
 
-        Set<Symbol> needed = new LinkedHashSet<>(layout.keys());
-        splitter.deferredSteps.reversed().forEach(step -> step.addReferencedSymbols(needed));
-        List<Symbol> keys =
-                needed.stream().filter(splitter.localSymbols::contains).toList();
+        List<Symbol> keys = splitter.listInputs(layout.keys());
         if (!keys.stream().allMatch(key -> Vectors.isComparable(key.type()))) {
             return null;
         }
         Pipeline retained =
-                new Pipeline(pipeline.access().withoutHints().withConditions(conditions), splitter.retainedSteps);
+                new Pipeline(pipeline.access().withoutHints().withConditions(conditions), splitter.getRetainedSteps());
         AggregateSummary.Layout partialLayout = new AggregateSummary.Layout(
                 keys,
                 layout.calls(),
                 layout.factories(),
-                splitter.defersEquality ? MAX_FILTERED_GROUP_COUNT : MAX_JOINED_GROUP_COUNT);
+                splitter.hasDeferredEquality() ? MAX_FILTERED_GROUP_COUNT : MAX_JOINED_GROUP_COUNT);
         SummaryShape shape = SummaryShape.findShape(retained, partialLayout, planner);
         return shape == null
                 ? null
-                : new PartialAggregation(shape, partialLayout, splitter.deferredSteps, splitter.defersEquality);
+                : new PartialAggregation(
+                        shape, partialLayout, splitter.getDeferredSteps(), splitter.hasDeferredEquality());
     }
 
     boolean isEnabled() {
@@ -90,7 +82,7 @@ record PartialAggregation(
             return null;
         }
         cache.getEntry(request.key()).recordDemand(SummaryEntry.UNLIMITED_COST);
-        if (!(request.findSummary() instanceof AggregateSummary summary)) {
+        if (!(request.findAnswer() instanceof SummaryUpdate.Answer(AggregateSummary summary, var _))) {
             return null;
         }
         Rows rows = summary.listGroups();
@@ -100,78 +92,5 @@ record PartialAggregation(
         AggregateSummary total = new AggregateSummary(totalLayout);
         total.addGroupRows(summary, rows);
         return total;
-    }
-
-    private static final class Splitter {
-        /** The symbols that depend only on one row of the scanned table. */
-        private final Set<Symbol> localSymbols;
-
-        private final List<Step> retainedSteps = new ArrayList<>();
-        private final List<Step> deferredSteps = new ArrayList<>();
-        private boolean defersEquality;
-
-        Splitter(Plan.TableScan scan) {
-            this.localSymbols = new HashSet<>(scan.outputs());
-        }
-
-        boolean isLocal(Expression expression) {
-            return Expressions.isRepeatable(expression)
-                    && localSymbols.containsAll(Expressions.getReferencedSymbols(expression));
-        }
-
-        void addStep(Step step) {
-            switch (step) {
-                case Step.Filter filter -> addFilter(filter.condition());
-                case Step.Project project -> {
-                    List<Plan.Assignment> local = new ArrayList<>();
-                    List<Plan.Assignment> deferred = new ArrayList<>();
-                    project.assignments()
-                            .forEach(assignment ->
-                                    (isLocal(assignment.expression()) ? local : deferred).add(assignment));
-                    addLocalAssignments(local);
-                    if (!deferred.isEmpty()) {
-                        deferredSteps.add(new Step.Project(deferred, false));
-                    }
-                }
-                default -> deferredSteps.add(step);
-            }
-        }
-
-        void addFilter(Expression condition) {
-            Expression operand = isLocal(condition) ? findFilteredOperand(condition) : null;
-            if (operand == null) {
-                (isLocal(condition) ? retainedSteps : deferredSteps).add(new Step.Filter(condition));
-                return;
-            }
-            // No plan has a negative symbol id, and -1 is reserved for row ordinals.
-            Symbol key = new Symbol(-2 - deferredSteps.size(), operand.type());
-            addLocalAssignments(List.of(new Plan.Assignment(key, operand)));
-            deferredSteps.add(new Step.Filter(Expressions.mapOperands(
-                    condition, part -> part.equals(operand) ? new Expression.Column(key) : part)));
-            defersEquality = true;
-        }
-
-        private void addLocalAssignments(List<Plan.Assignment> assignments) {
-            retainedSteps.add(new Step.Project(assignments, false));
-            assignments.forEach(assignment -> localSymbols.add(assignment.symbol()));
-        }
-
-        /** Returns the one operand of an equality, IN list or ANY that depends on the row, or null. */
-        @Nullable
-        Expression findFilteredOperand(Expression condition) {
-            boolean isEquality = switch (condition) {
-                case Expression.Comparison comparison -> comparison.operator() == ComparisonOperator.EQUAL;
-                case Expression.ArrayComparison comparison -> comparison.operator() == ComparisonOperator.EQUAL;
-                default -> condition instanceof Expression.InList;
-            };
-            if (!isEquality) {
-                return null;
-            }
-            List<Expression> operands = Expressions.getOperands(condition).stream()
-                    .filter(operand ->
-                            !Expressions.getReferencedSymbols(operand).isEmpty())
-                    .toList();
-            return operands.size() == 1 ? operands.getFirst() : null;
-        }
     }
 }

@@ -39,13 +39,15 @@ final class RowSummarizer {
 
     private final SummaryRequest request;
     private final Execution execution;
+    private final @Nullable JoinCache joins;
     private final LongConsumer scanAdmission;
     private final AtomicLong readRowCount = new AtomicLong();
 
     /** {@code scanAdmission} gets the cost of each scan before it starts, and may throw. */
-    RowSummarizer(SummaryRequest request, LongConsumer scanAdmission) {
+    RowSummarizer(SummaryRequest request, @Nullable JoinCache joins, LongConsumer scanAdmission) {
         this.request = request;
         this.execution = request.execution();
+        this.joins = joins;
         this.scanAdmission = scanAdmission;
     }
 
@@ -204,7 +206,10 @@ final class RowSummarizer {
                     request.cache().recordRows(chunk.getRowCount());
                     worker.extendBudget((long) BUDGET_PER_ROW * chunk.getRowCount());
                     long previousBytes = builder.getSizeBytes();
-                    builder.addRows(request.shape().pipeline().applySteps(chunk, worker));
+                    builder.addRows(
+                            joins == null
+                                    ? request.shape().pipeline().applySteps(chunk, worker)
+                                    : joins.applySteps(request.shape(), chunk, worker));
                     request.cache()
                             .checkSize(
                                     builder.getSizeBytes(),

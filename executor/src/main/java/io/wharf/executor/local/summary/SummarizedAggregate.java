@@ -3,6 +3,7 @@ package io.wharf.executor.local.summary;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** GROUP BY over a pipeline: from its own summary, from that of its partial aggregation, or else by {@code scan}. */
@@ -35,15 +36,15 @@ record SummarizedAggregate(
         SummaryRequest request = SummaryRequest.bindRequest(
                 cache,
                 shape,
-                () -> new AggregateSummary(layout),
+                () -> new AggregateSummary(
+                        shape.joins() == null ? layout : shape.joins().layout()),
                 MAX_GROUP_COUNT,
                 execution,
                 cause -> recordLargeScan(cause, triesPartial));
         try {
             return request == null
                     ? scan.execute(execution)
-                    : request.answerQuery(
-                            summary -> ((AggregateSummary) summary).buildResult(), () -> scan.execute(execution));
+                    : request.answerQuery(UnaryOperator.identity(), () -> scan.execute(execution));
         } catch (RestartException e) {
             return execute(execution);
         }

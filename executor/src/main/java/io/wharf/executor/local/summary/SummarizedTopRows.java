@@ -89,11 +89,11 @@ record SummarizedTopRows(
             return search.findRows(limit, execution);
         }
         return request.answerQuery(
-                summary -> readSummary((TopRowsSummary) summary, execution), () -> search.findRows(limit, execution));
+                rows -> applyDeferredSteps(rows, execution), () -> search.findRows(limit, execution));
     }
 
-    private Rows readSummary(TopRowsSummary summary, Execution execution) {
-        Rows rows = summary.buildResult();
+    private Rows applyDeferredSteps(Rows topRows, Execution execution) {
+        Rows rows = topRows;
         for (Step step : deferredSteps) {
             rows = step.transformRows(rows, execution);
         }

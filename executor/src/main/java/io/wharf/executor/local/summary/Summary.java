@@ -10,6 +10,8 @@ interface Summary {
     /** Requires a summary that is not a copy and has merged no other. */
     void addRows(Rows rows);
 
+    Rows buildResult();
+
     Summary createCopy();
 
     void addSummary(Summary other);

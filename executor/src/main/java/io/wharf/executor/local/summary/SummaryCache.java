@@ -3,6 +3,7 @@ package io.wharf.executor.local.summary;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.HeapBudget;
+import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableDifference;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -194,7 +196,17 @@ public final class SummaryCache implements AutoCloseable {
         }
     }
 
-    void recordAnswer() {
+    /** Returns whether a summary has answered an operator of {@code execution} since the previous call. */
+    public static boolean takeAnswerFlag(Execution execution) {
+        return getAnswerFlag(execution).getAndSet(false);
+    }
+
+    private static AtomicBoolean getAnswerFlag(Execution execution) {
+        return execution.getRoot().memoize(SummaryCache.class, AtomicBoolean.class, AtomicBoolean::new);
+    }
+
+    void recordAnswer(Execution execution) {
+        getAnswerFlag(execution).set(true);
         answerCount.increment();
     }
 

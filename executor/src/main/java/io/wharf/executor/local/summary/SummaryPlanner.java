@@ -37,7 +37,11 @@ public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol
         return shape == null
                 ? scan
                 : new SummarizedAggregate(
-                        cache, shape, layout, PartialAggregation.splitPipeline(pipeline, layout, this), scan);
+                        cache,
+                        shape.cacheJoins(layout),
+                        layout,
+                        PartialAggregation.splitPipeline(pipeline, layout, this),
+                        scan);
     }
 
     /** Like {@link #compileAggregate} for the first rows of {@code pipeline}, which is the unsorted input of {@code plan}. */

@@ -13,8 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,8 +69,7 @@ record SummaryRequest(
     }
 
     /** Returns the summary of the window on the execution's snapshot, or null if the query should scan. */
-    @Nullable
-    Summary findSummary() {
+    SummaryUpdate.@Nullable Answer findAnswer() {
         SummaryEntry entry = cache.findEntry(key);
         if (entry == null) {
             return null;
@@ -90,7 +89,7 @@ record SummaryRequest(
                 .awaitSummary(clusterEntry);
     }
 
-    private @Nullable Summary awaitSummary(SummaryEntry entry) {
+    private SummaryUpdate.@Nullable Answer awaitSummary(SummaryEntry entry) {
         for (int waitCount = 0; entry.admitQuery(SummaryCache.getClockSeconds()); waitCount++) {
             CompletableFuture<Void> release;
             try (SummaryUpdate update = new SummaryUpdate(this, entry, waitCount)) {
@@ -111,14 +110,14 @@ record SummaryRequest(
         return () -> future.complete(null);
     }
 
-    private @Nullable Summary tryAnswer(SummaryUpdate update, SummaryEntry entry) {
+    private SummaryUpdate.@Nullable Answer tryAnswer(SummaryUpdate update, SummaryEntry entry) {
         try {
-            Summary summary = update.answerQuery();
-            if (summary != null) {
+            SummaryUpdate.Answer answer = update.answerQuery();
+            if (answer != null) {
                 entry.recordAnswer();
-                cache.recordAnswer();
+                cache.recordAnswer(execution);
             }
-            return summary;
+            return answer;
         } catch (WharfException | FallbackException failure) {
             execution.getContext().cancellation().throwIfCancelled();
             if (failure instanceof FallbackException fallback && !fallback.isCostLimit()) {
@@ -135,10 +134,10 @@ record SummaryRequest(
     }
 
     /** Returns the result that {@code reader} derives from the summary, or else that of {@code scan}, whose cost it records. */
-    Rows answerQuery(Function<Summary, Rows> reader, Supplier<Rows> scan) {
-        Summary summary = findSummary();
-        if (summary != null) {
-            return reader.apply(summary);
+    Rows answerQuery(UnaryOperator<Rows> reader, Supplier<Rows> scan) {
+        SummaryUpdate.Answer answer = findAnswer();
+        if (answer != null) {
+            return reader.apply(answer.buildResult());
         }
         long previousRowCount = execution.getChargedRowCount();
         try {
@@ -148,11 +147,11 @@ record SummaryRequest(
         } catch (FallbackException e) {
             recordDirectScan(e.isCostLimit() ? SummaryEntry.UNLIMITED_COST : cache.getMinDirectCost());
             // Otherwise all the queries that start together would go to the general executor.
-            summary = e.isCostLimit() ? findSummary() : null;
-            if (summary == null) {
+            answer = e.isCostLimit() ? findAnswer() : null;
+            if (answer == null) {
                 throw e;
             }
-            return reader.apply(summary);
+            return reader.apply(answer.buildResult());
         }
     }
 

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param pipeline yields the summarized rows, and lacks the conditions of {@code window}
  * @param boundValues the parts of the pipeline that are the same for all rows but not for all executions, such as parameters and {@code current_date}
  * @param edgeSymbols the columns of {@link EdgeRows}, or none if the shape cannot have those
+ * @param joins null unless a {@link JoinCache} replaces the steps of {@code pipeline}
  */
 record SummaryShape(
         Token token,
@@ -43,7 +44,8 @@ record SummaryShape(
         @Nullable WindowColumn window,
         List<Expression> boundValues,
         List<Dimension> dimensions,
-        List<Symbol> edgeSymbols) {
+        List<Symbol> edgeSymbols,
+        @Nullable CachedJoins joins) {
 
     /** A changed row that a range condition rejects costs this many times less than one that is summarized. */
     private static final int RANGE_TEST_DISCOUNT = 8;
@@ -95,11 +97,31 @@ record SummaryShape(
                 analysis.scans.stream()
                         .map(scan -> Dimension.createDimension(scan, pipeline, planner))
                         .toList(),
-                window == null || !layout.canEvaluateInputs(steps)
-                        ? List.of()
-                        : Stream.concat(Stream.of(window.symbol()), layout.listInputs().stream())
-                                .distinct()
-                                .toList());
+                window == null || !layout.canEvaluateInputs(steps) ? List.of() : listEdgeSymbols(window, layout),
+                null);
+    }
+
+    private static List<Symbol> listEdgeSymbols(WindowColumn window, SummaryLayout layout) {
+        return Stream.concat(Stream.of(window.symbol()), layout.listInputs().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns this shape, whose layout is {@code layout}, with {@code joins} if it can have them. */
+    SummaryShape cacheJoins(AggregateSummary.Layout layout) {
+        CachedJoins cached = dimensions.isEmpty() ? null : CachedJoins.splitPipeline(pipeline, layout);
+        return cached == null
+                ? this
+                : new SummaryShape(
+                        token,
+                        pipeline,
+                        window,
+                        boundValues,
+                        dimensions,
+                        window == null || edgeSymbols.isEmpty()
+                                ? edgeSymbols
+                                : listEdgeSymbols(window, cached.layout()),
+                        cached);
     }
 
     /** The result of a lenient condition depends on the batch, so a row could be added and never subtracted. */

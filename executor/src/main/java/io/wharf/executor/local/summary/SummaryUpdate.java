@@ -1,6 +1,8 @@
 package io.wharf.executor.local.summary;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.scan.KeyFilter;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.table.DatabaseSnapshot;
@@ -39,6 +41,13 @@ final class SummaryUpdate implements AutoCloseable {
     /** An unchanged version is published again at this age, so that it does not expire. */
     private static final long RENEWAL_NANOS = Duration.ofSeconds(5).toNanos();
 
+    /** The summary of a window, and the cache to whose ids its keys refer. */
+    record Answer(Summary summary, @Nullable JoinCache joins) {
+        Rows buildResult() {
+            return joins == null ? summary.buildResult() : joins.decodeGroups(summary.buildResult());
+        }
+    }
+
     /** Another query holds a lock that the update needs. */
     static final class LockedException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -70,6 +79,7 @@ final class SummaryUpdate implements AutoCloseable {
     private final DatabaseSnapshot snapshot;
     private final SummaryVersions versions;
     private final SummaryVersions.@Nullable Match closest;
+    private final @Nullable JoinCache joins;
     private final RowSummarizer rows;
     private boolean holdsDifferenceLock;
     private boolean holdsScanLock;
@@ -87,8 +97,15 @@ final class SummaryUpdate implements AutoCloseable {
         this.waitCount = waitCount;
         this.snapshot = request.getSnapshot();
         this.versions = versions;
-        this.closest = versions.findClosest(snapshot, request.shape().getTableId());
-        this.rows = new RowSummarizer(request, this::admitScan);
+        SummaryVersions.Match match =
+                versions.findClosest(snapshot, request.shape().getTableId());
+        JoinCache knownJoins = match == null ? null : match.version().joins();
+        CachedJoins joinPlan = request.shape().joins();
+        this.closest = knownJoins != null && knownJoins.isFull() ? null : match;
+        this.joins = closest == null && joinPlan != null
+                ? new JoinCache(joinPlan, request.cache().getMaxSummaryBytes() / 2)
+                : knownJoins;
+        this.rows = new RowSummarizer(request, joins, this::admitScan);
     }
 
     /** Returns whether later queries are likely to have snapshots near this one. */
@@ -116,7 +133,7 @@ final class SummaryUpdate implements AutoCloseable {
 
     /** Returns the summary of the request's window, or null if a scan is cheaper. */
     @Nullable
-    Summary answerQuery() {
+    Answer answerQuery() {
         if (closest == null ? !isCurrent() : closest.version().buckets().isCheaperToScan(request.window())) {
             return null;
         }
@@ -130,7 +147,7 @@ final class SummaryUpdate implements AutoCloseable {
                     clockSeconds - SummaryCache.EXPIRY_SECONDS,
                     request.cache().getMaxSummaryBytes());
             publishVersion(buckets, isCurrent());
-            return summary;
+            return new Answer(summary, joins);
         } catch (InsufficientCreditException e) {
             return null;
         }
@@ -186,7 +203,8 @@ final class SummaryUpdate implements AutoCloseable {
 
         Map<Long, KeyFilter> changedKeysByTable = new LinkedHashMap<>();
         for (Dimension dimension : request.shape().dimensions()) {
-            Dimension.AffectedRows affected = dimension.findAffectedRows(source, request.execution());
+            Dimension.AffectedRows affected = dimension.findAffectedRows(
+                    source.getTable(dimension.access().getScan().table().id()), request.execution());
             if (!(affected instanceof Dimension.AffectedRows.None)) {
                 acquireDifferenceLock();
                 scansForDimension = true;
@@ -270,7 +288,10 @@ final class SummaryUpdate implements AutoCloseable {
         if (!current && !holdsScanLock && !isDistant()) {
             return;
         }
-        SummaryVersions.Version version = new SummaryVersions.Version(snapshot, buckets);
+        SummaryVersions.Version version = new SummaryVersions.Version(snapshot, buckets, joins);
+        if (closest == null && joins != null && joins.isFull()) {
+            throw FallbackException.createCostLimit("the joined grouping keys of a summary exceed their size limit");
+        }
         request.cache().checkSize(version.sizeBytes(), version.sizeBytes());
         // A query that has waited for a long scan has an old snapshot, but the same needs as the newest ones.
         if (holdsScanLock && (current || (waitCount > 0 && !hasUncommittedRows()))) {
@@ -301,7 +322,9 @@ final class SummaryUpdate implements AutoCloseable {
         try (SummaryUpdate update = new SummaryUpdate(
                 request.withSnapshot(newest), entry, MAX_WAIT_COUNT, SummaryVersions.EMPTY.addRecent(version))) {
             BucketList buckets = update.advanceBuckets();
-            return buckets == null ? List.of(version) : List.of(version, new SummaryVersions.Version(newest, buckets));
+            return buckets == null
+                    ? List.of(version)
+                    : List.of(version, new SummaryVersions.Version(newest, buckets, joins));
         } catch (LockedException ownScanLock) {
             return List.of(version);
         }

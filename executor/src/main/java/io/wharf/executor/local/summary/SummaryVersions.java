@@ -23,12 +23,18 @@ record SummaryVersions(List<Version> recent, List<Version> distant, int generati
     /** Limits the recent versions beyond the newest two. */
     private static final long MAX_RECENT_BYTES = 4 << 20;
 
-    private static final long MAX_AGE_NANOS = Duration.ofSeconds(30).toNanos();
+    static final long MAX_AGE_NANOS = Duration.ofSeconds(30).toNanos();
     private static final long DISTANT_EXPIRY_NANOS = Duration.ofSeconds(10).toNanos();
 
-    record Version(DatabaseSnapshot snapshot, BucketList buckets, long sizeBytes, long creationNanos) {
-        Version(DatabaseSnapshot snapshot, BucketList buckets) {
-            this(snapshot, buckets, buckets.getSizeBytes(), System.nanoTime());
+    record Version(
+            DatabaseSnapshot snapshot,
+            BucketList buckets,
+            @Nullable JoinCache joins,
+            long sizeBytes,
+            long creationNanos) {
+        Version(DatabaseSnapshot snapshot, BucketList buckets, @Nullable JoinCache joins) {
+            this(snapshot, buckets, joins, buckets.getSizeBytes(), System.nanoTime());
+            buckets.finishEditing();
         }
     }
 
@@ -116,11 +122,16 @@ record SummaryVersions(List<Version> recent, List<Version> distant, int generati
                 generation);
     }
 
-    /** Counts what the versions share once for each. */
+    /** Counts the buckets that versions share once for each. */
     long getSizeBytes() {
         long sizeBytes = 0;
+        JoinCache countedJoins = null;
         for (Version version : Iterables.concat(recent, distant)) {
             sizeBytes += version.sizeBytes();
+            if (version.joins() != null && !version.joins().equals(countedJoins)) {
+                countedJoins = version.joins();
+                sizeBytes += countedJoins.getSizeBytes();
+            }
         }
         return sizeBytes;
     }

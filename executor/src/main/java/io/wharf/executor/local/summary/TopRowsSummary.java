@@ -68,7 +68,8 @@ final class TopRowsSummary implements Summary {
     }
 
     /** Returns the first {@code limit} rows. */
-    Rows buildResult() {
+    @Override
+    public Rows buildResult() {
         int rowCount = Math.min(limit, rows.rowCount());
         return Rows.of(layout.symbols(), rows).selectRows(Vectors.createIndexes(rowCount), rowCount);
     }

@@ -41,6 +41,18 @@ class SummaryCacheTest {
     }
 
     @Test
+    void explainAnalyzeShowsAnswersFromSummaries() {
+        String query = formatQuery(TOTALS, 1000);
+        assertThat(fixture.explainAnalyze(query)).noneMatch(line -> line.contains("summary"));
+        fixture.repeatQuery(query);
+        assertThat(fixture.explainAnalyze(query))
+                .filteredOn(line -> line.contains("(from a summary)"))
+                .singleElement()
+                .asString()
+                .contains("Aggregate");
+    }
+
+    @Test
     void readsOnlyRowsThatEnterOrLeaveTheWindow() {
         fixture.repeatQuery(formatQuery(TOTALS, 1000));
         database.insertFacts(200);

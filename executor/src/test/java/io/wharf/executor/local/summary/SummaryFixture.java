@@ -94,11 +94,23 @@ final class SummaryFixture implements AutoCloseable {
         return runQuery(new PhysicalPlanner(local), sql, snapshot);
     }
 
+    List<String> explainAnalyze(String sql) {
+        DatabaseSnapshot snapshot = database.getSnapshot();
+        return new PhysicalPlanner(local)
+                .prepareQuery(TestQueries.bindQuery(new QueryGenerator.Query(sql, List.of(), false), snapshot))
+                .profileRun(createContext(snapshot))
+                .lines();
+    }
+
+    private static ExecutionContext createContext(DatabaseSnapshot snapshot) {
+        return new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation());
+    }
+
     private static List<String> runQuery(QueryExecutor executor, String sql, DatabaseSnapshot snapshot) {
         QueryGenerator.Query query = new QueryGenerator.Query(sql, List.of(), sql.contains("ORDER BY"));
         return TestQueries.readRows(
                 executor.prepareQuery(TestQueries.bindQuery(query, snapshot)),
-                new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation()),
+                createContext(snapshot),
                 query.ordered());
     }
 

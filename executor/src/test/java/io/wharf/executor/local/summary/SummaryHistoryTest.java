@@ -2,6 +2,7 @@ package io.wharf.executor.local.summary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.wharf.executor.local.MutatingDatabase;
 import io.wharf.table.DatabaseSnapshot;
 import java.nio.file.Path;
@@ -57,6 +58,13 @@ class SummaryHistoryTest {
             SELECT upper(note) FROM facts ORDER BY 1 LIMIT 7
             """.lines().toList();
 
+    /** Joins with several matches, a residual condition or a subquery. */
+    private static final List<String> JOIN_TEMPLATES = """
+            SELECT c.name, flag, sum(price) FROM facts JOIN customers c ON c.id / 2 = customer WHERE {time} GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 9
+            SELECT c.tier + quantity, count(*) FROM facts LEFT JOIN customers c ON c.id = customer AND c.tier < quantity WHERE {time} GROUP BY 1
+            SELECT (SELECT max(name) FROM customers c WHERE c.id = customer), count(*) FROM facts WHERE {time} GROUP BY 1
+            """.lines().toList();
+
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("wharf.seedCount", 1));
     }
@@ -94,18 +102,18 @@ class SummaryHistoryTest {
                     case 1, 2 -> database.getNextId() - random.nextInt(100);
                     default -> Long.MAX_VALUE;
                 };
-                for (String template : TEMPLATES) {
+                for (String template : Iterables.concat(TEMPLATES, JOIN_TEMPLATES)) {
+                    int key = TEMPLATES.contains(template) ? random.nextInt(3) : 0;
                     long answerCount = fixture.getStatistics().answerCount();
                     fixture.checkQuery(
-                            SummaryFixture.formatQuery(template, start, end)
-                                    .replace("{key}", Integer.toString(random.nextInt(3))),
+                            SummaryFixture.formatQuery(template, start, end).replace("{key}", Integer.toString(key)),
                             snapshot);
                     if (fixture.getStatistics().answerCount() > answerCount) {
                         summarizedTemplates.add(template);
                     }
                 }
             }
-            assertThat(TEMPLATES)
+            assertThat(Iterables.concat(TEMPLATES, JOIN_TEMPLATES))
                     .filteredOn(template -> !summarizedTemplates.contains(template))
                     .as("queries that no summary answered")
                     .isEmpty();
