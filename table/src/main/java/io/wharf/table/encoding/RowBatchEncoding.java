@@ -1,6 +1,5 @@
 package io.wharf.table.encoding;
 
-import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class RowBatchEncoding {
     private static final int FIRST_COMPRESSED_VERSION = 2;
     private static final int MIN_COMPRESSED_BYTES = 1024;
-    private static final int COMPRESSION_LEVEL = 1;
 
     private RowBatchEncoding() {}
 
@@ -228,19 +226,16 @@ public final class RowBatchEncoding {
     }
 
     private static void writeStringBytes(ByteWriter writer, byte[] bytes, int offset, int byteCount, int version) {
-        if (!isCompressed(byteCount, version)) {
+        if (isCompressed(byteCount, version)) {
+            ZstdFrames.writeFrame(writer, bytes, offset, byteCount);
+        } else {
             writer.reserveBytes(byteCount).put(bytes, offset, byteCount);
-            return;
         }
-        byte[] frame = new byte[Math.toIntExact(Zstd.compressBound(byteCount))];
-        int frameBytes =
-                (int) Zstd.compressByteArray(frame, 0, frame.length, bytes, offset, byteCount, COMPRESSION_LEVEL);
-        writer.reserveBytes(Integer.BYTES + frameBytes).putInt(frameBytes).put(frame, 0, frameBytes);
     }
 
     private static byte[] readStringBytes(ByteReader reader, int byteCount, int version) {
         return isCompressed(byteCount, version)
-                ? Zstd.decompress(reader.readBytes(reader.getBuffer().getInt()), byteCount)
+                ? ZstdFrames.readFrame(reader, byteCount)
                 : reader.readBytes(byteCount);
     }
 
