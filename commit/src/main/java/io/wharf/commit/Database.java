@@ -88,6 +88,11 @@ public final class Database {
             snapshot.close();
             throw ownerClient.createDropped();
         }
+        // The same holds for a replica that was forgotten while this call waited.
+        if (!replica.equals(openReplica())) {
+            snapshot.close();
+            return acquireSnapshot(minVersion, confirmHead);
+        }
         return snapshot;
     }
 

@@ -73,8 +73,8 @@ public final class DatabaseHistory {
                     "version %d does not exist: the current version is %d".formatted(version, head.getVersion()));
         }
         reader.checkRetained(version, head, clock.readMicros());
-        return new PinnedSnapshot(
-                database.openReplica(), version == head.getVersion() ? head : rebuildVersion(version));
+        LogHead pastHead = version == head.getVersion() ? head : rebuildVersion(version);
+        return new PinnedSnapshot(database.openReplica(), pastHead);
     }
 
     private LogHead rebuildVersion(long version) {

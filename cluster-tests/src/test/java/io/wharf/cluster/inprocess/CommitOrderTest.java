@@ -140,22 +140,9 @@ class CommitOrderTest extends InProcessCluster {
         assertThat(atOwner.readCounters()).hasSize(2 * CounterTable.BULK_ROW_COUNT + IncrementLoad.COUNTER_COUNT);
     }
 
-    private void limitTailToOneMebibyte() {
-        CommitOptions base = MANUAL_FAILOVER;
-        setOptions(new CommitOptions(
-                base.heartbeatInterval(),
-                base.failureTimeout(),
-                base.stabilityPeriod(),
-                base.responseTimeout(),
-                base.resolutionTimeout(),
-                base.announcementTimeout(),
-                base.checkpointInterval(),
-                1 << 20));
-    }
-
     @Test
     void flushStopsWaitingForASlowFollowerBeforeTheTailIsFull() {
-        limitTailToOneMebibyte();
+        setMaxTailBytes(1 << 20);
         CounterTable writer = startNode("dev-0").createCounters("small");
         InProcessNode slow = startNode("science-0");
         Gate prefetch = new Gate();
@@ -180,7 +167,7 @@ class CommitOrderTest extends InProcessCluster {
 
     @Test
     void refusesTheGroupThatFillsTheTailUntilItIsFlushed() {
-        limitTailToOneMebibyte();
+        setMaxTailBytes(1 << 20);
         CounterTable flooding = startNode("dev-0").createCounters("small");
         CounterTable modest = etl.openCounters("small");
         assertFailsWith(

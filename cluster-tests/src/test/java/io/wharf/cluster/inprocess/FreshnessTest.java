@@ -1,5 +1,7 @@
 package io.wharf.cluster.inprocess;
 
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.table.DatabaseSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -39,6 +41,31 @@ class FreshnessTest extends InProcessCluster {
         long version = writer.putCounter(1, 1);
         dashboards.advanceClock(Duration.ofSeconds(3));
         assertThat(reader.readVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void forgetsTheLeastRecentlyUsedDatabaseWhenUnflushedRowsExceedTheBudget() {
+        InProcessNode owner = startNode("ingest-0");
+        List<String> names = List.of("pinned", "old", "recent");
+        for (int index = 0; index < names.size(); index++) {
+            CounterTable writer = owner.createCounters(names.get(index));
+            for (int id = 0; id < 10 + index; id++) {
+                writer.putCounter(id, 1);
+            }
+        }
+        setMaxTailBytes(20 * 2 * Long.BYTES);
+        InProcessNode dashboards = startNode("dashboards-0");
+        try (PinnedSnapshot pinned = dashboards.openCounters("pinned").acquireSnapshot()) {
+            CounterTable old = dashboards.openCounters("old");
+            long recentVersion = dashboards.openCounters("recent").readVersion();
+            dashboards.advanceClock(Duration.ofSeconds(5));
+
+            waitUntil(() -> dashboards.service.listFollowedSnapshots().size() < names.size());
+            assertThat(dashboards.service.listFollowedSnapshots())
+                    .extracting(DatabaseSnapshot::getVersion)
+                    .containsExactlyInAnyOrder(pinned.getState().getVersion(), recentVersion);
+            assertThat(old.readCounters()).hasSize(11);
+        }
     }
 
     @Test

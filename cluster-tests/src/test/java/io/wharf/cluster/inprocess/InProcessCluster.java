@@ -75,6 +75,11 @@ abstract class InProcessCluster {
                 CommitOptions.DEFAULT.maxTailBytes());
     }
 
+    /** Changes the options of the nodes that start later. */
+    void setMaxTailBytes(long maxTailBytes) {
+        options = new CommitOptions(options.heartbeatInterval(), options.failureTimeout(), options.stabilityPeriod(), options.responseTimeout(), options.resolutionTimeout(), options.announcementTimeout(), options.checkpointInterval(), maxTailBytes);
+    }
+
     static void waitUntil(Callable<Boolean> condition) {
         await().atMost(TIMEOUT)
                 .pollDelay(Duration.ZERO)

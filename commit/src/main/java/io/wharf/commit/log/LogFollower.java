@@ -14,8 +14,9 @@ import java.util.concurrent.locks.ReentrantLock;
 public final class LogFollower {
     private static final int MAX_CONCURRENT_READS = 32;
 
-    /** A follower that is further behind the checkpoint than this loads it instead of replaying. */
+    // A follower that is further behind the checkpoint than either limit loads it instead of replaying.
     private static final int MAX_REPLAYED_VERSIONS = 2000;
+    private static final long MAX_REPLAYED_BYTES = 64 << 20;
 
     private static final Duration LOCAL_OWNER_TIMEOUT = Duration.ofMillis(500);
 
@@ -122,13 +123,14 @@ public final class LogFollower {
     private void readUpTo(long targetVersion) {
         int count = 1;
         for (LogHead current = head; current.getVersion() < targetVersion && !current.isDropped(); current = head) {
+            count = (int) Math.min(count, targetVersion - current.getVersion());
             List<StoredEntry> entries = log.readEntries(current.getVersion() + 1, count);
             LogRoot root = log.readRoot();
             try {
                 if (root.dropped()) {
                     installHead(new LogHead(
                             current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads(), 0, List.of(), 0));
-                } else if (needsCheckpoint(current.getVersion(), root)) {
+                } else if (needsCheckpoint(current.getVersion(), root, entries)) {
                     installHead(Checkpoints.readCheckpoint(log, root, tableStorage));
                 } else {
                     entries.forEach(this::applyStoredEntry);
@@ -147,9 +149,13 @@ public final class LogFollower {
         }
     }
 
-    private static boolean needsCheckpoint(long version, LogRoot root) {
+    /** The size of the log up to the checkpoint is estimated from {@code nextEntries}. */
+    private static boolean needsCheckpoint(long version, LogRoot root, List<StoredEntry> nextEntries) {
+        long versionCount = root.checkpointVersion() - version;
+        double meanEntryBytes = nextEntries.stream().mapToInt(entry -> entry.content().size()).average().orElse(0);
         return root.floorVersion() > version
-                || root.checkpointVersion() - version > (version == 0 ? 0 : MAX_REPLAYED_VERSIONS);
+                || versionCount > (version == 0 ? 0 : MAX_REPLAYED_VERSIONS)
+                || versionCount * (long) meanEntryBytes > MAX_REPLAYED_BYTES;
     }
 
     private void applyStoredEntry(StoredEntry entry) {

@@ -206,6 +206,10 @@ public final class Replica {
                 && snapshotCounts.values().stream().allMatch(count -> count.get() == 0);
     }
 
+    Duration getIdleDuration() {
+        return Duration.ofNanos(ticker.read() - usedAtNanos);
+    }
+
     boolean wasUsedWithin(Duration duration) {
         return ticker.read() - usedAtNanos < duration.toNanos();
     }
@@ -279,8 +283,16 @@ public final class Replica {
     private void readHead() {
         if (!loaded) {
             pinPublisher.run();
+            follower.readToEnd();
+            // The time of a long load must not count as idle.
+            recordUse();
+            loaded = true;
+            return;
+        }
+        if (queuedPushBytes.get() > 0) {
+            // Storage would send the queued entries a second time.
+            CompletableFuture.runAsync(() -> {}, pushExecutor).join();
         }
         follower.readToEnd();
-        loaded = true;
     }
 }

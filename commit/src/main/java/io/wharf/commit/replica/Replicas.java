@@ -1,5 +1,7 @@
 package io.wharf.commit.replica;
 
+import java.util.List;
+import java.util.Comparator;
 import com.google.common.collect.Comparators;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas {
     /** A node stops following a database that it has not used for this long. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    /** The same while the unflushed rows of the followed databases exceed their budget. */
+    private static final Duration IDLE_TIMEOUT_OVER_BUDGET = Duration.ofSeconds(5);
 
     /** A replica used this recently is far from idle, so opening it needs no lock against its removal. */
     private static final Duration USE_RECORDING_INTERVAL = Duration.ofSeconds(1);
@@ -70,8 +75,9 @@ public final class Replicas {
     /** Forgets idle replicas that this node does not own, and starts to publish the pins of the others. */
     public void refreshPins() {
         for (String databaseId : replicas.keySet()) {
-            replicas.computeIfPresent(databaseId, (_, replica) -> isUnused(replica) ? null : replica);
+            replicas.computeIfPresent(databaseId, (_, replica) -> isUnused(replica, IDLE_TIMEOUT) ? null : replica);
         }
+        evictOverBudget();
         pinPublication.requestRefresh(
                 Comparators.min(PIN_AGE_PER_DATABASE.multipliedBy(replicas.size()), PIN_RENEWAL_INTERVAL));
     }
@@ -80,12 +86,43 @@ public final class Replicas {
         return replicas;
     }
 
-    private boolean isUnused(Replica replica) {
+    /** Forgets the least recently used replicas until the unflushed rows of those that other nodes own fit one tail limit. */
+    private void evictOverBudget() {
+        record Candidate(Replica replica, Duration idleDuration, long heapBytes) {}
+        long budgetBytes = environment.options().maxTailBytes();
+        List<Replica> followed = replicas.values().stream()
+                .filter(replica -> replica.isLoaded() && !isOwned(replica))
+                .toList();
+        // The decoded size costs nothing to compute, whereas the heap size needs a visit of each encoded batch.
+        if (followed.stream().mapToLong(replica -> replica.getHead().state().getTailBytes()).sum() <= budgetBytes) {
+            return;
+        }
+        List<Candidate> candidates = followed.stream()
+                .map(replica -> new Candidate(replica, replica.getIdleDuration(), replica.getHead().state().measureTailHeapBytes()))
+                .sorted(Comparator.comparing(Candidate::idleDuration))
+                .toList();
+        long totalBytes = 0;
+        for (Candidate candidate : candidates) {
+            totalBytes += candidate.heapBytes();
+            if (totalBytes > budgetBytes && candidate.heapBytes() > 0 && !candidate.replica().isRelaying()) {
+                replicas.computeIfPresent(
+                        candidate.replica().getDatabaseId(),
+                        (_, replica) -> isUnused(replica, IDLE_TIMEOUT_OVER_BUDGET) ? null : replica);
+            }
+        }
+    }
+
+    private boolean isOwned(Replica replica) {
+        DatabaseRecord database = membership.getTopology().databases().get(replica.getDatabaseId());
+        return database != null && database.lease().isHeldBy(membership.getNode());
+    }
+
+    private boolean isUnused(Replica replica, Duration idleTimeout) {
         DatabaseRecord database = membership.getTopology().databases().get(replica.getDatabaseId());
         if (database == null || database.dropped()) {
             return replica.isIdle(Duration.ZERO);
         }
-        return !database.lease().isHeldBy(membership.getNode()) && replica.isIdle(IDLE_TIMEOUT);
+        return !isOwned(replica) && replica.isIdle(idleTimeout);
     }
 
     private void writePins() {
