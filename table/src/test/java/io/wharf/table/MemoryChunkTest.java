@@ -30,6 +30,7 @@ class MemoryChunkTest {
             SqlType.createArray(SqlType.TEXT),
             SqlType.INTERVAL,
             SqlType.DOUBLE,
+            SqlType.TEXT,
             SqlType.BIGINT);
     private static final List<ColumnDefinition> COLUMNS = IntStream.range(0, TYPES.size())
             .mapToObj(index -> new ColumnDefinition(index, "c" + index, TYPES.get(index), false))
@@ -144,6 +145,7 @@ class MemoryChunkTest {
                         key % 7 == 2 ? null : Collections.nCopies(key % 4, "element"),
                         key % 11 == 3 ? null : new Interval(key, -key, 1000L * key),
                         key % 13 == 4 ? null : key / 2.0,
+                        key % 17 == 6 ? null : "status".repeat(key % 3),
                         (long) key))
                 .toList();
     }

@@ -6,7 +6,6 @@ import io.wharf.catalog.ClusterStatus;
 import io.wharf.catalog.Lease;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.PinnedSnapshot;
-import io.wharf.commit.node.CommitOptions;
 import io.wharf.common.SqlState;
 import io.wharf.table.Workspace;
 import io.wharf.table.proto.TransactionChanges;

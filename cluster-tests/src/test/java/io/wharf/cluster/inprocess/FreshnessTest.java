@@ -1,13 +1,13 @@
 package io.wharf.cluster.inprocess;
 
-import io.wharf.commit.PinnedSnapshot;
-import io.wharf.table.DatabaseSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.common.SqlState;
+import io.wharf.table.DatabaseSnapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

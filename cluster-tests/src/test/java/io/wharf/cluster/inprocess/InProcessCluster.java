@@ -77,7 +77,15 @@ abstract class InProcessCluster {
 
     /** Changes the options of the nodes that start later. */
     void setMaxTailBytes(long maxTailBytes) {
-        options = new CommitOptions(options.heartbeatInterval(), options.failureTimeout(), options.stabilityPeriod(), options.responseTimeout(), options.resolutionTimeout(), options.announcementTimeout(), options.checkpointInterval(), maxTailBytes);
+        options = new CommitOptions(
+                options.heartbeatInterval(),
+                options.failureTimeout(),
+                options.stabilityPeriod(),
+                options.responseTimeout(),
+                options.resolutionTimeout(),
+                options.announcementTimeout(),
+                options.checkpointInterval(),
+                maxTailBytes);
     }
 
     static void waitUntil(Callable<Boolean> condition) {

@@ -152,7 +152,10 @@ public final class LogFollower {
     /** The size of the log up to the checkpoint is estimated from {@code nextEntries}. */
     private static boolean needsCheckpoint(long version, LogRoot root, List<StoredEntry> nextEntries) {
         long versionCount = root.checkpointVersion() - version;
-        double meanEntryBytes = nextEntries.stream().mapToInt(entry -> entry.content().size()).average().orElse(0);
+        double meanEntryBytes = nextEntries.stream()
+                .mapToInt(entry -> entry.content().size())
+                .average()
+                .orElse(0);
         return root.floorVersion() > version
                 || versionCount > (version == 0 ? 0 : MAX_REPLAYED_VERSIONS)
                 || versionCount * (long) meanEntryBytes > MAX_REPLAYED_BYTES;

@@ -1,7 +1,5 @@
 package io.wharf.commit.replica;
 
-import java.util.List;
-import java.util.Comparator;
 import com.google.common.collect.Comparators;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
@@ -10,6 +8,8 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.SharedRefresh;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -94,17 +94,25 @@ public final class Replicas {
                 .filter(replica -> replica.isLoaded() && !isOwned(replica))
                 .toList();
         // The decoded size costs nothing to compute, whereas the heap size needs a visit of each encoded batch.
-        if (followed.stream().mapToLong(replica -> replica.getHead().state().getTailBytes()).sum() <= budgetBytes) {
+        if (followed.stream()
+                        .mapToLong(replica -> replica.getHead().state().getTailBytes())
+                        .sum()
+                <= budgetBytes) {
             return;
         }
         List<Candidate> candidates = followed.stream()
-                .map(replica -> new Candidate(replica, replica.getIdleDuration(), replica.getHead().state().measureTailHeapBytes()))
+                .map(replica -> new Candidate(
+                        replica,
+                        replica.getIdleDuration(),
+                        replica.getHead().state().measureTailHeapBytes()))
                 .sorted(Comparator.comparing(Candidate::idleDuration))
                 .toList();
         long totalBytes = 0;
         for (Candidate candidate : candidates) {
             totalBytes += candidate.heapBytes();
-            if (totalBytes > budgetBytes && candidate.heapBytes() > 0 && !candidate.replica().isRelaying()) {
+            if (totalBytes > budgetBytes
+                    && candidate.heapBytes() > 0
+                    && !candidate.replica().isRelaying()) {
                 replicas.computeIfPresent(
                         candidate.replica().getDatabaseId(),
                         (_, replica) -> isUnused(replica, IDLE_TIMEOUT_OVER_BUDGET) ? null : replica);

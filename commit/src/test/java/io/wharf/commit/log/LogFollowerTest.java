@@ -20,11 +20,13 @@ class LogFollowerTest {
     /** Only the first three entries are stored, so the final version shows whether the follower replayed the log. */
     @ParameterizedTest
     @CsvSource({"1000, 3", "1000000, 100"})
-    void skipsToTheCheckpointOnlyIfTheLogBeforeItIsLarge(int entryBytes, long expectedVersion, @TempDir Path directory) {
+    void skipsToTheCheckpointOnlyIfTheLogBeforeItIsLarge(
+            int entryBytes, long expectedVersion, @TempDir Path directory) {
         ManifestLog log = new ManifestLog(new InMemoryObjectStore(), "test");
         try (DuckDbInstance duckDb = DuckDbInstance.open(
                         new DuckDbSettings(1, 1L << 30, directory.resolve("spill"), List.of(directory), false));
-                TableStorage storage = new TableStorage(log.getStore(), duckDb, TableStorage.Options.createDefault(directory, 1 << 20))) {
+                TableStorage storage = new TableStorage(
+                        log.getStore(), duckDb, TableStorage.Options.createDefault(directory, 1 << 20))) {
             LogFollower follower = new LogFollower(log, storage);
             LogHead head = follower.appendFence(1);
             ByteString changes = Changes.createSealTail(1).toBuilder()
@@ -32,8 +34,9 @@ class LogFollowerTest {
                     .build()
                     .toByteString();
             while (head.getVersion() < 100) {
-                StoredEntry entry = StoredEntry.encodeEntry(
-                        head.startEntry(1).addTransactions(LoggedTransaction.newBuilder().setChanges(changes)).build());
+                StoredEntry entry = StoredEntry.encodeEntry(head.startEntry(1)
+                        .addTransactions(LoggedTransaction.newBuilder().setChanges(changes))
+                        .build());
                 if (entry.getVersion() <= 3) {
                     log.appendEntry(entry);
                 }

@@ -2,6 +2,7 @@ package io.wharf.table.encoding;
 
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.VectorBuilder;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -12,29 +13,33 @@ public final class EncodedVector {
     private final int size;
     private final int version;
     private final ByteBuffer bytes;
+    private final int @Nullable [] stringOffsets;
     private @Nullable ColumnVector decodedVector;
 
-    EncodedVector(SqlType type, int size, int version, ByteBuffer bytes, @Nullable ColumnVector decodedVector) {
+    EncodedVector(
+            SqlType type,
+            int size,
+            int version,
+            ByteBuffer bytes,
+            int @Nullable [] stringOffsets,
+            @Nullable ColumnVector decodedVector) {
         this.type = type;
         this.size = size;
         this.version = version;
         this.bytes = bytes;
+        this.stringOffsets = stringOffsets;
         this.decodedVector = decodedVector;
     }
 
     public ColumnVector decodeVector() {
         if (decodedVector == null) {
-            decodedVector = RowBatchEncoding.readVector(createReader(), type, size, version);
+            decodedVector = RowBatchEncoding.readVector(new ByteReader(bytes.duplicate()), type, size, version);
         }
         return decodedVector;
     }
 
     LazyVector selectRange(int startIndex, int endIndex) {
         return new Range(this, startIndex, endIndex);
-    }
-
-    private ByteReader createReader() {
-        return new ByteReader(bytes.duplicate());
     }
 
     private record Range(EncodedVector source, int startIndex, int endIndex) implements LazyVector {
@@ -51,10 +56,19 @@ public final class EncodedVector {
 
         @Override
         public long getSizeBytes() {
-            return source.type.elementType() != null
-                    ? getVector().getSizeBytes()
-                    : RowBatchEncoding.measureRange(
-                            source.createReader(), source.type, source.size, startIndex, endIndex);
+            long count = (long) endIndex - startIndex;
+            int[] offsets = source.stringOffsets;
+            return switch (source.type.getVectorKind()) {
+                case LONG, DOUBLE -> count * Long.BYTES;
+                case BYTES ->
+                    offsets == null
+                            ? getVector().getSizeBytes()
+                            : count * Integer.BYTES + offsets[endIndex] - offsets[startIndex];
+                case OBJECT ->
+                    source.type.elementType() == null
+                            ? count * ObjectVector.ESTIMATED_VALUE_BYTES
+                            : getVector().getSizeBytes();
+            };
         }
 
         @Override
@@ -66,6 +80,7 @@ public final class EncodedVector {
                             source.size,
                             source.version,
                             ByteBuffer.wrap(copy).asReadOnlyBuffer(),
+                            null,
                             null)
                     .selectRange(startIndex, endIndex);
         }

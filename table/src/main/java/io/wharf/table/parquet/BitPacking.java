@@ -5,22 +5,22 @@ import io.wharf.table.encoding.ByteWriter;
 import java.nio.ByteBuffer;
 
 /** Parquet's bit packing: values of one width, least significant bit first. Widths are at most 57, or exactly 64. */
-final class BitPacking {
+public final class BitPacking {
     /** {@link #unpackValue} may read this many bytes beyond the last value. */
-    static final int PADDING_BYTES = Long.BYTES;
+    public static final int PADDING_BYTES = Long.BYTES;
 
     private BitPacking() {}
 
-    static int computeWidth(long maximum) {
+    public static int computeWidth(long maximum) {
         return Long.SIZE - Long.numberOfLeadingZeros(maximum);
     }
 
-    static int computeByteCount(int valueCount, int width) {
+    public static int computeByteCount(int valueCount, int width) {
         return (int) Math.ceilDiv((long) valueCount * width, Byte.SIZE);
     }
 
     /** Writes the low {@code width} bits of the values in {@code [start, end)}, and then zeros up to {@code slotCount} values. */
-    static void packValues(long[] values, int start, int end, int width, int slotCount, ByteWriter writer) {
+    public static void packValues(long[] values, int start, int end, int width, int slotCount, ByteWriter writer) {
         int byteCount = computeByteCount(slotCount, width);
         ByteBuffer output = writer.reserveBytes(byteCount + PADDING_BYTES);
         int offset = output.position();
@@ -47,7 +47,7 @@ final class BitPacking {
     }
 
     /** Returns value number {@code index} of those that begin at byte {@code offset}. */
-    static long unpackValue(ByteBuffer input, int offset, int index, int width) {
+    public static long unpackValue(ByteBuffer input, int offset, int index, int width) {
         long bitOffset = (long) index * width;
         return input.getLong(offset + (int) (bitOffset >>> 3)) >>> (bitOffset & 7) & computeMask(width);
     }

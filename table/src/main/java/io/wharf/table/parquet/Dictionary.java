@@ -11,7 +11,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The distinct values of a column chunk, and for each value of the chunk its index among them. */
-final class Dictionary {
+public final class Dictionary {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final int MIN_VALUES_PER_ENTRY = 8;
     private static final int SLOTS_PER_ENTRY = 4;
@@ -38,7 +38,7 @@ final class Dictionary {
     }
 
     /** Returns null if too many of {@code values}, a LONG or BYTES vector without NULLs, are distinct. */
-    static @Nullable Dictionary buildDictionary(ColumnVector values) {
+    public static @Nullable Dictionary buildDictionary(ColumnVector values) {
         if (values.size() < MIN_VALUES_PER_ENTRY) {
             return null;
         }
@@ -50,11 +50,11 @@ final class Dictionary {
     }
 
     /** Returns the entries, from a vector with the same order and duplicates as the one that built this dictionary. */
-    ColumnVector gatherEntries(ColumnVector values) {
+    public ColumnVector gatherEntries(ColumnVector values) {
         return values.gather(firstIndexes, entryCount);
     }
 
-    int getEntryCount() {
+    public int getEntryCount() {
         return entryCount;
     }
 
@@ -65,13 +65,18 @@ final class Dictionary {
     /** Writes the values in {@code [start, end)} in the RLE_DICTIONARY encoding. */
     void encodeValues(int start, int end, ByteWriter writer) {
         writer.writeByte(getWidth());
+        BitPacking.writeRun(getEntryNumbers(start, end), 0, end - start, getWidth(), writer);
+    }
+
+    /** Returns an array that begins with the entry numbers of the values in {@code [start, end)}. The next call reuses it. */
+    public long[] getEntryNumbers(int start, int end) {
         if (pageEntryNumbers.length < end - start) {
             pageEntryNumbers = new long[end - start];
         }
         for (int index = start; index < end; index++) {
             pageEntryNumbers[index - start] = entryNumbers[index];
         }
-        BitPacking.writeRun(pageEntryNumbers, 0, end - start, getWidth(), writer);
+        return pageEntryNumbers;
     }
 
     private boolean addLongs(long[] values) {

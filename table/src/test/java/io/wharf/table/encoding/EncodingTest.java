@@ -39,6 +39,7 @@ class EncodingTest {
         generators.put(SqlType.BOOLEAN, random::nextBoolean);
         generators.put(SqlType.DOUBLE, () -> random.nextBoolean() ? -0.0 : random.nextGaussian());
         generators.put(SqlType.TEXT, () -> "ü".repeat(random.nextInt(200)));
+        generators.put(SqlType.JSON, () -> "1".repeat(1 + 300 * random.nextInt(5)));
         generators.put(SqlType.UUID, () -> new UUID(random.nextLong(), random.nextLong()));
         generators.put(SqlType.NUMERIC, () -> new BigDecimal(new BigInteger(100, random).negate(), random.nextInt(20)));
         generators.put(SqlType.createNumeric(10, 2), () -> BigDecimal.valueOf(random.nextInt(), 2));
@@ -48,7 +49,7 @@ class EncodingTest {
                 () -> Arrays.asList("a", null, "").subList(0, random.nextInt(4)));
         List<SqlType> types = new ArrayList<>(generators.keySet());
         types.add(SqlType.BIGINT);
-        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+        for (int shift = 0; shift < Long.SIZE; shift++) {
             List<List<Object>> rows = new ArrayList<>();
             for (int index = 0; index < rowCount; index++) {
                 List<Object> row = new ArrayList<>();
@@ -56,10 +57,13 @@ class EncodingTest {
                 row.add(random.nextLong() >> shift);
                 rows.add(row);
             }
-            RowBatch decoded =
-                    RowBatchEncoding.decodeRows(RowBatchEncoding.encodeRows(RowBatch.of(types, rows)), types);
-            assertThat(IntStream.range(0, decoded.rowCount()).mapToObj(decoded::getRow))
-                    .isEqualTo(rows);
+            RowBatch batch = RowBatch.of(types, rows);
+            for (var bytes :
+                    List.of(RowBatchEncoding.encodeRows(batch), RowBatchEncoding.encodeUncompressedRows(batch))) {
+                RowBatch decoded = RowBatchEncoding.decodeRows(bytes, types);
+                assertThat(IntStream.range(0, decoded.rowCount()).mapToObj(decoded::getRow))
+                        .isEqualTo(rows);
+            }
         }
     }
 
