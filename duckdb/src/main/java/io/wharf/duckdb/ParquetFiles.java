@@ -3,6 +3,7 @@ package io.wharf.duckdb;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import java.nio.file.Path;
@@ -44,7 +45,9 @@ public final class ParquetFiles {
     /** Throws 22003 if a data file cannot hold {@code rows}, so that rows that are written later can be refused now. */
     public static void checkWritable(RowBatch rows) {
         for (ColumnVector column : rows.columns()) {
-            if (isOfType(column.getType(), SqlType.NUMERIC)) {
+            // Every decimal slot is in range.
+            if (isOfType(column.getType(), SqlType.NUMERIC)
+                    && !(column instanceof ObjectVector numerics && numerics.findDecimalSlots() != null)) {
                 for (int index = 0; index < rows.rowCount(); index++) {
                     NumericFields.checkRange(column.getValue(index));
                 }

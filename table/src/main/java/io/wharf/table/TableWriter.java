@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * its deletes. A small write stays in memory and is committed inline; a large one is uploaded as files.
  */
 public final class TableWriter implements AutoCloseable {
-    static final long INLINE_BYTE_LIMIT = 1 << 20;
+    static final long INLINE_BYTE_LIMIT = 2 << 20;
 
     /** See {@link #extendInlineLimit}. */
     private static final int CATCH_UP_INLINE_FACTOR = 3;

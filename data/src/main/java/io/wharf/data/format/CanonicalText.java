@@ -4,7 +4,7 @@ import io.wharf.data.DateTimes;
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
-import java.math.BigDecimal;
+import io.wharf.data.vector.DecimalSlots;
 import java.time.Month;
 import java.time.Year;
 import java.time.ZoneId;
@@ -32,7 +32,7 @@ final class CanonicalText {
     static long parseLong(byte[] bytes, int start, int end, SqlType type, ZoneId timeZone) {
         return switch (type.kind()) {
             case SMALLINT, INTEGER, BIGINT -> {
-                long value = parseUnscaled(bytes, start, end, MAX_DIGIT_COUNT, 0);
+                long value = parseInteger(bytes, start, end);
                 yield Numerics.isInRange(value, type.kind()) ? value : UNRECOGNIZED;
             }
             case NUMERIC -> parseUnscaled(bytes, start, end, type.precision(), type.scale());
@@ -60,11 +60,11 @@ final class CanonicalText {
                 (double) unscaled / (double) Numerics.getPowerOfTen(scale), bytes[start] == '-' ? -1.0 : 1.0);
     }
 
-    /** Returns a numeric with the scale of its spelling, or null if that is not canonical. */
-    static @Nullable BigDecimal parseNumeric(byte[] bytes, int start, int end) {
+    /** Returns a numeric with the scale of its spelling, or {@link DecimalSlots#NO_SLOT} if that is not canonical. */
+    static long parseDecimalSlot(byte[] bytes, int start, int end) {
         int scale = countFractionDigits(bytes, start, end);
         long unscaled = parseUnscaled(bytes, start, end, MAX_DIGIT_COUNT, scale);
-        return unscaled == UNRECOGNIZED ? null : BigDecimal.valueOf(unscaled, scale);
+        return unscaled == UNRECOGNIZED ? DecimalSlots.NO_SLOT : DecimalSlots.encodeSlot(unscaled, scale);
     }
 
     private static int countFractionDigits(byte[] bytes, int start, int end) {
@@ -94,6 +94,13 @@ final class CanonicalText {
             index += 2;
         }
         return value;
+    }
+
+    private static long parseInteger(byte[] bytes, int start, int end) {
+        long value = start < end && end - start <= Long.BYTES && start <= bytes.length - Long.BYTES
+                ? ByteWords.parseDigits(ByteWords.readWord(bytes, start), end - start)
+                : -1;
+        return value >= 0 ? value : parseUnscaled(bytes, start, end, MAX_DIGIT_COUNT, 0);
     }
 
     private static long parseUnscaled(byte[] bytes, int start, int end, int precision, int scale) {

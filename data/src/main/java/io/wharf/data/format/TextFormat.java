@@ -11,6 +11,7 @@ import io.wharf.data.TypeModifiers;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DecimalSlots;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
 import java.math.BigDecimal;
@@ -45,8 +46,10 @@ public final class TextFormat {
             return slotValue == CanonicalText.UNRECOGNIZED ? null : LongVector.boxValue(type, slotValue);
         }
         if (type.kind() == TypeKind.NUMERIC) {
-            BigDecimal value = CanonicalText.parseNumeric(bytes, 0, bytes.length);
-            return value == null ? null : TypeModifiers.enforceModifiers(value, type, CastContext.ASSIGNMENT);
+            long slot = CanonicalText.parseDecimalSlot(bytes, 0, bytes.length);
+            return slot == DecimalSlots.NO_SLOT
+                    ? null
+                    : TypeModifiers.enforceModifiers(DecimalSlots.decodeSlot(slot), type, CastContext.ASSIGNMENT);
         }
         if (type.kind() == TypeKind.UUID) {
             byte[] value = CanonicalText.parseUuid(bytes, 0, bytes.length);
@@ -99,9 +102,14 @@ public final class TextFormat {
                 return;
             }
         } else if (kind == TypeKind.NUMERIC) {
-            BigDecimal value = CanonicalText.parseNumeric(bytes, offset, offset + length);
-            if (value != null) {
-                builder.appendValue(TypeModifiers.enforceModifiers(value, type, CastContext.ASSIGNMENT));
+            long slot = CanonicalText.parseDecimalSlot(bytes, offset, offset + length);
+            if (slot != DecimalSlots.NO_SLOT) {
+                if (type.precision() == SqlType.UNSPECIFIED && type.scale() == SqlType.UNSPECIFIED) {
+                    builder.appendDecimalSlot(slot);
+                } else {
+                    builder.appendValue(TypeModifiers.enforceModifiers(
+                            DecimalSlots.decodeSlot(slot), type, CastContext.ASSIGNMENT));
+                }
                 return;
             }
         }

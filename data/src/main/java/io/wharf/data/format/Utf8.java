@@ -4,17 +4,10 @@ import static com.google.common.base.Utf8.isWellFormed;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
 /** Decodes client text, which must be valid UTF-8 without NUL characters. */
 public final class Utf8 {
-    private static final long LOWEST_BITS = 0x0101010101010101L;
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
     private Utf8() {}
 
     /** Throws 22021 if the bytes are not valid text. */
@@ -30,8 +23,15 @@ public final class Utf8 {
 
     static boolean isValidText(byte[] bytes, int offset, int length) {
         int end = offset + length;
+        int index = skipAsciiWords(bytes, offset, end);
+        if (index == end
+                || (end - index < Long.BYTES
+                        && index <= bytes.length - Long.BYTES
+                        && ByteWords.isAscii(ByteWords.readWord(bytes, index), end - index))) {
+            return true;
+        }
         int signBits = 0;
-        for (int index = skipAsciiWords(bytes, offset, end); index < end; index++) {
+        for (; index < end; index++) {
             if (bytes[index] == 0) {
                 return false;
             }
@@ -51,12 +51,8 @@ public final class Utf8 {
 
     private static int skipAsciiWords(byte[] bytes, int start, int end) {
         int index = start;
-        // The sign bit of (value - 1) | value is clear only for ASCII other than NUL.
-        for (; index <= end - Long.BYTES; index += Long.BYTES) {
-            long word = (long) LONG_VIEW.get(bytes, index);
-            if ((((word - LOWEST_BITS) | word) & (LOWEST_BITS << 7)) != 0) {
-                break;
-            }
+        while (index <= end - Long.BYTES && ByteWords.isAscii(ByteWords.readWord(bytes, index), Long.BYTES)) {
+            index += Long.BYTES;
         }
         return index;
     }

@@ -1,9 +1,9 @@
 package io.wharf.pgwire.copy;
 
+import static io.wharf.data.format.ByteWords.matchBytes;
+
+import io.wharf.data.format.ByteWords;
 import io.wharf.sql.command.CopyOptions;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +15,6 @@ final class DelimitedSplitter extends RowSplitter {
 
     static final String CONTROL_CHARACTERS = "\b\f\n\r\t\u000b";
 
-    private static final long LOWEST_BITS = 0x0101010101010101L;
-    private static final VarHandle LONG_IN_BYTES =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
     private final CopyOptions options;
     private final boolean csv;
     private final byte delimiter;
@@ -26,7 +22,6 @@ final class DelimitedSplitter extends RowSplitter {
     private final byte marker;
 
     private final byte[] nullBytes;
-    private final boolean[] specialBytes = new boolean[256];
     private @Nullable String lineEnding;
     private long embeddedLineCount;
     private boolean atHeader;
@@ -39,9 +34,6 @@ final class DelimitedSplitter extends RowSplitter {
         marker = (byte) (csv ? options.quote() : '\\');
         nullBytes = options.nullText().getBytes(StandardCharsets.UTF_8);
         atHeader = options.header() != CopyOptions.Header.ABSENT;
-        for (byte special : new byte[] {delimiter, marker, '\n', '\r'}) {
-            specialBytes[special & 0xFF] = true;
-        }
     }
 
     @Override
@@ -51,9 +43,7 @@ final class DelimitedSplitter extends RowSplitter {
         int fieldStart = start;
         int index = start;
         while (true) {
-            while (index < limit && !specialBytes[bytes[index] & 0xFF]) {
-                index++;
-            }
+            index = findSpecialByte(bytes, index, limit, delimiter);
             if (index < limit && bytes[index] == delimiter) {
                 addField(fieldStart, index - fieldStart);
                 fieldStart = ++index;
@@ -82,7 +72,7 @@ final class DelimitedSplitter extends RowSplitter {
     RowSpan findCompleteRows(byte[] bytes, int start, int limit) {
         int end = start;
         int rowCount = 0;
-        int index = findMarkerOrLineBreak(bytes, start, limit);
+        int index = findSpecialByte(bytes, start, limit, marker);
         while (index < limit) {
             if (bytes[index] == marker) {
                 index = skipMarkedText(bytes, index, limit, false);
@@ -90,7 +80,7 @@ final class DelimitedSplitter extends RowSplitter {
                 end = index;
                 rowCount++;
             }
-            index = findMarkerOrLineBreak(bytes, index, limit);
+            index = findSpecialByte(bytes, index, limit, marker);
         }
         return new RowSpan(end, rowCount);
     }
@@ -108,26 +98,27 @@ final class DelimitedSplitter extends RowSplitter {
         return embeddedLineCount;
     }
 
-    /** Tests 8 bytes at a time. Returns {@code limit} if there is none. */
-    private int findMarkerOrLineBreak(byte[] bytes, int start, int limit) {
+    /** Returns the offset of the first marker, line break or {@code otherByte}, or {@code limit}. */
+    private int findSpecialByte(byte[] bytes, int start, int limit, byte otherByte) {
         int index = start;
         for (; index <= limit - Long.BYTES; index += Long.BYTES) {
-            long word = (long) LONG_IN_BYTES.get(bytes, index);
-            long matches = matchBytes(word, '\n') | matchBytes(word, '\r') | matchBytes(word, marker & 0xFF);
+            long word = ByteWords.readWord(bytes, index);
+            long matches = matchBytes(word, '\n')
+                    | matchBytes(word, '\r')
+                    | matchBytes(word, marker & 0xFF)
+                    | matchBytes(word, otherByte & 0xFF);
             if (matches != 0) {
                 return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
             }
         }
-        while (index < limit && bytes[index] != marker && bytes[index] != '\n' && bytes[index] != '\r') {
+        while (index < limit
+                && bytes[index] != marker
+                && bytes[index] != otherByte
+                && bytes[index] != '\n'
+                && bytes[index] != '\r') {
             index++;
         }
         return index;
-    }
-
-    /** Returns a word whose lowest set bit is in the lowest byte of {@code word} that equals {@code value}, or 0. */
-    private static long matchBytes(long word, int value) {
-        long difference = word ^ (LOWEST_BITS * value);
-        return (difference - LOWEST_BITS) & ~difference & (LOWEST_BITS << 7);
     }
 
     /** Returns the offset after the quoted text or the escape that starts at {@code markerOffset}. */

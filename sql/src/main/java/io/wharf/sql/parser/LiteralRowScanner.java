@@ -79,8 +79,7 @@ final class LiteralRowScanner {
 
     /** The caller requires a comma or a parenthesis next, which rules out the longer forms of each literal. */
     private boolean scanValue(int columnIndex) {
-        skipWhitespace();
-        char first = peekCharacter();
+        char first = skipWhitespace();
         if (first == '\'') {
             return scanString() && scanCast(columnIndex);
         }
@@ -165,16 +164,19 @@ final class LiteralRowScanner {
     }
 
     private boolean acceptCharacter(char expected) {
-        skipWhitespace();
-        boolean found = peekCharacter() == expected;
+        boolean found = skipWhitespace() == expected;
         index += found ? 1 : 0;
         return found;
     }
 
-    private void skipWhitespace() {
-        while (Lexer.isWhitespace(peekCharacter())) {
+    /** Returns the next character. */
+    private char skipWhitespace() {
+        char next = peekCharacter();
+        while (next <= ' ' && Lexer.isWhitespace(next)) {
             index++;
+            next = peekCharacter();
         }
+        return next;
     }
 
     private char peekCharacter() {
