@@ -6,6 +6,7 @@ import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.scan.BoundScan;
+import io.wharf.executor.local.scan.ZoneScan;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,15 +67,21 @@ public final class AggregateOperator implements Operator {
 
     @Override
     public Rows execute(Execution execution) {
+        return aggregateRows(execution, _ -> null);
+    }
+
+    /** {@code findResult} gets the cost of a table scan before it starts, and may return the result in its place. */
+    public Rows aggregateRows(Execution execution, LongFunction<@Nullable Rows> findResult) {
         Aggregation total = new Aggregation(plan, keyTypes, factories, finishers);
         if (input instanceof Pipeline pipeline && budget != null) {
             BoundScan scan = pipeline.access().bindScan(execution, null);
-
+            List<ZoneScan> zones = budget.admitZones(scan, execution);
+            Rows result = findResult.apply(ZoneScan.sumCosts(zones));
+            if (result != null) {
+                return result;
+            }
             pipeline.access()
-                    .readChunks(
-                            budget.admitZones(scan, execution),
-                            execution,
-                            chunk -> total.addRows(pipeline.applySteps(chunk, execution)));
+                    .readChunks(zones, execution, chunk -> total.addRows(pipeline.applySteps(chunk, execution)));
         } else {
             total.addRows(input.execute(execution));
         }

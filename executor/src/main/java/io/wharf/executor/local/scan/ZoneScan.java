@@ -33,6 +33,14 @@ public record ZoneScan(
         return candidateCount;
     }
 
+    public static long sumCosts(List<ZoneScan> zones) {
+        long cost = 0;
+        for (ZoneScan zone : zones) {
+            cost += zone.estimateCost();
+        }
+        return cost;
+    }
+
     public SegmentReader getReader() {
         return segment.getReader();
     }

@@ -19,7 +19,7 @@ import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Passes rows of a shape's table through its steps and summarizes them, on all cores if they are many. */
+/** Passes rows of a shape's table through its steps and summarizes them, on several threads if they are many. */
 final class RowSummarizer {
     /** The cost, in rows, of the work that a thread takes at a time. */
     static final int TASK_COST = 16_384;
@@ -97,7 +97,7 @@ final class RowSummarizer {
             BucketBuilder.Targets targets,
             List<DatabaseSnapshot> joinedSnapshots) {
         List<ZoneScan> zones = listZones(access, keys);
-        scanAdmission.accept(estimateCost(zones));
+        scanAdmission.accept(ZoneScan.sumCosts(zones));
         List<Task> tasks = createTasks(access, partitionByCost(zones, ZoneScan::estimateCost));
         return joinedSnapshots.stream()
                 .map(snapshot -> runTasks(tasks, targets, snapshot))
@@ -109,7 +109,7 @@ final class RowSummarizer {
     EdgeRows tryLoadEdge(ValueRange range) {
         TableAccess access = restrictAccess(range);
         List<ZoneScan> zones = listZones(access, null);
-        if (estimateCost(zones) > MAX_EDGE_COST) {
+        if (ZoneScan.sumCosts(zones) > MAX_EDGE_COST) {
             return null;
         }
         BucketBuilder rows = runTasks(
@@ -127,10 +127,6 @@ final class RowSummarizer {
                 .listZones()
                 .forEach(zone -> splitZone(zone, zones));
         return zones;
-    }
-
-    private static long estimateCost(List<ZoneScan> zones) {
-        return zones.stream().mapToLong(ZoneScan::estimateCost).sum();
     }
 
     private static List<Task> createTasks(TableAccess access, List<List<ZoneScan>> batches) {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.executor.local.operator.AggregateOperator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
@@ -12,7 +13,7 @@ record SummarizedAggregate(
         SummaryShape shape,
         AggregateSummary.Layout layout,
         @Nullable PartialAggregation partial,
-        Operator scan)
+        AggregateOperator scan)
         implements Operator {
     /** Beyond this, the general executor's parallel aggregation is the better choice. */
     static final int MAX_GROUP_COUNT = 250_000;
@@ -44,7 +45,8 @@ record SummarizedAggregate(
         try {
             return request == null
                     ? scan.execute(execution)
-                    : request.answerQuery(UnaryOperator.identity(), () -> scan.execute(execution));
+                    : request.answerQuery(
+                            UnaryOperator.identity(), findResult -> scan.aggregateRows(execution, findResult));
         } catch (RestartException e) {
             return execute(execution);
         }

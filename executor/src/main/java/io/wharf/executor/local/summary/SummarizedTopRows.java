@@ -88,8 +88,7 @@ record SummarizedTopRows(
         if (request == null) {
             return search.findRows(limit, execution);
         }
-        return request.answerQuery(
-                rows -> applyDeferredSteps(rows, execution), () -> search.findRows(limit, execution));
+        return request.answerQuery(rows -> applyDeferredSteps(rows, execution), _ -> search.findRows(limit, execution));
     }
 
     private Rows applyDeferredSteps(Rows topRows, Execution execution) {

@@ -9,6 +9,7 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableDifference;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,8 @@ public final class SummaryCache implements AutoCloseable {
             .build();
     private final Cache<Object, SummaryEntry> entries;
     private final SummaryWorkers workers = new SummaryWorkers();
+    private final ExecutorService queueThreads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("summary-queue-", 0).daemon().factory());
     private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("summary-sweeper").daemon().factory());
     private final LongAdder answerCount = new LongAdder();
@@ -82,7 +85,7 @@ public final class SummaryCache implements AutoCloseable {
     /** Derives the versions for {@code preview}, so that after its bulk write commits, queries find a close version. */
     public void prepareCommit(DatabaseSnapshot preview) {
         for (SummaryEntry entry : entries.asMap().values()) {
-            updateInBackground(entry, List.of(preview), update -> {
+            updateInBackground(entry, List.of(preview), SummaryUpdate.Mode.UNLOCKED, update -> {
                 if (update.estimateDifferenceCost() > SummaryVersions.MAX_NEAR_ROW_COUNT) {
                     update.prepareVersion(false);
                 }
@@ -97,6 +100,7 @@ public final class SummaryCache implements AutoCloseable {
     @Override
     public void close() {
         sweeper.shutdownNow();
+        queueThreads.shutdown();
         workers.close();
     }
 
@@ -111,7 +115,7 @@ public final class SummaryCache implements AutoCloseable {
                 continue;
             }
             if (recent.getLast().creationNanos() - minNanos < 0) {
-                updateInBackground(entry, latestSnapshots, update -> {
+                updateInBackground(entry, latestSnapshots, SummaryUpdate.Mode.LOCKING, update -> {
                     if (!entry.admitSweep(update.estimateDifferenceCost()) || !update.prepareVersion(true)) {
                         changeVersions(request, entry, SummaryVersions::removeAll);
                     }
@@ -125,11 +129,14 @@ public final class SummaryCache implements AutoCloseable {
 
     /** Runs {@code action} for the one of {@code snapshots} that has the entry's tables. A query repeats what fails here. */
     private static void updateInBackground(
-            SummaryEntry entry, List<DatabaseSnapshot> snapshots, Consumer<SummaryUpdate> action) {
+            SummaryEntry entry,
+            List<DatabaseSnapshot> snapshots,
+            SummaryUpdate.Mode mode,
+            Consumer<SummaryUpdate> action) {
         SummaryRequest request = entry.getBackgroundRequest();
         for (DatabaseSnapshot snapshot : snapshots) {
             if (request != null && hasSameTables(request, snapshot)) {
-                try (SummaryUpdate update = new SummaryUpdate(request.withSnapshot(snapshot), entry, 0)) {
+                try (SummaryUpdate update = new SummaryUpdate(request.withSnapshot(snapshot), entry, mode, false)) {
                     action.accept(update);
                 } catch (RuntimeException e) {
                     LOGGER.debug("Cannot update a summary to version {}: {}", snapshot.getVersion(), e.toString());
@@ -160,7 +167,7 @@ public final class SummaryCache implements AutoCloseable {
     }
 
     SummaryEntry getEntry(Object key) {
-        return entries.get(key, _ -> new SummaryEntry(updateCost));
+        return entries.get(key, _ -> new SummaryEntry(updateCost, queueThreads));
     }
 
     void changeVersions(SummaryRequest request, SummaryEntry entry, UnaryOperator<SummaryVersions> change) {

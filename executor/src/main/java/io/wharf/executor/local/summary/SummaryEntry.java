@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -46,7 +47,8 @@ final class SummaryEntry {
         }
     }
 
-    final WorkLock differenceLock = new WorkLock();
+    final UpdateQueue currentUpdates;
+    final UpdateQueue distantUpdates;
     final WorkLock scanLock = new WorkLock();
     final WindowClusters clusters = new WindowClusters();
 
@@ -73,7 +75,9 @@ final class SummaryEntry {
 
     private volatile double meanDirectCost;
 
-    SummaryEntry(int updateCost) {
+    SummaryEntry(int updateCost, Executor queueThreads) {
+        this.currentUpdates = new UpdateQueue(queueThreads);
+        this.distantUpdates = new UpdateQueue(queueThreads);
         this.updateCost = updateCost;
     }
 

@@ -1,6 +1,7 @@
 package io.wharf.executor.local.summary;
 
 import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.executor.local.operator.AggregateOperator;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.TopRowSource;
 import io.wharf.executor.local.runtime.Operator;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
  */
 public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol> liveSymbols) {
     /** Returns an operator for {@code plan} that runs {@code scan}, which aggregates {@code input}, until a summary is worthwhile. */
-    public Operator compileAggregate(Plan.Aggregate plan, Operator input, Operator scan) {
+    public Operator compileAggregate(Plan.Aggregate plan, Operator input, AggregateOperator scan) {
         List<Supplier<Measure>> factories = new ArrayList<>();
         for (Plan.AggregateCall call : plan.calls()) {
             Supplier<Measure> factory = Measure.findFactory(call);

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.base.Throwables;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import io.wharf.executor.ExecutionContext;
@@ -11,8 +12,14 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableDifference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +40,15 @@ record SummaryRequest(
         Execution execution,
         Consumer<ScanCause> largeScanListener) {
     private static final Logger LOGGER = LoggerFactory.getLogger(SummaryRequest.class);
+
+    /** A direct scan that costs this many times the minimum for a summary is recorded before it runs. */
+    private static final int ANNOUNCED_SCAN_FACTOR = 32;
+
+    /** Computes a query's result without a summary. */
+    interface DirectScan {
+        /** {@code findResult} may be called with the cost of the scan before it starts. Rows that it returns are the result. */
+        Rows readRows(LongFunction<@Nullable Rows> findResult);
+    }
 
     /** Why a summary needed a large scan. */
     enum ScanCause {
@@ -75,6 +91,10 @@ record SummaryRequest(
             return null;
         }
         recordWrites(entry);
+        return findAnswer(entry);
+    }
+
+    private SummaryUpdate.@Nullable Answer findAnswer(SummaryEntry entry) {
         if (!entry.clusters.isActive()) {
             return awaitSummary(entry);
         }
@@ -90,34 +110,56 @@ record SummaryRequest(
     }
 
     private SummaryUpdate.@Nullable Answer awaitSummary(SummaryEntry entry) {
-        for (int waitCount = 0; entry.admitQuery(SummaryCache.getClockSeconds()); waitCount++) {
-            CompletableFuture<Void> release;
-            try (SummaryUpdate update = new SummaryUpdate(this, entry, waitCount)) {
-                return tryAnswer(update, entry);
+        SummaryUpdate.Mode mode = SummaryUpdate.Mode.LOCKING;
+        for (boolean hasWaited = false; entry.admitQuery(SummaryCache.getClockSeconds()); hasWaited = true) {
+            try (SummaryUpdate update = new SummaryUpdate(this, entry, mode, hasWaited)) {
+                SummaryUpdate.Answer answer = mode == SummaryUpdate.Mode.QUEUED
+                        ? awaitQueue(update.getQueue(), entry)
+                        : tryAnswer(update, entry);
+                if (answer != null) {
+                    entry.recordAnswer();
+                    cache.recordAnswer(execution);
+                }
+                return answer;
+            } catch (SummaryUpdate.ModeChangeException change) {
+                mode = change.getMode();
             } catch (SummaryUpdate.LockedException locked) {
-                release = locked.getRelease().copy();
+                awaitCompletion(locked.getRelease().copy());
+                mode = SummaryUpdate.Mode.LOCKING;
             }
-            Cancellation cancellation = execution.getContext().cancellation();
-            try (Cancellation.Registration _ = cancellation.addListener(createCompleter(release))) {
-                release.join();
-            }
-            cancellation.throwIfCancelled();
         }
         return null;
     }
 
-    private static Runnable createCompleter(CompletableFuture<Void> future) {
-        return () -> future.complete(null);
+    private SummaryUpdate.@Nullable Answer awaitQueue(UpdateQueue queue, SummaryEntry entry) {
+        // The update outlives a cancelled statement.
+        SummaryRequest detached = detachFromSession();
+        CompletableFuture<Optional<SummaryUpdate.Answer>> answer =
+                queue.submitUpdate(getSnapshot().getVersion(), window.start(), () -> {
+                    try (SummaryUpdate update = new SummaryUpdate(detached, entry, SummaryUpdate.Mode.QUEUED, true)) {
+                        return Optional.ofNullable(detached.tryAnswer(update, entry));
+                    }
+                });
+        awaitCompletion(answer);
+        return answer.join().orElse(null);
+    }
+
+    private void awaitCompletion(CompletableFuture<?> future) {
+        Cancellation cancellation = execution.getContext().cancellation();
+        try (Cancellation.Registration _ = cancellation.addListener(() -> future.cancel(false))) {
+            future.join();
+        } catch (CancellationException e) {
+            cancellation.throwIfCancelled();
+            throw e;
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw e;
+        }
     }
 
     private SummaryUpdate.@Nullable Answer tryAnswer(SummaryUpdate update, SummaryEntry entry) {
         try {
-            SummaryUpdate.Answer answer = update.answerQuery();
-            if (answer != null) {
-                entry.recordAnswer();
-                cache.recordAnswer(execution);
-            }
-            return answer;
+            return update.answerQuery();
         } catch (WharfException | FallbackException failure) {
             execution.getContext().cancellation().throwIfCancelled();
             if (failure instanceof FallbackException fallback && !fallback.isCostLimit()) {
@@ -134,15 +176,22 @@ record SummaryRequest(
     }
 
     /** Returns the result that {@code reader} derives from the summary, or else that of {@code scan}, whose cost it records. */
-    Rows answerQuery(UnaryOperator<Rows> reader, Supplier<Rows> scan) {
+    Rows answerQuery(UnaryOperator<Rows> reader, DirectScan scan) {
         SummaryUpdate.Answer answer = findAnswer();
         if (answer != null) {
             return reader.apply(answer.buildResult());
         }
         long previousRowCount = execution.getChargedRowCount();
+        AtomicBoolean isLarge = new AtomicBoolean();
         try {
-            Rows rows = scan.get();
-            recordDirectScan(execution.getChargedRowCount() - previousRowCount);
+            Rows rows = scan.readRows(cost -> {
+                isLarge.set(cost >= (long) ANNOUNCED_SCAN_FACTOR * cache.getMinDirectCost());
+                SummaryUpdate.Answer shared = isLarge.get() ? announceScan(cost) : null;
+                return shared == null ? null : reader.apply(shared.buildResult());
+            });
+            if (!isLarge.get()) {
+                recordDirectScan(execution.getChargedRowCount() - previousRowCount);
+            }
             return rows;
         } catch (FallbackException e) {
             recordDirectScan(e.isCostLimit() ? SummaryEntry.UNLIMITED_COST : cache.getMinDirectCost());
@@ -153,6 +202,16 @@ record SummaryRequest(
             }
             return reader.apply(answer.buildResult());
         }
+    }
+
+    /** Records a large scan before it runs, so that the queries that start during it share one build instead. */
+    private SummaryUpdate.@Nullable Answer announceScan(long cost) {
+        SummaryEntry entry = cache.findEntry(key);
+        SummaryUpdate.Answer answer = entry == null ? null : findAnswer(entry);
+        if (answer == null) {
+            recordDirectScan(cost);
+        }
+        return answer;
     }
 
     private void recordDirectScan(long cost) {

@@ -23,11 +23,8 @@ import org.jspecify.annotations.Nullable;
  * updates take no lock, so concurrent queries may repeat them.
  */
 final class SummaryUpdate implements AutoCloseable {
-    /** Concurrent queries wait for a larger difference, but only once: a second wait could cost more than the work. */
+    /** Concurrent queries do not repeat a larger difference, but pass through an {@link UpdateQueue}. */
     private static final int MAX_UNSHARED_DIFFERENCE_COST = 2048;
-
-    /** How often a query waits for the difference from a distant version. */
-    private static final int MAX_WAIT_COUNT = 4;
 
     private static final int MIN_LARGE_SCAN_COST = 2 * RowSummarizer.TASK_COST;
     private static final int MAX_UNSHARED_SCAN_COST = 500_000;
@@ -48,7 +45,33 @@ final class SummaryUpdate implements AutoCloseable {
         }
     }
 
-    /** Another query holds a lock that the update needs. */
+    /** How an update is coordinated with concurrent ones. */
+    enum Mode {
+        /** A large difference needs the lock of its queue. */
+        LOCKING,
+        /** It runs on the thread of a queue, which a large scan must not occupy. */
+        QUEUED,
+        /** No difference needs a lock. */
+        UNLOCKED
+    }
+
+    /** The update must start again in {@code mode}. */
+    static final class ModeChangeException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final Mode mode;
+
+        ModeChangeException(Mode mode) {
+            super(null, null, false, false);
+            this.mode = mode;
+        }
+
+        Mode getMode() {
+            return mode;
+        }
+    }
+
+    /** Another query runs a large scan, whose result the update may need. */
     static final class LockedException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -75,26 +98,29 @@ final class SummaryUpdate implements AutoCloseable {
 
     private final SummaryRequest request;
     private final SummaryEntry entry;
-    private final int waitCount;
+    private final Mode mode;
+    private final boolean hasWaited;
     private final DatabaseSnapshot snapshot;
     private final SummaryVersions versions;
     private final SummaryVersions.@Nullable Match closest;
     private final @Nullable JoinCache joins;
     private final RowSummarizer rows;
-    private boolean holdsDifferenceLock;
+    private @Nullable UpdateQueue lockedQueue;
     private boolean holdsScanLock;
     private long scanCost;
     private boolean scansForDimension;
 
-    /** {@code waitCount} is how often the query has already waited for a lock. */
-    SummaryUpdate(SummaryRequest request, SummaryEntry entry, int waitCount) {
-        this(request, entry, waitCount, entry.getVersions());
+    /** {@code hasWaited} is whether the query has already waited for another update. */
+    SummaryUpdate(SummaryRequest request, SummaryEntry entry, Mode mode, boolean hasWaited) {
+        this(request, entry, mode, hasWaited, entry.getVersions());
     }
 
-    private SummaryUpdate(SummaryRequest request, SummaryEntry entry, int waitCount, SummaryVersions versions) {
+    private SummaryUpdate(
+            SummaryRequest request, SummaryEntry entry, Mode mode, boolean hasWaited, SummaryVersions versions) {
         this.request = request;
         this.entry = entry;
-        this.waitCount = waitCount;
+        this.mode = mode;
+        this.hasWaited = hasWaited;
         this.snapshot = request.getSnapshot();
         this.versions = versions;
         SummaryVersions.Match match =
@@ -123,6 +149,11 @@ final class SummaryUpdate implements AutoCloseable {
         return closest != null && closest.rowCount() > SummaryVersions.MAX_NEAR_ROW_COUNT;
     }
 
+    /** The large difference of an old or uncommitted snapshot does not delay the current ones. */
+    UpdateQueue getQueue() {
+        return isCurrent() ? entry.currentUpdates : entry.distantUpdates;
+    }
+
     long getScanCost() {
         return scanCost;
     }
@@ -140,7 +171,7 @@ final class SummaryUpdate implements AutoCloseable {
         try {
             BucketList buckets = Objects.requireNonNullElseGet(advanceBuckets(), BucketList::new);
             long clockSeconds = SummaryCache.getClockSeconds();
-            Summary summary = buckets.summarizeWindow(request.window(), rows, clockSeconds);
+            Summary summary = summarizeWindow(buckets, clockSeconds);
             recordAddedBuckets(buckets.listAddedBuckets(request.window()));
             buckets.removeUnusedBoundaries(
                     request.window(),
@@ -150,6 +181,18 @@ final class SummaryUpdate implements AutoCloseable {
             return new Answer(summary, joins);
         } catch (InsufficientCreditException e) {
             return null;
+        }
+    }
+
+    private Summary summarizeWindow(BucketList buckets, long clockSeconds) {
+        try {
+            return buckets.summarizeWindow(request.window(), rows, clockSeconds);
+        } catch (LockedException | ModeChangeException interruption) {
+            // Otherwise each query that arrives during a large scan would apply a longer difference in vain.
+            if (buckets.findCoveredRange() != null && !holdsScanLock) {
+                publishVersion(buckets, isCurrent());
+            }
+            throw interruption;
         }
     }
 
@@ -263,8 +306,14 @@ final class SummaryUpdate implements AutoCloseable {
         }
         scanCost += cost;
         if (isLargeScan(scanCost)) {
+            if (mode == Mode.QUEUED) {
+                throw new ModeChangeException(Mode.UNLOCKED);
+            }
             if (!holdsScanLock) {
-                acquireLock(entry.scanLock);
+                CompletableFuture<Void> release = entry.scanLock.tryAcquire();
+                if (release != null) {
+                    throw new LockedException(release);
+                }
                 holdsScanLock = true;
                 releaseDifferenceLock();
                 if (entry.getVersions().generation() != versions.generation()) {
@@ -294,7 +343,7 @@ final class SummaryUpdate implements AutoCloseable {
         }
         request.cache().checkSize(version.sizeBytes(), version.sizeBytes());
         // A query that has waited for a long scan has an old snapshot, but the same needs as the newest ones.
-        if (holdsScanLock && (current || (waitCount > 0 && !hasUncommittedRows()))) {
+        if (holdsScanLock && (current || (hasWaited && !hasUncommittedRows()))) {
             List<SummaryVersions.Version> generation = catchUpVersion(version);
             request.cache().changeVersions(request, entry, latest -> latest.startGeneration(generation));
             if (closest == null) {
@@ -320,7 +369,7 @@ final class SummaryUpdate implements AutoCloseable {
             return List.of(version);
         }
         try (SummaryUpdate update = new SummaryUpdate(
-                request.withSnapshot(newest), entry, MAX_WAIT_COUNT, SummaryVersions.EMPTY.addRecent(version))) {
+                request.withSnapshot(newest), entry, Mode.UNLOCKED, true, SummaryVersions.EMPTY.addRecent(version))) {
             BucketList buckets = update.advanceBuckets();
             return buckets == null
                     ? List.of(version)
@@ -331,23 +380,18 @@ final class SummaryUpdate implements AutoCloseable {
     }
 
     private void acquireDifferenceLock() {
-        if (!holdsDifferenceLock && waitCount < (isDistant() ? MAX_WAIT_COUNT : 1)) {
-            acquireLock(entry.differenceLock);
-            holdsDifferenceLock = true;
-        }
-    }
-
-    private static void acquireLock(SummaryEntry.WorkLock lock) {
-        CompletableFuture<Void> release = lock.tryAcquire();
-        if (release != null) {
-            throw new LockedException(release);
+        if (mode == Mode.LOCKING && lockedQueue == null) {
+            if (!getQueue().tryAcquireLock()) {
+                throw new ModeChangeException(Mode.QUEUED);
+            }
+            lockedQueue = getQueue();
         }
     }
 
     private void releaseDifferenceLock() {
-        if (holdsDifferenceLock) {
-            holdsDifferenceLock = false;
-            entry.differenceLock.releaseLock();
+        if (lockedQueue != null) {
+            lockedQueue.releaseLock();
+            lockedQueue = null;
         }
     }
 

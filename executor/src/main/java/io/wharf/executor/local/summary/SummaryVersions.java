@@ -6,6 +6,7 @@ import io.wharf.table.TableDifference;
 import io.wharf.table.TableSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,10 +82,12 @@ record SummaryVersions(List<Version> recent, List<Version> distant, int generati
                 other -> other.snapshot().getVersion() == version.snapshot().getVersion());
         versions.add(version);
         versions.sort(Comparator.comparingLong(other -> other.snapshot().getVersion()));
-        return new SummaryVersions(
-                selectLast(versions, Math.clamp(MAX_RECENT_BYTES / version.sizeBytes(), 2, MAX_RECENT_COUNT)),
-                distant,
-                generation);
+        // A backlog of queries with older snapshots needs the version that was created last.
+        while (versions.size() > Math.clamp(MAX_RECENT_BYTES / version.sizeBytes(), 2, MAX_RECENT_COUNT)) {
+            versions.remove(Collections.min(
+                    versions.subList(0, versions.size() - 1), Comparator.comparingLong(Version::creationNanos)));
+        }
+        return new SummaryVersions(List.copyOf(versions), distant, generation);
     }
 
     /** Adds a version for an old snapshot, or for one with uncommitted rows. */

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads that help a query to summarize many rows. The query's own thread works too, so it never waits for a free one. */
 final class SummaryWorkers implements AutoCloseable {
-    private final int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
+    /** The other half of the cores remains for other queries. */
+    private final int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+
     private final ExecutorService threads = Executors.newFixedThreadPool(
             threadCount, Thread.ofPlatform().name("summary-worker-", 0).daemon().factory());
 
