@@ -40,6 +40,9 @@ public interface DataFileCache {
     /** Reads {@code columns} at all positions, in order. A column that was added later yields its missing value. */
     RowStream readColumns(DataFile file, List<ColumnDefinition> columns);
 
+    /** Like {@link #readColumns} for one column. If the file is not cached, it may fetch only that column, and does so now. */
+    ColumnSource openColumn(DataFile file, ColumnDefinition column);
+
     /** Like {@link #readColumns}, for only the rows at {@code positions}, which ascend and may repeat. */
     RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions);
 }

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.table.parquet.ColumnConsumer;
 import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.SqlState;
@@ -32,6 +33,9 @@ final class PagedRowReader {
     /** A read of more is divided, to bound its memory. */
     private static final int MAX_FETCH_BYTES = 8 << 20;
 
+    /** The file of a larger column is downloaded, to bound the memory of its pages. */
+    private static final int MAX_FETCHED_COLUMN_BYTES = 24 << 20;
+
     /** A read of more rows belongs to a bulk statement, which is likely to read the rest of the file too. */
     private static final int MAX_LOOKUP_ROW_COUNT = 10_000;
 
@@ -48,8 +52,7 @@ final class PagedRowReader {
     /** {@code positions} ascend and may repeat. */
     RowBatch readRows(StoredFile file, List<ColumnDefinition> columns, int[] positions) {
         ObjectReference object = file.getDescriptor().getObject();
-        if (storage.getTransfers().allowsRangeReads(object)
-                && !storage.getObjectCache().isLoaded(object.getKey())) {
+        if (readsByRange(object)) {
             RangeReader remoteFile = ranges -> storage.getRangeCache().readRanges(object, ranges);
             PageIndex index = loadPageIndex(object, remoteFile);
             PageIndex.Selection selection = selectPages(index, columns, positions);
@@ -72,6 +75,33 @@ final class PagedRowReader {
             return memory.runTask(
                     selectPages(index, columns, positions).maxPageBytes(),
                     () -> decodeRows(index, localFile, columns, positions));
+        }
+    }
+
+    /** See {@link DataFileCache#openColumn}. */
+    ColumnSource openColumn(StoredFile file, ColumnDefinition column) {
+        ObjectReference object = file.getDescriptor().getObject();
+        if (readsByRange(object)) {
+            PageIndex index = loadPageIndex(object, ranges -> storage.getRangeCache().readRanges(object, ranges));
+            PageIndex.Selection selection = index.selectColumn(ParquetFileCache.getColumnName(column), column.type());
+            if (selection.getStoredBytes() <= MAX_FETCHED_COLUMN_BYTES) {
+                ParquetReader.PageSource pages =
+                        fetchPages(ranges -> storage.getRangeCache().readRangesOnce(object, ranges), selection);
+                return consumer -> streamColumn(index, pages, file, column, consumer);
+            }
+        }
+        storage.openObject(object).close();
+        return consumer -> {
+            try (PagedFile localFile = new PagedFile(storage.openObject(object))) {
+                return streamColumn(loadPageIndex(object, localFile), localFile, file, column, consumer);
+            }
+        };
+    }
+
+    private static boolean streamColumn(
+            PageIndex index, ParquetReader.PageSource pages, StoredFile file, ColumnDefinition column, ColumnConsumer consumer) {
+        try (ParquetReader reader = new ParquetReader(index, pages)) {
+            return reader.streamColumn(ParquetFileCache.getColumnName(column), column.type(), file.getRowCount(), consumer);
         }
     }
 
@@ -128,17 +158,21 @@ final class PagedRowReader {
                                 fetchRows(file, index, columns, secondHalf, second)));
             }
         }
-        return memory.runTask(selection.getStoredBytes() + selection.maxPageBytes(), () -> {
-            Map<ByteRange, ByteBuffer> pages = new HashMap<>();
-            for (ByteBuffer page : file.readRanges(selection.pages())) {
-                pages.put(selection.pages().get(pages.size()), page);
-            }
-            return decodeRows(
-                    index,
-                    (range, target) -> Objects.requireNonNull(pages.get(range)).get(0, target, 0, range.length()),
-                    columns,
-                    positions);
-        });
+        return memory.runTask(
+                selection.getStoredBytes() + selection.maxPageBytes(),
+                () -> decodeRows(index, fetchPages(file, selection), columns, positions));
+    }
+
+    private static ParquetReader.PageSource fetchPages(RangeReader file, PageIndex.Selection selection) {
+        Map<ByteRange, ByteBuffer> pages = new HashMap<>();
+        for (ByteBuffer page : file.readRanges(selection.pages())) {
+            pages.put(selection.pages().get(pages.size()), page);
+        }
+        return (range, target) -> Objects.requireNonNull(pages.get(range)).get(0, target, 0, range.length());
+    }
+
+    private boolean readsByRange(ObjectReference object) {
+        return storage.getTransfers().allowsRangeReads(object) && !storage.getObjectCache().isLoaded(object.getKey());
     }
 
     /** Returns an index near the middle of {@code positions}, at the start of a page if they have several. */

@@ -25,7 +25,11 @@ final class ParquetFileCache implements DataFileCache {
     }
 
     static List<String> listColumnNames(List<ColumnDefinition> columns) {
-        return columns.stream().map(column -> "c" + column.id()).toList();
+        return columns.stream().map(ParquetFileCache::getColumnName).toList();
+    }
+
+    static String getColumnName(ColumnDefinition column) {
+        return "c" + column.id();
     }
 
     @Override
@@ -75,6 +79,21 @@ final class ParquetFileCache implements DataFileCache {
             throw exception;
         }
         return convertStream(source, storedColumns, columns, localFile::close);
+    }
+
+    @Override
+    public ColumnSource openColumn(DataFile file, ColumnDefinition column) {
+        ColumnStatistics statistics = file.findStatistics(column.id());
+        if (file.isPaged() && statistics != null && statistics.storedType().equals(column.type())) {
+            return pagedRows.openColumn((StoredFile) file, column);
+        }
+        return consumer -> {
+            try (RowStream rows = readColumns(file, List.of(column))) {
+                return Stream.generate(rows::readBatch)
+                        .takeWhile(Objects::nonNull)
+                        .allMatch(batch -> consumer.addValues(Objects.requireNonNull(batch).getColumn(0)));
+            }
+        };
     }
 
     private static RowStream convertStream(

@@ -60,6 +60,15 @@ final class RangeCache {
 
     /** Implements {@link io.wharf.table.encoding.RangeReader}. No range may cross the start of the trailer. */
     List<ByteBuffer> readRanges(ObjectReference object, List<ByteRange> ranges) {
+        return readRanges(object, ranges, MAX_CACHED_READ_BYTES);
+    }
+
+    /** Like {@link #readRanges(ObjectReference, List)}, for ranges that are not worth caching. */
+    List<ByteBuffer> readRangesOnce(ObjectReference object, List<ByteRange> ranges) {
+        return readRanges(object, ranges, 0);
+    }
+
+    private List<ByteBuffer> readRanges(ObjectReference object, List<ByteRange> ranges, int maxCachedBytes) {
         Map<ByteRange, ByteBuffer> contents = new HashMap<>();
         List<ByteRange> missingRanges = new ArrayList<>();
         for (ByteRange range : ranges.stream().distinct().toList()) {
@@ -76,7 +85,7 @@ final class RangeCache {
         }
         if (!missingRanges.isEmpty()) {
             missingRanges.sort(Comparator.comparingLong(ByteRange::offset));
-            fetchRanges(object, missingRanges, contents);
+            fetchRanges(object, missingRanges, maxCachedBytes, contents);
         }
         return ranges.stream()
                 .map(range ->
@@ -85,7 +94,7 @@ final class RangeCache {
     }
 
     private void fetchRanges(
-            ObjectReference object, List<ByteRange> sortedRanges, Map<ByteRange, ByteBuffer> contents) {
+            ObjectReference object, List<ByteRange> sortedRanges, int maxCachedBytes, Map<ByteRange, ByteBuffer> contents) {
         ObjectTrailer trailer = ObjectTrailer.hasTrailer(object) ? loadTrailer(object) : null;
         List<ByteRange> requests = coalesceRanges(
                 trailer == null
@@ -96,7 +105,7 @@ final class RangeCache {
             trailer.verifyBlocks(requests.get(index), responses.get(index));
         }
         boolean cachesRanges =
-                sortedRanges.stream().mapToLong(ByteRange::length).sum() <= MAX_CACHED_READ_BYTES;
+                sortedRanges.stream().mapToLong(ByteRange::length).sum() <= maxCachedBytes;
         int requestIndex = 0;
         for (ByteRange range : sortedRanges) {
             while (requests.get(requestIndex).getEndOffset() < range.getEndOffset()) {

@@ -1,5 +1,7 @@
 package io.wharf.table.parquet;
 
+import io.wharf.data.vector.DoubleVector;
+import io.wharf.data.vector.Indexes;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes chosen rows of the data pages that {@link ChunkEncoder} writes. One thread uses it. */
 final class PageDecoder {
-    private long[] decodedValues = new long[ParquetWriter.PAGE_ROW_COUNT];
+    private long[] decodedValues = {};
+    private int[] ascendingIndexes = {};
     private int[] offsets = {};
 
     /**
@@ -30,9 +33,6 @@ final class PageDecoder {
             @Nullable ColumnVector dictionary,
             int[] rowIndexes,
             int count) {
-        if (decodedValues.length < header.getNum_values()) {
-            decodedValues = new long[header.getNum_values()];
-        }
         SqlType valueType = Objects.requireNonNullElse(type.elementType(), type);
         Levels.ValueDecoder decoder =
                 (indexes, valueCount) -> decodeValues(header, page, valueType, dictionary, indexes, valueCount);
@@ -42,6 +42,49 @@ final class PageDecoder {
         return optional
                 ? Levels.decodeScalars(page, rowIndexes, count, decoder)
                 : decoder.decodeValues(rowIndexes, count);
+    }
+
+    /**
+     * Returns all values of a page of scalars, or their entry numbers if {@code dictionary} holds strings. The result is valid
+     * until the next call, and while {@code page} is.
+     */
+    ColumnVector decodePage(
+            DataPageHeader header, ByteReader page, SqlType type, boolean optional, @Nullable ColumnVector dictionary) {
+        int rowCount = header.getNum_values();
+        if (ascendingIndexes.length < rowCount) {
+            ascendingIndexes = Indexes.createRange(0, rowCount);
+        }
+        Levels.ValueDecoder decoder = (indexes, count) -> switch (header.getEncoding()) {
+            case DELTA_BINARY_PACKED -> decodeDeltas(header, page, type);
+            case DELTA_LENGTH_BYTE_ARRAY -> decodeStrings(header, page, type);
+            default -> dictionary == null || dictionary instanceof DoubleVector
+                    ? decodeValues(header, page, type, dictionary, indexes, count)
+                    : decodeEntries(page, dictionary, count);
+        };
+        return optional
+                ? Levels.decodeScalars(page, ascendingIndexes, rowCount, decoder)
+                : decoder.decodeValues(ascendingIndexes, rowCount);
+    }
+
+    private long[] reserveValues(int count) {
+        if (decodedValues.length < count) {
+            decodedValues = new long[count];
+        }
+        return decodedValues;
+    }
+
+    /** Returns the first {@code count} values if {@code dictionary} is LONG, and otherwise their entry numbers. */
+    private LongVector decodeEntries(ByteReader page, ColumnVector dictionary, int count) {
+        ByteBuffer input = page.getBuffer();
+        int width = input.get();
+        int offset = BitPacking.skipRun(page, width);
+        long[] entries = dictionary instanceof LongVector longs ? longs.getValues() : null;
+        long[] values = reserveValues(count);
+        for (int index = 0; index < count; index++) {
+            long entryNumber = BitPacking.unpackValue(input, offset, index, width);
+            values[index] = entries == null ? entryNumber : entries[(int) entryNumber];
+        }
+        return new LongVector(entries == null ? SqlType.BIGINT : dictionary.getType(), count, null, values);
     }
 
     private ColumnVector decodeValues(
@@ -54,8 +97,8 @@ final class PageDecoder {
         return switch (header.getEncoding()) {
             case RLE_DICTIONARY ->
                 Objects.requireNonNull(dictionary).gather(decodeEntryNumbers(page, indexes, count), count);
-            case DELTA_BINARY_PACKED -> decodeDeltas(page, type, indexes, count);
-            case DELTA_LENGTH_BYTE_ARRAY -> decodeStrings(page, type, indexes, count);
+            case DELTA_BINARY_PACKED -> decodeDeltas(header, page, type).gather(indexes, count);
+            case DELTA_LENGTH_BYTE_ARRAY -> decodeStrings(header, page, type).gather(indexes, count);
             case PLAIN -> PlainEncoding.decodeValues(type, page, indexes, count);
             default ->
                 throw new WharfException(
@@ -74,13 +117,13 @@ final class PageDecoder {
         return entryNumbers;
     }
 
-    private ColumnVector decodeDeltas(ByteReader page, SqlType type, int[] indexes, int count) {
-        return new LongVector(type, DeltaEncoding.decodeValues(page, decodedValues), null, decodedValues)
-                .gather(indexes, count);
+    private LongVector decodeDeltas(DataPageHeader header, ByteReader page, SqlType type) {
+        long[] values = reserveValues(header.getNum_values());
+        return new LongVector(type, DeltaEncoding.decodeValues(page, values), null, values);
     }
 
-    private ColumnVector decodeStrings(ByteReader page, SqlType type, int[] indexes, int count) {
-        int valueCount = DeltaEncoding.decodeValues(page, decodedValues);
+    private BytesVector decodeStrings(DataPageHeader header, ByteReader page, SqlType type) {
+        int valueCount = DeltaEncoding.decodeValues(page, reserveValues(header.getNum_values()));
         if (offsets.length <= valueCount) {
             offsets = new int[valueCount + 1];
         }
@@ -89,6 +132,6 @@ final class PageDecoder {
         for (int index = 1; index <= valueCount; index++) {
             offsets[index] = offsets[index - 1] + (int) decodedValues[index - 1];
         }
-        return new BytesVector(type, valueCount, null, offsets, input.array()).gather(indexes, count);
+        return new BytesVector(type, valueCount, null, offsets, input.array());
     }
 }

@@ -69,7 +69,7 @@ public final class PageIndex {
 
         /** Returns the first index after {@code start} at which the ascending {@code positions} are beyond {@code page}. */
         int findPageEnd(int page, int[] positions, int start) {
-            int endRow = page + 1 < firstRows.length ? firstRows[page + 1] : Integer.MAX_VALUE;
+            int endRow = getEndRow(page, Integer.MAX_VALUE);
             int end = start;
             for (int limit = positions.length; end < limit; ) {
                 int middle = (end + limit) >>> 1;
@@ -80,6 +80,10 @@ public final class PageIndex {
                 }
             }
             return end;
+        }
+
+        int getEndRow(int page, int rowCount) {
+            return page + 1 < firstRows.length ? firstRows[page + 1] : rowCount;
         }
 
         int getFirstRow(int page) {
@@ -147,11 +151,7 @@ public final class PageIndex {
         Set<ByteRange> ranges = new LinkedHashSet<>();
         long maxPageBytes = 0;
         for (int column = 0; column < names.size(); column++) {
-            int firstLeafIndex = schema.getFirstLeafIndex(names.get(column));
-            int leafCount = schema.getLayout(names.get(column), types.get(column))
-                    .listFields()
-                    .size();
-            for (LeafPages leaf : leaves.subList(firstLeafIndex, firstLeafIndex + leafCount)) {
+            for (LeafPages leaf : listLeaves(names.get(column), types.get(column))) {
                 for (int start = 0; start < positions.length; ) {
                     int page = leaf.findPage(positions[start]);
                     Chunk chunk = leaf.getChunk(page);
@@ -167,6 +167,20 @@ public final class PageIndex {
             }
         }
         return new Selection(List.copyOf(ranges), maxPageBytes);
+    }
+
+    /** Returns all pages of a column. */
+    public Selection selectColumn(String name, SqlType type) {
+        int[] firstRows = listLeaves(name, type).stream()
+                .flatMapToInt(leaf -> Arrays.stream(leaf.firstRows))
+                .sorted()
+                .toArray();
+        return selectPages(List.of(name), List.of(type), firstRows);
+    }
+
+    private List<LeafPages> listLeaves(String name, SqlType type) {
+        int firstLeafIndex = schema.getFirstLeafIndex(name);
+        return leaves.subList(firstLeafIndex, firstLeafIndex + schema.getLayout(name, type).listFields().size());
     }
 
     public int estimateHeapBytes() {

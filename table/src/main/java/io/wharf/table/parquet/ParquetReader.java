@@ -1,5 +1,8 @@
 package io.wharf.table.parquet;
 
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.VectorKind;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -53,6 +56,43 @@ public final class ParquetReader implements AutoCloseable {
         ColumnLayout layout = schema.getLayout(name, type);
         return layout.joinLeaves(field -> readLeaf(
                 schema.getFirstLeafIndex(name) + field, layout.getLeafType(field), layout.optional(), positions));
+    }
+
+    /** Passes all {@code rowCount} values of a column to {@code consumer}, and returns whether it accepted them. */
+    public boolean streamColumn(String name, SqlType type, int rowCount, ColumnConsumer consumer) {
+        ColumnLayout layout = pageIndex.getSchema().getLayout(name, type);
+        int leafIndex = pageIndex.getSchema().getFirstLeafIndex(name);
+        PageIndex.LeafPages leaf = pageIndex.getLeaf(leafIndex);
+        boolean hasOneLeaf = layout.listFields().size() == 1;
+        boolean hasShortNumerics = type.equals(SqlType.NUMERIC) && layout.shortDecimalType() != null;
+        boolean accepted = true;
+        for (int start = 0, end; accepted && start < rowCount; start = end) {
+            int pageNumber = leaf.findPage(start);
+            // The pages of several leaves share only these boundaries.
+            end = hasOneLeaf ? leaf.getEndRow(pageNumber, rowCount) : Math.min(rowCount, start + ParquetWriter.PAGE_ROW_COUNT);
+            if (type.getVectorKind() != VectorKind.OBJECT) {
+                accepted = streamPage(leafIndex, pageNumber, layout, consumer);
+            } else if (hasShortNumerics) {
+                int[] positions = Indexes.createRange(start, end);
+                accepted = layout.streamShortNumerics(
+                        field -> readLeaf(leafIndex + field, layout.getLeafType(field), layout.optional(), positions), consumer);
+            } else {
+                accepted = consumer.addValues(readColumn(name, type, Indexes.createRange(start, end)));
+            }
+        }
+        return accepted;
+    }
+
+    private boolean streamPage(int leafIndex, int pageNumber, ColumnLayout layout, ColumnConsumer consumer) {
+        PageIndex.LeafPages leaf = pageIndex.getLeaf(leafIndex);
+        PageIndex.Chunk chunk = leaf.getChunk(pageNumber);
+        ColumnVector dictionary = loadDictionary(leafIndex, chunk, layout.type());
+        Page page = readPage(leaf.getRange(pageNumber), chunk.compressed());
+        ColumnVector values =
+                decoder.decodePage(page.header.getData_page_header(), page.content, layout.type(), layout.optional(), dictionary);
+        return dictionary instanceof BytesVector strings
+                ? consumer.addCodes(strings, (LongVector) values)
+                : consumer.addValues(values);
     }
 
     @Override

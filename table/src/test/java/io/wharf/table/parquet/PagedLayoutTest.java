@@ -146,6 +146,13 @@ class PagedLayoutTest {
                 ColumnVector expected = rows.getColumn(index);
                 assertSameValues(scanned.getColumn(index), expected);
                 assertSameValues(reader.readColumn(names.get(index), type, Indexes.createRange(0, rowCount)), expected);
+                VectorBuilder streamed = new VectorBuilder(type, rowCount);
+                assertThat(reader.streamColumn(names.get(index), type, rowCount, values -> {
+                            streamed.appendRange(values, 0, values.size());
+                            return true;
+                        }))
+                        .isTrue();
+                assertSameValues(streamed.build(), expected);
                 assertSameValues(
                         reader.readColumn(names.get(index), type, sample), expected.gather(sample, sample.length));
                 if (type.getVectorKind() != VectorKind.OBJECT || type.scale() != SqlType.UNSPECIFIED) {

@@ -1,9 +1,6 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.common.HeapBudget;
-import io.wharf.common.MemoryLimiter;
-import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.LongVector;
+import io.wharf.executor.local.column.ColumnPacker;
 import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.executor.local.column.EqualityIndex;
 import io.wharf.executor.local.column.FunctionIndex;
@@ -22,20 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The structures of one column of a data file. */
 final class FileColumn implements ColumnStructures {
-    private static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(HeapBudget.COLUMN_LOADS.getSizeBytes());
-
-    private record Decoded(StoredColumn values, ZoneMap zoneMap) {}
-
-    private final LazyStructure<Decoded> decoded;
+    private final LazyStructure<ColumnPacker.Result> decoded;
     private final LazyStructure<EqualityIndex> index;
     private final LazyStructure<RangeIndex> rangeIndex;
     private final LazyStructure<OrderedIndex> orderedIndex;
     private final Map<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexes = new ConcurrentHashMap<>();
     private final Function<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexFactory;
 
-    FileColumn(Supplier<ColumnVector> reader, long vectorBytes, ColumnStorage.Allocation allocation, Executor loaders) {
-        decoded = new LazyStructure<>(
-                () -> LOAD_MEMORY.runTask(2 * vectorBytes, () -> decodeColumn(reader.get(), allocation)), loaders);
+    FileColumn(Supplier<ColumnPacker.Result> reader, ColumnStorage.Allocation allocation, Executor loaders) {
+        decoded = new LazyStructure<>(reader, loaders);
         index = new LazyStructure<>(
                 () -> EqualityIndex.buildIndex(
                         decoded.getStructure().values(), decoded.getStructure().zoneMap(), allocation),
@@ -58,13 +50,6 @@ final class FileColumn implements ColumnStructures {
         RangeIndex built = new RangeIndex(values, allocation);
         allocation.addHeapBytes(built.getHeapBytes());
         return built;
-    }
-
-    private static Decoded decodeColumn(ColumnVector vector, ColumnStorage.Allocation allocation) {
-        StoredColumn values = StoredColumn.compressVector(vector, allocation);
-        ZoneMap zoneMap = vector instanceof LongVector longs ? ZoneMap.EMPTY.extendTo(longs) : ZoneMap.EMPTY;
-        allocation.addHeapBytes(zoneMap.getSizeBytes());
-        return new Decoded(values, zoneMap);
     }
 
     /** Returns the lazy structure that a query needs for {@code use}. */

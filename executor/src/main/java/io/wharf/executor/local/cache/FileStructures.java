@@ -1,11 +1,10 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.executor.local.column.ColumnPacker;
+import io.wharf.common.HeapBudget;
+import io.wharf.common.MemoryLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.RowBatch;
-import io.wharf.data.vector.RowStream;
-import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import java.util.List;
@@ -17,6 +16,11 @@ import java.util.function.BooleanSupplier;
 /** The structures of one data file, which are evicted together. Times are in units of {@link ColumnCache#getClockSeconds}. */
 final class FileStructures extends SegmentStructures<FileColumn> {
     private static final long LOOKUP_PERIOD_SECONDS = 60;
+
+    /** A load holds the column's pages, its packed parts and their concatenation. */
+    private static final int LOAD_MEMORY_FACTOR = 3;
+
+    private static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(HeapBudget.COLUMN_LOADS.getSizeBytes());
 
     private final DataFile file;
     private final DataFileCache files;
@@ -44,21 +48,19 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     @Override
     FileColumn createColumn(ColumnDefinition column) {
         return new FileColumn(
-                () -> readColumn(column),
-                (long) file.getRowCount() * Math.max(Long.BYTES, file.estimateLargeValueBytes(column.id())),
+                () -> LOAD_MEMORY.runTask(
+                        LOAD_MEMORY_FACTOR * new ColumnUse(column, ColumnUse.Kind.VALUES).estimateSizeBytes(file),
+                        () -> loadColumn(column)),
                 allocation,
                 loaders);
     }
 
-    private ColumnVector readColumn(ColumnDefinition column) {
-        VectorBuilder builder = new VectorBuilder(column.type(), file.getRowCount());
-        try (RowStream stream = files.readColumns(file, List.of(column))) {
-            for (RowBatch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
-                builder.appendRange(batch.getColumn(0), 0, batch.rowCount());
-            }
-        }
+    private ColumnPacker.Result loadColumn(ColumnDefinition column) {
+        ColumnPacker.Result packed =
+                ColumnPacker.packColumn(column.type(), file.getRowCount(), files.openColumn(file, column), allocation);
+        allocation.addHeapBytes(packed.zoneMap().getSizeBytes());
         recordUse(ColumnCache.getClockSeconds());
-        return builder.build();
+        return packed;
     }
 
     DataFile getFile() {

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.data.vector.ColumnVector;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,19 +7,10 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class PackedColumn extends StoredColumn permits PackedNumberColumn, PackedBytesColumn {
     private final @Nullable PackedLongs nullFlags;
 
-    /** {@code nullFlags} has the content that {@link #packNullFlags} returned for {@code vector}. */
-    PackedColumn(ColumnVector vector, ByteBuffer nullFlags) {
-        super(vector.getType(), vector.size());
-        this.nullFlags = vector.getNulls() == null ? null : new PackedLongs(nullFlags);
-    }
-
-    static ByteBuffer packNullFlags(ColumnVector vector) {
-        int flagCount = vector.getNulls() == null ? 0 : vector.size();
-        return PackedLongs.packValues(flagCount, 0, 1, (start, length, block) -> {
-            for (int index = 0; index < length; index++) {
-                block[index] = vector.isNull(start + index) ? 1 : 0;
-            }
-        });
+    /** {@code nullFlags} has the content of {@link ColumnPacker#packNullFlags}. */
+    PackedColumn(ColumnPacker packer, ByteBuffer nullFlags) {
+        super(packer.getType(), packer.getSize());
+        this.nullFlags = packer.hasNulls() ? new PackedLongs(nullFlags) : null;
     }
 
     @Override

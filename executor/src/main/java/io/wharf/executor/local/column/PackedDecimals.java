@@ -1,11 +1,9 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.data.SqlType;
-import io.wharf.data.TypeKind;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.Numerics;
 import io.wharf.data.vector.LongVector;
-import io.wharf.data.vector.ObjectVector;
 import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
 
 /** Represents a numeric of up to 17 digits as one long: its unscaled value, followed by its scale. */
 final class PackedDecimals {
@@ -15,25 +13,38 @@ final class PackedDecimals {
 
     private PackedDecimals() {}
 
-    /** Returns null unless all values of {@code vector} are such numerics or NULL. */
-    static @Nullable LongVector tryEncode(ObjectVector vector) {
-        if (vector.getType().kind() != TypeKind.NUMERIC) {
-            return null;
-        }
-        long[] slots = new long[vector.size()];
-        for (int index = 0; index < slots.length; index++) {
-            if (vector.isNull(index)) {
+    /** Encodes {@code values} into {@code slots}, and returns false unless all are such numerics or NULL. */
+    static boolean tryEncode(ColumnVector values, long[] slots) {
+        for (int index = 0; index < values.size(); index++) {
+            if (values.isNull(index)) {
                 continue;
             }
-            if (!(vector.getValue(index) instanceof BigDecimal value)
+            if (!(values.getValue(index) instanceof BigDecimal value)
                     || value.precision() > MAX_PRECISION
                     || value.scale() < 0
                     || value.scale() > MAX_SCALE) {
-                return null;
+                return false;
             }
             slots[index] = value.scaleByPowerOfTen(value.scale()).longValue() << SCALE_BITS | value.scale();
         }
-        return new LongVector(SqlType.BIGINT, slots.length, vector.getNulls(), slots);
+        return true;
+    }
+
+    /** Like {@link #tryEncode(ColumnVector, long[])}, for the arguments of {@link NumberPacker#addNumerics}. */
+    static boolean tryEncode(LongVector values, LongVector scales, long[] slots) {
+        int valueScale = values.getType().scale();
+        for (int index = 0; index < values.size(); index++) {
+            if (values.isNull(index)) {
+                continue;
+            }
+            int scale = (int) scales.getLong(index);
+            long unscaledValue = values.getLong(index) / Numerics.getPowerOfTen(valueScale - scale);
+            if (Math.abs(unscaledValue) >= Numerics.getPowerOfTen(MAX_PRECISION)) {
+                return false;
+            }
+            slots[index] = unscaledValue << SCALE_BITS | scale;
+        }
+        return true;
     }
 
     static BigDecimal decodeSlot(long slot) {

@@ -1,7 +1,6 @@
 package io.wharf.executor.local.column;
 
 import com.google.common.base.Preconditions;
-import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.vector.Vectors;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -62,18 +61,6 @@ final class PackedLongs {
         return packValues(count, 0, maximum, (start, length, block) -> {
             for (int index = 0; index < length; index++) {
                 block[index] = values[start + index];
-            }
-        });
-    }
-
-    /** Packs the values of {@code vector}. The slot of a NULL reads as the minimum. */
-    static ByteBuffer packVector(LongVector vector) {
-        Bounds bounds = Bounds.computeBounds(vector, 0, vector.size());
-        boolean[] nulls = vector.getNulls();
-        return packValues(vector.size(), bounds.minimum(), bounds.maximum(), (start, length, block) -> {
-            System.arraycopy(vector.getValues(), start, block, 0, length);
-            for (int index = 0; nulls != null && index < length; index++) {
-                block[index] = nulls[start + index] ? bounds.minimum() : block[index];
             }
         });
     }

@@ -26,8 +26,7 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
 
     /** Copies {@code vector} into {@code store}, in the most compact form that keeps random access. */
     public static StoredColumn compressVector(ColumnVector vector, BufferStore store) {
-        StoredColumn numbers = PackedNumberColumn.tryEncode(vector, store);
-        return numbers != null ? numbers : PackedBytesColumn.encodeVector(vector, store);
+        return ColumnPacker.packColumn(vector.getType(), vector.size(), packer -> packer.addValues(vector), store).values();
     }
 
     public final int size() {

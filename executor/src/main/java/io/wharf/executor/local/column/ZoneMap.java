@@ -1,5 +1,6 @@
 package io.wharf.executor.local.column;
 
+import java.util.function.Function;
 import io.wharf.data.vector.LongVector;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,20 +49,20 @@ public final class ZoneMap {
 
     /** Returns the map of {@code column}, of which this map covers a prefix. */
     public ZoneMap extendTo(LongVector column) {
+        return extendTo(column.size(), leaf -> Bounds.computeBounds(column, leaf.getStart(), leaf.getEnd(column.size())));
+    }
+
+    ZoneMap extendTo(int newRowCount, Function<Zone, Bounds> leafBounds) {
         Bounds[][] extended = new Bounds[Zone.LEVEL_COUNT][];
         for (int level = 0; level < Zone.LEVEL_COUNT; level++) {
             int sizeBits = Zone.getSizeBits(level);
-            extended[level] = Arrays.copyOf(levels[level], ((column.size() - 1) >> sizeBits) + 1);
+            extended[level] = Arrays.copyOf(levels[level], ((newRowCount - 1) >> sizeBits) + 1);
             for (int index = rowCount >> sizeBits; index < extended[level].length; index++) {
                 extended[level][index] =
-                        level == 0 ? scanLeaf(column, new Zone(0, index)) : combineChildren(extended[level - 1], index);
+                        level == 0 ? leafBounds.apply(new Zone(0, index)) : combineChildren(extended[level - 1], index);
             }
         }
-        return new ZoneMap(column.size(), extended);
-    }
-
-    private static Bounds scanLeaf(LongVector column, Zone leaf) {
-        return Bounds.computeBounds(column, leaf.getStart(), leaf.getEnd(column.size()));
+        return new ZoneMap(newRowCount, extended);
     }
 
     private static Bounds combineChildren(Bounds[] children, int parentIndex) {

@@ -1,0 +1,56 @@
+package io.wharf.executor.local.column;
+
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DoubleVector;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.VectorKind;
+/** Builds a {@link PackedNumberColumn}. It rejects numerics that are not {@link PackedDecimals}. */
+final class NumberPacker extends ColumnPacker {
+    private final LongPacker slots = new LongPacker();
+    private long[] partSlots = {};
+
+    NumberPacker(SqlType type) {
+        super(type);
+    }
+
+    static boolean supportsType(SqlType type) {
+        return type.getVectorKind() == VectorKind.LONG || type.getVectorKind() == VectorKind.DOUBLE || type.kind() == TypeKind.NUMERIC;
+    }
+
+    @Override
+    public boolean addValues(ColumnVector values) {
+        if (values instanceof LongVector longs) {
+            return addSlots(values, longs.getValues());
+        }
+        partSlots = LongArrays.ensureCapacity(partSlots, values.size());
+        if (!(values instanceof DoubleVector doubles)) {
+            return PackedDecimals.tryEncode(values, partSlots) && addSlots(values, partSlots);
+        }
+        for (int index = 0; index < values.size(); index++) {
+            partSlots[index] = Double.doubleToRawLongBits(doubles.getDouble(index));
+        }
+        return addSlots(values, partSlots);
+    }
+
+    @Override
+    public boolean addNumerics(LongVector values, LongVector scales) {
+        partSlots = LongArrays.ensureCapacity(partSlots, values.size());
+        return PackedDecimals.tryEncode(values, scales, partSlots) && addSlots(values, partSlots);
+    }
+
+    @Override
+    ColumnPacker.Result finishColumn(BufferStore store) {
+        StoredColumn values = new PackedNumberColumn(this, store.storeBuffers(List.of(packNullFlags(), slots.finishBuffer())));
+        return new ColumnPacker.Result(values, getType().getVectorKind() == VectorKind.LONG ? slots.createZoneMap() : ZoneMap.EMPTY);
+    }
+
+    private boolean addSlots(ColumnVector values, long[] valueSlots) {
+        addNullFlags(values);
+        slots.addLongs(valueSlots, values.getNulls(), values.size());
+        return true;
+    }
+}

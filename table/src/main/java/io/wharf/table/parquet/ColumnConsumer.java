@@ -1,0 +1,25 @@
+package io.wharf.table.parquet;
+
+import java.util.Arrays;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+/**
+ * Receives consecutive values of a column in the form in which they are stored. The arrays of the vectors are reused after
+ * each call. A method returns false to reject the values, which ends the read.
+ */
+public interface ColumnConsumer {
+    boolean addValues(ColumnVector values);
+
+    /** Adds the entries of {@code dictionary} at {@code codes}, or NULL for a NULL code. A dictionary never changes. */
+    default boolean addCodes(BytesVector dictionary, LongVector codes) {
+        int[] indexes = new int[codes.size()];
+        Arrays.setAll(indexes, index -> codes.isNull(index) ? -1 : (int) codes.getLong(index));
+        return addValues(dictionary.gather(indexes, indexes.length));
+    }
+
+    /** Adds unconstrained numerics that equal the decimals {@code values}, and have the same or smaller {@code scales}. */
+    default boolean addNumerics(LongVector values, LongVector scales) {
+        return addValues(Decimals.joinShortNumerics(values, scales));
+    }
+}
