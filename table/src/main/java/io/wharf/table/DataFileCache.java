@@ -34,6 +34,9 @@ public interface DataFileCache {
 
     long getCapacityBytes();
 
+    /** Evicts files if the disk is nearly full. */
+    void releaseDiskSpace();
+
     /** Returns the local copy, after a download if necessary. */
     LocalFile openFile(DataFile file);
 

@@ -29,7 +29,7 @@ final class DownloadPolicy {
     private static final Duration USAGE_PERIOD = Duration.ofMinutes(1);
     private static final long MEASUREMENT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int MAX_TRACKED_OBJECT_COUNT = 30_000;
-    private static final int MAX_BACKGROUND_DOWNLOADS = 2;
+    private static final int MAX_BACKGROUND_DOWNLOADS = 4;
 
     /** A byte that is read by range costs this many downloaded bytes. */
     private static final int RANGE_COST_FACTOR = 2;

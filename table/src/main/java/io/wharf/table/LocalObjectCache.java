@@ -43,6 +43,11 @@ final class LocalObjectCache {
     /** Key indexes in use are evicted last while they take at most this part of the capacity: commits wait for them. */
     private static final int PROTECTED_INDEX_DIVISOR = 4;
 
+    /** It exceeds the reserves of the column cache and of a storage node, so that on a shared disk this cache yields first. */
+    private static final long RESERVED_DISK_BYTES = 4L << 30;
+
+    private static final int MIN_SIZE_DIVISOR = 8;
+
     private static final Duration INDEX_PROTECTION_TIME = Duration.ofMinutes(1);
 
     private static final Pattern FILE_NAME_PATTERN = Pattern.compile("[-0-9a-f]{36}\\.(.+)");
@@ -165,6 +170,14 @@ final class LocalObjectCache {
         return sizesByKey.entrySet().stream()
                 .map(object -> pinObject(object.getKey(), object.getValue()))
                 .toList();
+    }
+
+    /** Evicts objects until the disk has its reserve, or the cache its minimum size. */
+    void releaseDiskSpace() {
+        long missingBytes = RESERVED_DISK_BYTES - directory.toFile().getUsableSpace();
+        if (missingBytes > 0) {
+            evictObjects(Math.max(capacityBytes / MIN_SIZE_DIVISOR, getSizeBytes() - missingBytes));
+        }
     }
 
     synchronized boolean isLoaded(String key) {

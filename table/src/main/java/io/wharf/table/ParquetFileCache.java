@@ -51,6 +51,11 @@ final class ParquetFileCache implements DataFileCache {
     }
 
     @Override
+    public void releaseDiskSpace() {
+        storage.getObjectCache().releaseDiskSpace();
+    }
+
+    @Override
     public LocalFile openFile(DataFile file) {
         return storage.openObject(((StoredFile) file).getDescriptor().getObject());
     }

@@ -47,6 +47,10 @@ final class LocalQuery implements PhysicalPlan {
 
     @Override
     public @Nullable RowStream tryExecute(ExecutionContext context) {
+        return tryExecute(context, true);
+    }
+
+    private @Nullable RowStream tryExecute(ExecutionContext context, boolean retriesAfterEviction) {
         long unmapCount = columns.getUnmapCount();
         try {
             return RowStream.of(
@@ -56,6 +60,9 @@ final class LocalQuery implements PhysicalPlan {
         } catch (IllegalStateException | CompletionException e) {
             if (columns.getUnmapCount() == unmapCount) {
                 throw e;
+            }
+            if (retriesAfterEviction) {
+                return tryExecute(context, false);
             }
             LOGGER.debug("The general executor runs the query, whose columns were evicted", e);
         }

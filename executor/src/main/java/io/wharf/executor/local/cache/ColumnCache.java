@@ -1,29 +1,26 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.data.ColumnDefinition;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.HeapBudget;
-import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.MemoryRows;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A node's decoded columns, zone maps and indexes, built on first use. Those of files are evicted file by file, least
- * recently used first. Those of a tail buffer live as long as the buffer. Thread-safe.
+ * A node's decoded columns, zone maps and indexes, built on first use. Those of files are evicted by the {@link
+ * ColumnEvictor}. Those of a tail buffer live as long as the buffer. Thread-safe.
  */
 public final class ColumnCache implements AutoCloseable {
-    /** A file that was used within {@code protection} is not evicted: a working set beyond the budget must not thrash. */
+    /** A column that was used within {@code protection} yields only to a higher priority: a working set beyond the budget must not thrash. */
     public record Settings(Path directory, long diskBytes, long heapBytes, Duration protection) {
         public static Settings createDefault(Path directory, long diskBytes) {
             return new Settings(directory, diskBytes, HeapBudget.COLUMN_CACHE.getSizeBytes(), Duration.ofSeconds(10));
@@ -41,6 +38,7 @@ public final class ColumnCache implements AutoCloseable {
     private final DataFileCache files;
     private final long protectionSeconds;
     private final ColumnStorage storage;
+    private final ColumnEvictor evictor;
     private final LoaderPools pools = new LoaderPools();
     private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("column-sweeper").daemon().factory());
@@ -48,10 +46,15 @@ public final class ColumnCache implements AutoCloseable {
     private final Cache<Object, SegmentStructures<?>> bufferStructures =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
+    // When a column of scans, and one of lookups, last could not be written.
+    private volatile long lastScanFailureSeconds;
+    private volatile long lastLookupFailureSeconds;
+
     public ColumnCache(DataFileCache files, Settings settings) {
         this.files = files;
         this.protectionSeconds = settings.protection().toSeconds();
-        this.storage = new ColumnStorage(settings, this::evictFiles);
+        this.storage = new ColumnStorage(settings);
+        this.evictor = new ColumnEvictor(storage, this::listFiles, protectionSeconds);
         var _ = sweeper.scheduleWithFixedDelay(this::sweepTables, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
     }
 
@@ -69,7 +72,7 @@ public final class ColumnCache implements AutoCloseable {
     public void close() {
         sweeper.shutdownNow();
         pools.close();
-        listFiles().forEach(this::evictFile);
+        listFiles().forEach(FileStructures::evictColumns);
     }
 
     /** Returns a monotonic time, for which 0 is long ago. */
@@ -85,85 +88,80 @@ public final class ColumnCache implements AutoCloseable {
         return files;
     }
 
-    FileStructures createStructures(DataFile file) {
-        return new FileStructures(file, files, storage, pools.getLoaders());
+    ColumnStorage.Allocation createAllocation(FileStructures file, ColumnDefinition column) {
+        return storage.createAllocation(file.getFile(), new ColumnStorage.AllocationOwner() {
+            @Override
+            public void evictOthers() {
+                evictor.evictColumns(ColumnEvictor.getPriority(file, file.getColumn(column)), file);
+            }
+
+            @Override
+            public void recordWriteFailure() {
+                lastLookupFailureSeconds = getClockSeconds();
+                if (ColumnEvictor.getPriority(file, file.getColumn(column)) == ColumnEvictor.SCAN_PRIORITY) {
+                    lastScanFailureSeconds = getClockSeconds();
+                }
+            }
+        });
     }
 
     SegmentStructures<?> getStructures(MemoryRows rows) {
         return bufferStructures.get(rows.getBufferIdentity(), _ -> SegmentStructures.createForBuffer());
     }
 
-    /** Returns whether {@code sizeBytes} fit without an eviction. */
-    private boolean hasFreeSpace(long sizeBytes) {
-        return sizeBytes <= storage.getFreeHeapBytes() + (canUseDisk() ? storage.getFreeDiskBytes() : 0);
+    /** Returns whether {@code sizeBytes} fit beside the structures that scans use. */
+    boolean hasRoomForScans(long sizeBytes) {
+        return hasDiskRoom(sizeBytes - storage.getFreeHeapBytes(), ColumnEvictor.SCAN_PRIORITY, lastScanFailureSeconds);
     }
 
-    /** Returns whether {@code sizeBytes} fit beside the structures that are in use. */
-    boolean hasRoom(long sizeBytes) {
-        return hasFreeSpace(sizeBytes)
-                || (canUseDisk()
-                        && hasFreeSpace(sizeBytes
-                                - listUnprotectedFiles().stream()
-                                        .mapToLong(file -> file.structures()
-                                                .getAllocation()
-                                                .getDiskBytes())
-                                        .sum()));
+    /** Returns whether {@code sizeBytes} of {@code file} fit beside the structures of scans and of equally frequent lookups. */
+    boolean hasRoomForLookups(FileStructures file, long sizeBytes) {
+        // The slack is for scans, and for an estimate that is too low.
+        return fitsInHeap(file, sizeBytes)
+                || hasDiskRoom(sizeBytes + evictor.getSlackBytes(), ColumnEvictor.getLookupPriority(file), lastLookupFailureSeconds);
     }
 
-    /** Like {@link #hasRoom(long)}, but the free heap counts only if {@code allocation} can use it. */
-    boolean hasRoom(ColumnStorage.Allocation allocation, long sizeBytes) {
-        return hasRoom(sizeBytes + (allocation.prefersHeap() ? 0 : storage.getFreeHeapBytes()));
+    /** Returns whether {@code sizeBytes} of {@code file} leave a third of the disk budget free. */
+    boolean hasSpareRoom(FileStructures file, long sizeBytes) {
+        return fitsInHeap(file, sizeBytes) || sizeBytes <= storage.getFreeDiskBytes() - storage.getDiskCapacityBytes() / 3;
     }
 
-    private boolean canUseDisk() {
-        return getClockSeconds() - storage.getLastFailureSeconds() >= protectionSeconds && !storage.isHeapExceeded();
+    private boolean fitsInHeap(FileStructures file, long sizeBytes) {
+        return ColumnStorage.prefersHeap(file.getFile()) && sizeBytes <= storage.getFreeHeapBytes();
     }
 
-    private record CachedFile(TableCache table, FileStructures structures, long lastUseSeconds) {}
-
-    private Stream<CachedFile> listFiles() {
-        return tables.values().stream()
-                .flatMap(table ->
-                        table.getFiles().stream().map(file -> new CachedFile(table, file, file.getLastUseSeconds())));
-    }
-
-    /** The least recently used comes first. */
-    private List<CachedFile> listUnprotectedFiles() {
-        long protectedSince = getClockSeconds() - protectionSeconds;
-        return listFiles()
-                .filter(file -> file.lastUseSeconds() <= protectedSince)
-                .sorted(Comparator.comparingLong(CachedFile::lastUseSeconds))
-                .toList();
-    }
-
-    /** Evicts the files that have expired or were replaced, and as many others as the budgets require. */
-    private void evictFiles(ColumnStorage.@Nullable Allocation spared) {
-        for (CachedFile file : listUnprotectedFiles()) {
-            if (file.structures().getAllocation().equals(spared)) {
-                continue;
-            }
-            Duration expiry = file.structures().getAllocation().getDiskBytes() > 0 ? DISK_EXPIRY : HEAP_EXPIRY;
-            if (storage.isHeapExceeded()
-                    || (storage.getFreeDiskBytes() < 0
-                            && file.structures().getAllocation().getDiskBytes() > 0)
-                    || getClockSeconds() - file.lastUseSeconds() > expiry.toSeconds()
-                    || file.table().isReplaced(file.structures())) {
-                evictFile(file);
-            }
+    private boolean hasDiskRoom(long sizeBytes, long priority, long lastFailureSeconds) {
+        if (sizeBytes <= 0) {
+            return true;
         }
+        long excessBytes = sizeBytes - storage.getFreeDiskBytes();
+        return getClockSeconds() - lastFailureSeconds >= protectionSeconds
+                && !storage.isHeapExceeded()
+                && (excessBytes <= 0 || evictor.canEvict(excessBytes, priority));
     }
 
-    private void evictFile(CachedFile file) {
-        if (file.table().getFiles().remove(file.structures())) {
-            file.structures().getAllocation().close();
-        }
+    private Stream<FileStructures> listFiles() {
+        return tables.values().stream().flatMap(table -> table.getFiles().stream());
     }
 
     private void sweepTables() {
-        tables.values().forEach(TableCache::recordListedFiles);
-        evictFiles(null);
-        tables.values()
-                .removeIf(
-                        table -> table.getFiles().isEmpty() && !table.getUsage().isInUse());
+        tables.values().forEach(this::sweepTable);
+        files.releaseDiskSpace();
+        storage.updateDiskCapacity();
+        evictor.evictColumns(ColumnEvictor.SCAN_PRIORITY, null);
+        tables.values().removeIf(table -> table.getFiles().isEmpty() && !table.getUsage().isInUse());
+    }
+
+    /** Evicts the files that have expired or were replaced. */
+    private void sweepTable(TableCache table) {
+        table.recordListedFiles();
+        for (FileStructures file : table.getFiles()) {
+            file.decayLookupCount();
+            long idleSeconds = getClockSeconds() - file.getLastUseSeconds();
+            Duration expiry = ColumnStorage.prefersHeap(file.getFile()) ? HEAP_EXPIRY : DISK_EXPIRY;
+            if (idleSeconds > expiry.toSeconds() || (idleSeconds >= protectionSeconds && table.isReplaced(file))) {
+                table.evictFile(file);
+            }
+        }
     }
 }

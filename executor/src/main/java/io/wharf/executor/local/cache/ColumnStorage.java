@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.table.DataFile;
 import io.wharf.common.WriteBack;
 import io.wharf.executor.local.column.BufferStore;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,28 +33,51 @@ final class ColumnStorage {
     /** Bounds the direct buffer that the JDK keeps for each writing thread. */
     private static final int WRITE_STEP_BYTES = 1 << 18;
 
-    /** Left free on the disk, which may also hold the file cache, spill files and a storage node. */
-    private static final long RESERVED_DISK_BYTES = 1L << 30;
+    /** Left free on the disk, which may also hold the file cache, spill files and a storage node, which stops at 1 GiB. */
+    private static final long RESERVED_DISK_BYTES = 2L << 30;
 
     private final Path directory;
     private final long heapCapacityBytes;
-    private final long diskCapacityBytes;
-    private final Consumer<Allocation> evictor;
+    private final long maxDiskBytes;
     private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong diskBytes = new AtomicLong();
     private final AtomicLong unmapCount = new AtomicLong();
-    private volatile long lastFailureSeconds;
 
-    /** {@code evictor} tries to close allocations other than its argument until the budgets hold. */
-    ColumnStorage(ColumnCache.Settings settings, Consumer<Allocation> evictor) {
-        this.directory = settings.directory();
-        this.heapCapacityBytes = settings.heapBytes();
-        this.diskCapacityBytes = settings.diskBytes();
-        this.evictor = evictor;
+    /** At most {@link #maxDiskBytes}, and less while the disk is nearly full. */
+    private volatile long diskCapacityBytes;
+
+    /** The cached column to which an allocation belongs. */
+    interface AllocationOwner {
+        /** Tries to close allocations of lower priority until the budgets hold. */
+        void evictOthers();
+
+        void recordWriteFailure();
     }
 
-    Allocation createAllocation(int rowCount) {
-        return new Allocation(rowCount <= MAX_HEAP_ROW_COUNT);
+    ColumnStorage(ColumnCache.Settings settings) {
+        this.directory = settings.directory();
+        this.heapCapacityBytes = settings.heapBytes();
+        this.maxDiskBytes = settings.diskBytes();
+        this.diskCapacityBytes = maxDiskBytes;
+    }
+
+    static boolean prefersHeap(DataFile file) {
+        return file.getRowCount() <= MAX_HEAP_ROW_COUNT;
+    }
+
+    Allocation createAllocation(DataFile file, AllocationOwner owner) {
+        return new Allocation(prefersHeap(file), owner);
+    }
+
+    /** Adapts the disk budget to the free space of the disk. */
+    void updateDiskCapacity() {
+        if (Files.isDirectory(directory)) {
+            diskCapacityBytes = Math.clamp(diskBytes.get() + directory.toFile().getUsableSpace() - RESERVED_DISK_BYTES, 0, maxDiskBytes);
+        }
+    }
+
+    long getDiskCapacityBytes() {
+        return diskCapacityBytes;
     }
 
     long getFreeDiskBytes() {
@@ -70,18 +93,14 @@ final class ColumnStorage {
         return heapBytes.get() > heapCapacityBytes;
     }
 
-    /** Returns when a file last could not be written, in units of {@link ColumnCache#getClockSeconds}. */
-    long getLastFailureSeconds() {
-        return lastFailureSeconds;
-    }
-
     long getUnmapCount() {
         return unmapCount.get();
     }
 
-    /** The buffers of one data file's structures. After {@link #close}, reading a mapped one throws IllegalStateException. */
+    /** The buffers of one column's structures in one data file. After {@link #close}, reading a mapped one throws IllegalStateException. */
     final class Allocation implements BufferStore {
         private final boolean prefersHeap;
+        private final AllocationOwner owner;
 
         // Guarded by this.
         private final List<Path> paths = new ArrayList<>();
@@ -90,7 +109,8 @@ final class ColumnStorage {
         private long ownDiskBytes;
         private boolean closed;
 
-        private Allocation(boolean prefersHeap) {
+        private Allocation(boolean prefersHeap, AllocationOwner owner) {
+            this.owner = owner;
             this.prefersHeap = prefersHeap;
         }
 
@@ -102,14 +122,16 @@ final class ColumnStorage {
                 addHeapBytes(sizeBytes);
                 return buffers;
             }
-            long chargedBytes = Math.max(sizeBytes, diskCapacityBytes / MAX_MAPPING_COUNT);
-            if (diskBytes.addAndGet(chargedBytes) > diskCapacityBytes) {
-                evictor.accept(this);
+            long chargedBytes = Math.max(sizeBytes, maxDiskBytes / MAX_MAPPING_COUNT);
+            updateDiskCapacity();
+            boolean exceedsBudget = diskBytes.addAndGet(chargedBytes) > diskCapacityBytes;
+            if (exceedsBudget) {
+                owner.evictOthers();
             }
             Path path = directory.resolve(UUID.randomUUID().toString());
             try {
                 Files.createDirectories(directory);
-                if (getFreeDiskBytes() < 0 || directory.toFile().getUsableSpace() < sizeBytes + RESERVED_DISK_BYTES) {
+                if (exceedsBudget && getFreeDiskBytes() < 0) {
                     throw new IOException("no space for %d bytes".formatted(sizeBytes));
                 }
                 MemorySegment mapping = writeAndMap(path, buffers, chargedBytes);
@@ -118,18 +140,15 @@ final class ColumnStorage {
             } catch (IOException exception) {
                 diskBytes.addAndGet(-chargedBytes);
                 deleteFile(path);
-                lastFailureSeconds = ColumnCache.getClockSeconds();
+                if (!isClosed()) {
+owner.recordWriteFailure();
+}
                 throw new FallbackException("cannot write column file %s: %s".formatted(path, exception.getMessage()));
             }
         }
 
-        /** Returns how much more this can store and still leave a third of the disk budget free for scans. */
-        long getSpareBytes() {
-            return Math.max(getFreeDiskBytes() - diskCapacityBytes / 3, prefersHeap ? getFreeHeapBytes() : 0);
-        }
-
-        boolean prefersHeap() {
-            return prefersHeap;
+        private synchronized boolean isClosed() {
+            return closed;
         }
 
         synchronized void addHeapBytes(long sizeBytes) {
@@ -144,6 +163,9 @@ final class ColumnStorage {
         }
 
         synchronized void close() {
+            if (closed) {
+return;
+}
             closed = true;
             heapBytes.addAndGet(-ownHeapBytes);
             diskBytes.addAndGet(-ownDiskBytes);
@@ -172,7 +194,7 @@ final class ColumnStorage {
         private synchronized MemorySegment mapFile(FileChannel channel, Path path, long chargedBytes)
                 throws IOException {
             if (closed) {
-                throw new IOException("its data file was evicted");
+                throw new IOException("its column was evicted");
             }
             arena = arena == null ? Arena.ofShared() : arena;
             MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);

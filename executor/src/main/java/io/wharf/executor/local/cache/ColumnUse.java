@@ -16,6 +16,9 @@ public record ColumnUse(
         RANGE
     }
 
+    /** The CPU time of a load, for each byte of {@link #estimateSizeBytes}. */
+    static final int LOAD_NANOS_PER_BYTE = 5;
+
     private static final int BYTES_PER_NUMBER = 3;
     private static final int BYTES_PER_STRING = 8;
 

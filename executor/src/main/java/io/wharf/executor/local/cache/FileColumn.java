@@ -12,12 +12,11 @@ import io.wharf.table.SegmentData;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The structures of one column of a data file. */
+/** The structures of one column of a data file, which are evicted together. */
 final class FileColumn implements ColumnStructures {
     private final LazyStructure<ColumnPacker.Result> decoded;
     private final LazyStructure<EqualityIndex> index;
@@ -25,8 +24,12 @@ final class FileColumn implements ColumnStructures {
     private final LazyStructure<OrderedIndex> orderedIndex;
     private final Map<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexes = new ConcurrentHashMap<>();
     private final Function<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexFactory;
+    private final ColumnStorage.Allocation allocation;
+    private volatile long lastUseSeconds = ColumnCache.getClockSeconds();
+    private volatile long lastScanSeconds;
 
-    FileColumn(Supplier<ColumnPacker.Result> reader, ColumnStorage.Allocation allocation, Executor loaders) {
+    FileColumn(Supplier<ColumnPacker.Result> reader, ColumnStorage.Allocation allocation, LoaderPools loaders) {
+        this.allocation = allocation;
         decoded = new LazyStructure<>(reader, loaders);
         index = new LazyStructure<>(
                 () -> EqualityIndex.buildIndex(
@@ -50,6 +53,25 @@ final class FileColumn implements ColumnStructures {
         RangeIndex built = new RangeIndex(values, allocation);
         allocation.addHeapBytes(built.getHeapBytes());
         return built;
+    }
+
+    ColumnStorage.Allocation getAllocation() {
+        return allocation;
+    }
+
+    void recordUse(long clockSeconds, boolean isScan) {
+        lastUseSeconds = Math.max(lastUseSeconds, clockSeconds);
+        if (isScan) {
+            lastScanSeconds = lastUseSeconds;
+        }
+    }
+
+    long getLastUseSeconds() {
+        return lastUseSeconds;
+    }
+
+    long getLastScanSeconds() {
+        return lastScanSeconds;
     }
 
     /** Returns the lazy structure that a query needs for {@code use}. */

@@ -1,19 +1,19 @@
 package io.wharf.executor.local.cache;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.table.ColumnSource;
+import java.util.function.Predicate;
 import io.wharf.executor.local.column.ColumnPacker;
 import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.table.DataFile;
-import io.wharf.table.DataFileCache;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
-/** The structures of one data file, which are evicted together. Times are in units of {@link ColumnCache#getClockSeconds}. */
+/** The structures of one data file. Times are in units of {@link ColumnCache#getClockSeconds}. */
 final class FileStructures extends SegmentStructures<FileColumn> {
     private static final long LOOKUP_PERIOD_SECONDS = 60;
 
@@ -23,52 +23,69 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     private static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(HeapBudget.COLUMN_LOADS.getSizeBytes());
 
     private final DataFile file;
-    private final DataFileCache files;
-    private final ColumnStorage.Allocation allocation;
-    private final Executor loaders;
+    private final ColumnCache cache;
     private final AtomicBoolean loadQueued = new AtomicBoolean();
 
+    /** It decays with each sweep. */
+    private final AtomicLong lookupCount = new AtomicLong();
+
     // Guarded by this.
-    private int coldLookupCount;
+    private long coldReadNanos;
     private long periodStartSeconds;
+    private boolean closed;
+
+    // The bits of the demands that were recorded, and found loaded, in the second of the last use.
+    private volatile long loadedScanMask;
+    private volatile long loadedLookupMask;
 
     private volatile long lastUseSeconds;
 
     /** When a snapshot last listed the file, or 0 if none has. */
     private volatile long lastListedSeconds;
 
-    FileStructures(DataFile file, DataFileCache files, ColumnStorage storage, Executor loaders) {
+    FileStructures(DataFile file, ColumnCache cache) {
         this.file = file;
-        this.files = files;
-        this.allocation = storage.createAllocation(file.getRowCount());
-        this.loaders = loaders;
+        this.cache = cache;
         this.lastUseSeconds = ColumnCache.getClockSeconds();
     }
 
     @Override
-    FileColumn createColumn(ColumnDefinition column) {
+    synchronized FileColumn createColumn(ColumnDefinition column) {
+        ColumnStorage.Allocation allocation = cache.createAllocation(this, column);
+        if (closed) {
+            allocation.close();
+        }
+        long memoryBytes = LOAD_MEMORY_FACTOR * new ColumnUse(column, ColumnUse.Kind.VALUES).estimateSizeBytes(file);
         return new FileColumn(
-                () -> LOAD_MEMORY.runTask(
-                        LOAD_MEMORY_FACTOR * new ColumnUse(column, ColumnUse.Kind.VALUES).estimateSizeBytes(file),
-                        () -> loadColumn(column)),
-                allocation,
-                loaders);
+                () -> LOAD_MEMORY.runTask(memoryBytes, () -> loadColumn(column, allocation)), allocation, cache.getPools());
     }
 
-    private ColumnPacker.Result loadColumn(ColumnDefinition column) {
+    private ColumnPacker.Result loadColumn(ColumnDefinition column, ColumnStorage.Allocation allocation) {
+        ColumnSource source = cache.getFiles().openColumn(file, column);
         ColumnPacker.Result packed =
-                ColumnPacker.packColumn(column.type(), file.getRowCount(), files.openColumn(file, column), allocation);
+                cache.getPools().runDecoder(() -> ColumnPacker.packColumn(column.type(), file.getRowCount(), source, allocation));
         allocation.addHeapBytes(packed.zoneMap().getSizeBytes());
-        recordUse(ColumnCache.getClockSeconds());
+        getColumn(column).recordUse(ColumnCache.getClockSeconds(), false);
         return packed;
+    }
+
+    void evictColumn(FileColumn column) {
+        removeColumn(column);
+        loadedScanMask = 0;
+        loadedLookupMask = 0;
+        column.getAllocation().close();
+    }
+
+    /** Evicts all columns. Later ones get no space. */
+    void evictColumns() {
+        synchronized (this) {
+            closed = true;
+        }
+        listColumns().forEach(column -> column.getAllocation().close());
     }
 
     DataFile getFile() {
         return file;
-    }
-
-    ColumnStorage.Allocation getAllocation() {
-        return allocation;
     }
 
     LazyStructure<?> getLazyStructure(ColumnUse use) {
@@ -77,30 +94,41 @@ final class FileStructures extends SegmentStructures<FileColumn> {
 
     /** Returns the estimated size of those of {@code uses} that are neither built nor queued. */
     long estimateMissingBytes(List<ColumnUse> uses) {
+        return estimateSizeBytes(uses, structure -> !structure.isRequested());
+    }
+
+    long estimateSizeBytes(List<ColumnUse> uses, Predicate<LazyStructure<?>> isIncluded) {
         long sizeBytes = 0;
         for (ColumnUse use : uses) {
-            sizeBytes += getLazyStructure(use).isRequested() ? 0 : use.estimateSizeBytes(file);
+            sizeBytes += isIncluded.test(getLazyStructure(use)) ? use.estimateSizeBytes(file) : 0;
         }
         return sizeBytes;
     }
 
-    boolean isLoaded(List<ColumnUse> uses) {
-        for (ColumnUse use : uses) {
-            if (!getLazyStructure(use).isBuilt()) {
-                return false;
-            }
+    /** Records the use of the columns of {@code demand}, and returns whether its structures are loaded. */
+    boolean recordDemand(ColumnDemand demand) {
+        if (lastUseSeconds < demand.clockSeconds()) {
+            loadedScanMask = 0;
+            loadedLookupMask = 0;
+            lastUseSeconds = demand.clockSeconds();
         }
-        return true;
-    }
-
-    /** Queues the missing structures. A failed build is dropped: a query that needs the structure repeats it. */
-    @CanIgnoreReturnValue
-    CompletableFuture<Void> requestStructures(List<ColumnUse> uses) {
-        return CompletableFuture.allOf(uses.stream()
-                .map(this::getLazyStructure)
-                .filter(structure -> !structure.isBuilt())
-                .map(LazyStructure::requestBuild)
-                .toArray(CompletableFuture<?>[]::new));
+        long loadedMask = demand.isScan() ? loadedScanMask : loadedLookupMask;
+        if (demand.mask() != 0 && (loadedMask & demand.mask()) == demand.mask()) {
+            return true;
+        }
+        boolean isLoaded = true;
+        for (ColumnUse use : demand.uses()) {
+            FileColumn column = getColumn(use.column());
+            column.recordUse(demand.clockSeconds(), demand.isScan());
+            isLoaded &= column.getLazyStructure(use).isBuilt();
+        }
+        // A race loses bits, which repeats this check, or keeps those of an evicted column, which a query then builds.
+        if (isLoaded && demand.isScan()) {
+            loadedScanMask = loadedMask | demand.mask();
+        } else if (isLoaded) {
+            loadedLookupMask = loadedMask | demand.mask();
+        }
+        return isLoaded;
     }
 
     /** Builds the missing structures on the calling thread. */
@@ -111,34 +139,42 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         }
     }
 
-    /** Queues {@link #buildStructures}, unless it is queued. It runs if {@code isWorthwhile} still holds, and a failure is dropped. */
-    void queueLoad(List<ColumnUse> uses, BooleanSupplier isWorthwhile, Executor executor) {
-        if (loadQueued.compareAndSet(false, true)) {
-            var _ = CompletableFuture.runAsync(
-                            () -> {
-                                if (isWorthwhile.getAsBoolean()) {
-                                    buildStructures(uses);
-                                }
-                            },
-                            executor)
-                    .whenComplete((_, _) -> loadQueued.set(false));
+    /** Queues {@link #buildStructures}, or returns false if it is queued. It runs if {@code isWorthwhile} still holds, and a failure is dropped. */
+    boolean tryQueueLoad(List<ColumnUse> uses, BooleanSupplier isWorthwhile) {
+        if (!loadQueued.compareAndSet(false, true)) {
+            return false;
         }
+        var _ = CompletableFuture.runAsync(
+                        () -> {
+                            if (isWorthwhile.getAsBoolean()) {
+                                buildStructures(uses);
+                            }
+                        },
+                        cache.getPools().getBackgroundLoaders())
+                .whenComplete((_, _) -> loadQueued.set(false));
+        return true;
     }
 
-    /** Counts {@code count} key lookups that found their columns missing, and returns the total of the current period. */
-    synchronized int countColdLookups(int count) {
+    /** Adds the duration of a read of single rows from Parquet, and returns the total of the current period. */
+    synchronized long addColdReadTime(long readNanos) {
         if (lastUseSeconds - periodStartSeconds > LOOKUP_PERIOD_SECONDS) {
             periodStartSeconds = lastUseSeconds;
-            coldLookupCount = 0;
+            coldReadNanos = 0;
         }
-        coldLookupCount += count;
-        return coldLookupCount;
+        coldReadNanos += readNanos;
+        return coldReadNanos;
     }
 
-    void recordUse(long clockSeconds) {
-        if (lastUseSeconds != clockSeconds) {
-            lastUseSeconds = clockSeconds;
-        }
+    void countLookup() {
+        lookupCount.incrementAndGet();
+    }
+
+    long getLookupCount() {
+        return lookupCount.get();
+    }
+
+    void decayLookupCount() {
+        lookupCount.updateAndGet(count -> count * 7 / 8);
     }
 
     long getLastUseSeconds() {

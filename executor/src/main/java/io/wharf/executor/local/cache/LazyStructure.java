@@ -2,8 +2,6 @@ package io.wharf.executor.local.cache;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * parks, since tens of milliseconds on its carrier would delay other sessions.
  */
 final class LazyStructure<T> {
+    private record PendingBuild<T>(CompletableFuture<T> result, int sizeClass) {}
+
     private final Supplier<T> builder;
-    private final Executor loaders;
+    private final LoaderPools loaders;
     private final ReentrantLock lock = new ReentrantLock();
-    private final AtomicReference<@Nullable CompletableFuture<T>> pendingBuild = new AtomicReference<>();
+    private volatile @Nullable PendingBuild<T> pendingBuild;
     private volatile @Nullable T structure;
 
-    LazyStructure(Supplier<T> builder, Executor loaders) {
+    LazyStructure(Supplier<T> builder, LoaderPools loaders) {
         this.builder = builder;
         this.loaders = loaders;
     }
@@ -30,7 +30,7 @@ final class LazyStructure<T> {
 
     /** Returns whether the structure is built, or its build is queued. */
     boolean isRequested() {
-        return isBuilt() || pendingBuild.get() != null;
+        return isBuilt() || pendingBuild != null;
     }
 
     @CanIgnoreReturnValue
@@ -42,26 +42,29 @@ final class LazyStructure<T> {
         if (!Thread.currentThread().isVirtual()) {
             return buildOnce();
         }
-        return LoaderPools.awaitResult(requestBuild());
+        return LoaderPools.awaitResult(requestBuild(0));
     }
 
-    /** Queues the build for a loader, unless it is queued already. */
-    @CanIgnoreReturnValue
-    CompletableFuture<T> requestBuild() {
-        CompletableFuture<T> build = new CompletableFuture<>();
-        CompletableFuture<T> earlierBuild = pendingBuild.compareAndExchange(null, build);
-        if (earlierBuild != null) {
-            return earlierBuild;
+    /** Queues the build for a query that waits for {@code awaitedBytes} in all, unless it is queued for as small a query. */
+    synchronized CompletableFuture<T> requestBuild(long awaitedBytes) {
+        int sizeClass = (Long.SIZE - Long.numberOfLeadingZeros(awaitedBytes)) / 2;
+        PendingBuild<T> pending = pendingBuild;
+        CompletableFuture<T> result = pending == null ? new CompletableFuture<>() : pending.result;
+        if (pending == null || sizeClass < pending.sizeClass) {
+            var _ = result.completeAsync(this::runPendingBuild, build -> loaders.queueAwaitedBuild(sizeClass, build));
+            pendingBuild = new PendingBuild<>(result, sizeClass);
         }
-        return build.completeAsync(
-                () -> {
-                    try {
-                        return buildOnce();
-                    } finally {
-                        pendingBuild.set(null);
-                    }
-                },
-                loaders);
+        return result;
+    }
+
+    private T runPendingBuild() {
+        try {
+            return buildOnce();
+        } finally {
+            synchronized (this) {
+                pendingBuild = null;
+            }
+        }
     }
 
     private T buildOnce() {

@@ -1,5 +1,13 @@
 package io.wharf.executor.local.cache;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Comparator;
+import io.wharf.common.MemoryLimiter;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.PriorityBlockingQueue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,22 +24,43 @@ final class LoaderPools implements AutoCloseable {
     /** They mostly wait for storage. */
     private static final int ROW_READERS_PER_CORE = 8;
 
+    /** A build for which a query waits. Small loads pass large ones. */
+    private record AwaitedBuild(int sizeClass, long sequenceNumber, Runnable build) implements Runnable {
+        static final Comparator<Runnable> ORDER = Comparator.comparing(
+                AwaitedBuild.class::cast,
+                Comparator.comparingInt(AwaitedBuild::sizeClass).thenComparingLong(AwaitedBuild::sequenceNumber));
+
+        @Override
+        public void run() {
+            build.run();
+        }
+    }
+
     private final int threadCount = Runtime.getRuntime().availableProcessors();
-    private final ExecutorService loaders = Executors.newFixedThreadPool(threadCount, createFactory("column-loader-"));
+    private final AtomicLong buildCount = new AtomicLong();
+    private final Semaphore decoderPermits = new Semaphore(threadCount - threadCount / 4, true);
+    private final ExecutorService loaders = new ThreadPoolExecutor(
+            threadCount, threadCount, 0, TimeUnit.SECONDS,
+            new PriorityBlockingQueue<>(threadCount, AwaitedBuild.ORDER), createFactory("column-loader-"));
     private final ExecutorService warmers =
             Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 2), createFactory("column-warming-"));
     private final ExecutorService backgroundLoaders =
-            Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 3), createFactory("column-read-ahead-"));
+            Executors.newFixedThreadPool(threadCount, createFactory("column-background-"));
     private final ExecutorService rowReaders =
-            Executors.newFixedThreadPool(ROW_READERS_PER_CORE * threadCount, createFactory("row-reader-"));
+            Executors.newFixedThreadPool(getRowReaderCount(), createFactory("row-reader-"));
 
     private static ThreadFactory createFactory(String namePrefix) {
         return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
     }
 
-    /** Returns the threads that build structures for which queries wait. */
-    Executor getLoaders() {
-        return loaders;
+    /** Queues a build for which a query waits, before those of a higher {@code sizeClass}. */
+    void queueAwaitedBuild(int sizeClass, Runnable build) {
+        loaders.execute(new AwaitedBuild(sizeClass, buildCount.getAndIncrement(), build));
+    }
+
+    /** Runs {@code decoder} on the calling thread. Together, decoders leave a quarter of the cores to sessions. */
+    <T> T runDecoder(Supplier<T> decoder) {
+        return MemoryLimiter.runWithPermits(decoderPermits, 1, decoder);
     }
 
     /** Returns the threads that build the structures of announced files, for which a writer waits. */
@@ -47,6 +76,10 @@ final class LoaderPools implements AutoCloseable {
     /** Returns the threads that read single rows, which must not queue behind whole columns. */
     Executor getRowReaders() {
         return rowReaders;
+    }
+
+    int getRowReaderCount() {
+        return ROW_READERS_PER_CORE * threadCount;
     }
 
     /** Queued tasks for which threads may be waiting still run. */

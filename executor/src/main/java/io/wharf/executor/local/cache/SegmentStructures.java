@@ -31,6 +31,31 @@ abstract class SegmentStructures<C extends ColumnStructures> {
         return structures == null ? addColumn(column) : structures;
     }
 
+    final List<C> listColumns() {
+        List<C> listed = new ArrayList<>();
+        for (Entry<C> first : columns) {
+            for (Entry<C> entry = first; entry != null; entry = entry.next()) {
+                listed.add(entry.structures());
+            }
+        }
+        return listed;
+    }
+
+    final synchronized void removeColumn(C structures) {
+        List<@Nullable Entry<C>> remaining = new ArrayList<>();
+        columns.forEach(first -> remaining.add(removeEntry(first, structures)));
+        columns = remaining;
+    }
+
+    private @Nullable Entry<C> removeEntry(@Nullable Entry<C> entry, C structures) {
+        if (entry == null) {
+            return null;
+        }
+        return entry.structures().equals(structures)
+                ? entry.next()
+                : new Entry<>(entry.column(), entry.structures(), removeEntry(entry.next(), structures));
+    }
+
     private @Nullable C findColumn(ColumnDefinition column) {
         List<@Nullable Entry<C>> current = columns;
         Entry<C> entry = column.id() < current.size() ? current.get(column.id()) : null;

@@ -5,10 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
-import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.executor.local.runtime.FallbackException;
-import io.wharf.executor.local.vector.Vectors;
 import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.NewestFiles;
@@ -24,42 +22,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A node's access to the cached structures of one table. It decides when cold files are loaded. Thread-safe. */
 public final class TableCache {
-    /** A first or second query that needs cold files is likely to be ad hoc, and cheaper to answer from Parquet. */
-    private static final int COLD_REQUESTS_BEFORE_LOAD = 3;
-
-    /** Once this many requests have each started a load, and again at each doubling, the newest files load ahead. */
-    private static final int LOADS_BEFORE_READ_AHEAD = 8;
-
-    /** Keeps the files that load ahead in proportion to those that queries have needed. */
-    private static final int READ_AHEAD_FILES_PER_LOAD = 4;
-
-    /** Reading single rows decodes a few pages, so a file is worth loading only after several lookups. */
-    private static final int COLD_LOOKUPS_BEFORE_LOAD = 16;
-
-    /** These cost about as much as the load. With fewer, lookups all over a large table would replace files constantly. */
-    private static final int COLD_LOOKUPS_BEFORE_EVICTION = 512;
-
-    /** Leaves row readers to other lookups. */
-    private static final int MAX_FILE_READS_PER_LOOKUP = 8;
-
-    /** Loading this much takes about as long as the smallest query on Parquet. */
-    private static final long FREE_LOAD_BYTES = 4 << 20;
-
-    /** A scan that uses no index does not wait for a larger load, since the general executor can divide it among nodes. */
-    private static final long MAX_AWAITED_SCAN_BYTES = 1L << 30;
-
-    /** Such a load starts in the background, once the scan has recurred in proportion to its size. */
-    private static final long LOAD_BYTES_PER_REQUEST = 32 << 20;
-
     private static final int MAX_TRACKED_REQUEST_COUNT = 1000;
 
     /** Bounds the work that depends on a table's file count: the files of one warming, and those listed in a second. */
@@ -68,13 +35,11 @@ public final class TableCache {
     /** Some live rows of one segment. */
     public record SegmentRows(SegmentReader reader, IntArrayList positions) {}
 
-    /** How often queries found a set of structures missing, and how many of them started a load. */
-    private record ColdRequests(AtomicInteger requestCount, AtomicInteger loadCount) {}
-
     private final ColumnCache cache;
+    private final ColdLookups coldLookups;
     private final TableUsage usage = new TableUsage();
     private final Map<String, FileStructures> files = new ConcurrentHashMap<>();
-    private final Cache<List<ColumnUse>, ColdRequests> coldRequests = Caffeine.newBuilder()
+    private final Cache<List<ColumnUse>, ScanLoadPolicy> loadPolicies = Caffeine.newBuilder()
             .maximumSize(MAX_TRACKED_REQUEST_COUNT)
             .executor(Runnable::run)
             .build();
@@ -86,6 +51,7 @@ public final class TableCache {
 
     TableCache(ColumnCache cache) {
         this.cache = cache;
+        this.coldLookups = new ColdLookups(cache);
     }
 
     public TableUsage getUsage() {
@@ -104,19 +70,17 @@ public final class TableCache {
     /** Loads what {@code readers} lack of {@code uses}, or throws {@link FallbackException} if that is not worthwhile. */
     public void admitScan(
             TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, Cancellation cancellation) {
-        long clockSeconds = ColumnCache.getClockSeconds();
-        List<FileStructures> coldFiles = findColdFiles(table, readers, uses, clockSeconds);
-        if (coldFiles.isEmpty()) {
-            usage.recordScan(uses, clockSeconds);
-            return;
+        ColumnDemand demand = usage.createDemand(uses, true);
+        List<FileStructures> coldFiles = findColdFiles(table, readers, demand);
+        if (!coldFiles.isEmpty()) {
+            admitLoad(readers, coldFiles, uses);
         }
-        loadFiles(table, coldFiles, uses);
-        CompletableFuture<Void> loaded = CompletableFuture.allOf(
-                coldFiles.stream().map(file -> file.requestStructures(uses)).toArray(CompletableFuture<?>[]::new));
-        try (Cancellation.Registration _ = cancellation.addListener(() -> loaded.complete(null))) {
-            LoaderPools.awaitResult(loaded);
+        usage.recordScan(uses, demand.clockSeconds());
+        // Only a loaded column shows whether it needs a range index, so a second pass builds those.
+        for (int pass = 0; pass < 2 && !coldFiles.isEmpty(); pass++) {
+            awaitLoad(coldFiles, uses, cancellation);
+            coldFiles.removeIf(file -> file.recordDemand(demand));
         }
-        cancellation.throwIfCancelled();
     }
 
     /**
@@ -124,39 +88,28 @@ public final class TableCache {
      * background once lookups recur in it.
      */
     public List<SegmentRows> admitLookup(TableSnapshot table, List<SegmentRows> found, List<ColumnUse> uses) {
-        long clockSeconds = ColumnCache.getClockSeconds();
-        usage.recordLookup(uses, clockSeconds);
+        ColumnDemand demand = usage.createDemand(uses, false);
+        usage.recordLookup(uses, demand.clockSeconds());
         for (SegmentRows rows : found) {
             usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount() - 1));
-        }
-        if (findColdFiles(table, Lists.transform(found, SegmentRows::reader), uses, clockSeconds)
-                .isEmpty()) {
-            return found;
-        }
-        List<CompletableFuture<SegmentRows>> tasks = new ArrayList<>();
-        Semaphore readPermits = new Semaphore(MAX_FILE_READS_PER_LOOKUP);
-        for (SegmentRows rows : found) {
-            if (rows.reader().getStructures() instanceof FileStructures file && !file.isLoaded(uses)) {
-                recordColdLookup(file, uses, rows.positions().size());
-                readPermits.acquireUninterruptibly();
-                tasks.add(CompletableFuture.supplyAsync(
-                                () -> file.isLoaded(uses) ? rows : gatherRows(rows, uses),
-                                cache.getPools().getRowReaders())
-                        .whenComplete((_, _) -> readPermits.release()));
-            } else {
-                tasks.add(CompletableFuture.completedFuture(rows));
+            if (rows.reader().getStructures() instanceof FileStructures file) {
+                file.countLookup();
             }
         }
-        return tasks.stream().map(LoaderPools::awaitResult).toList();
+        return findColdFiles(table, Lists.transform(found, SegmentRows::reader), demand).isEmpty()
+                ? found
+                : coldLookups.readRows(found, demand);
     }
 
     /** Builds, for files that are about to commit, the structures that queries on the table are likely to need. */
     public void warmFiles(TableDefinition table, List<DataFile> newFiles) {
-        startWarming(
-                        newFiles,
-                        file -> usage.predictUses(table, file),
-                        cache.getPools().getWarmers())
-                .forEach(CompletableFuture::join);
+        Executor warmers = cache.getPools().getWarmers();
+        List<CompletableFuture<Void>> tasks = startWarming(newFiles, usage.createDemand(usage.listScanUses(table), true), warmers);
+        tasks.addAll(startWarming(
+                newFiles.stream().filter(usage::expectsLookups).toList(),
+                usage.createDemand(usage.listLookupUses(table), false),
+                warmers));
+        tasks.forEach(CompletableFuture::join);
     }
 
     /** Returns what queries have recently used of {@code table}. */
@@ -187,7 +140,7 @@ public final class TableCache {
         List<DataFile> dataFiles = NewestFiles.listFiles(table).stream()
                 .filter(workingSet::containsFile)
                 .toList();
-        startWarming(dataFiles, _ -> scanUses, cache.getPools().getLoaders()).forEach(LoaderPools::awaitResult);
+        startWarming(dataFiles, usage.createDemand(scanUses, true), cache.getPools().getBackgroundLoaders()).forEach(LoaderPools::awaitResult);
     }
 
     Collection<FileStructures> getFiles() {
@@ -212,6 +165,11 @@ public final class TableCache {
         lastListedSeconds = clockSeconds;
     }
 
+    void evictFile(FileStructures file) {
+        files.remove(file.getFile().getObjectKey(), file);
+        file.evictColumns();
+    }
+
     boolean isReplaced(FileStructures file) {
         return file.isUnlistedSince(lastListedSeconds);
     }
@@ -220,135 +178,88 @@ public final class TableCache {
         FileStructures structures = files.get(file.getObjectKey());
         return structures != null
                 ? structures
-                : files.computeIfAbsent(file.getObjectKey(), _ -> cache.createStructures(file));
+                : files.computeIfAbsent(file.getObjectKey(), _ -> new FileStructures(file, cache));
     }
 
-    private List<FileStructures> findColdFiles(
-            TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, long clockSeconds) {
+    private List<FileStructures> findColdFiles(TableSnapshot table, List<SegmentReader> readers, ColumnDemand demand) {
         if (recentSnapshot == null) {
             recentSnapshot = table;
         }
         List<FileStructures> coldFiles = new ArrayList<>();
         for (SegmentReader reader : readers) {
-            if (reader.getStructures() instanceof FileStructures file) {
-                file.recordUse(clockSeconds);
-                if (!file.isLoaded(uses)) {
-                    coldFiles.add(file);
-                }
+            if (reader.getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
+                coldFiles.add(file);
             }
         }
-
         return coldFiles;
     }
 
-    private void loadFiles(TableSnapshot table, List<FileStructures> coldFiles, List<ColumnUse> uses) {
-        long missingBytes = estimateMissingBytes(coldFiles, uses);
+    /** Throws {@link FallbackException} unless the scan should wait for the load. */
+    private void admitLoad(List<SegmentReader> readers, List<FileStructures> coldFiles, List<ColumnUse> uses) {
+        long missingBytes = coldFiles.stream().mapToLong(file -> file.estimateMissingBytes(uses)).sum();
         if (missingBytes == 0) {
             return;
         }
-        int requestCount = getColdRequests(uses).requestCount().incrementAndGet();
-        if (missingBytes > MAX_AWAITED_SCAN_BYTES
-                && uses.stream().allMatch(use -> use.kind() == ColumnUse.Kind.VALUES)) {
-            if (requestCount % (missingBytes / LOAD_BYTES_PER_REQUEST) == 0) {
-                startWarming(
-                        Lists.transform(coldFiles, FileStructures::getFile),
-                        _ -> uses,
-                        cache.getPools().getBackgroundLoaders());
-            }
-            throw new FallbackException("the columns of a large scan are not cached");
+        if (!cache.hasRoomForScans(missingBytes)) {
+            throw new FallbackException("the columns do not fit in the cache");
         }
-        if ((missingBytes > FREE_LOAD_BYTES && requestCount < COLD_REQUESTS_BEFORE_LOAD)
-                || !cache.hasRoom(missingBytes)) {
+        long structureBytes = 0;
+        long downloadBytes = 0;
+        for (SegmentReader reader : readers) {
+            if (reader.getStructures() instanceof FileStructures structures) {
+                DataFile file = structures.getFile();
+                structureBytes += structures.estimateSizeBytes(uses, _ -> true);
+                downloadBytes += cache.getFiles().isCached(file) ? 0 : file.getSizeBytes();
+            }
+        }
+        boolean indexed = uses.stream().anyMatch(use -> use.kind() == ColumnUse.Kind.EQUALITY || use.kind() == ColumnUse.Kind.ORDER);
+        ScanLoadPolicy.Decision decision = loadPolicies
+                .get(uses, _ -> new ScanLoadPolicy(Runtime.getRuntime().availableProcessors()))
+                .decideLoad(new ScanLoadPolicy.Scan(structureBytes, missingBytes, downloadBytes, indexed), System.nanoTime());
+        if (decision == ScanLoadPolicy.Decision.START_LOAD) {
+            usage.recordScan(uses, ColumnCache.getClockSeconds());
+            startWarming(
+                    Lists.transform(coldFiles, FileStructures::getFile),
+                    usage.createDemand(uses, true),
+                    cache.getPools().getBackgroundLoaders());
+        }
+        if (decision != ScanLoadPolicy.Decision.AWAIT_LOAD) {
             throw new FallbackException("the columns are not cached");
         }
-        startLoad(table, coldFiles, uses);
     }
 
-    /** Queues the load of {@code file} once lookups of its rows, now {@code rowCount}, make that worthwhile. */
-    private void recordColdLookup(FileStructures file, List<ColumnUse> uses, int rowCount) {
-        // A lookup in an unpaged file decodes all of it.
-        int lookupCount = file.countColdLookups(
-                file.getFile().isPaged() ? Math.min(rowCount, COLD_LOOKUPS_BEFORE_LOAD) : COLD_LOOKUPS_BEFORE_EVICTION);
-        long missingBytes = file.estimateMissingBytes(uses);
-        boolean isSmall = Math.max(missingBytes, file.getFile().getSizeBytes()) <= FREE_LOAD_BYTES;
-        BooleanSupplier isWorthwhile = () -> lookupCount >= COLD_LOOKUPS_BEFORE_EVICTION
-                || ((isSmall || lookupCount >= COLD_LOOKUPS_BEFORE_LOAD)
-                        && missingBytes <= file.getAllocation().getSpareBytes());
-        if (isWorthwhile.getAsBoolean()) {
-            file.queueLoad(
-                    uses,
-                    () -> isWorthwhile.getAsBoolean() && cache.hasRoom(file.getAllocation(), missingBytes),
-                    cache.getPools().getBackgroundLoaders());
+    private void awaitLoad(List<FileStructures> coldFiles, List<ColumnUse> uses, Cancellation cancellation) {
+        long awaitedBytes = coldFiles.stream()
+                .mapToLong(file -> file.estimateSizeBytes(uses, structure -> !structure.isBuilt()))
+                .sum();
+        CompletableFuture<Void> loaded = CompletableFuture.allOf(coldFiles.reversed().stream()
+                .flatMap(file -> uses.stream().map(file::getLazyStructure))
+                .filter(structure -> !structure.isBuilt())
+                .map(structure -> structure.requestBuild(awaitedBytes))
+                .toArray(CompletableFuture<?>[]::new));
+        try (Cancellation.Registration _ = cancellation.addListener(() -> loaded.complete(null))) {
+            LoaderPools.awaitResult(loaded);
         }
-    }
-
-    private void startLoad(TableSnapshot table, List<FileStructures> coldFiles, List<ColumnUse> uses) {
-        usage.recordScan(uses, ColumnCache.getClockSeconds());
-        coldFiles.reversed().forEach(file -> file.requestStructures(uses));
-        int loadCount = getColdRequests(uses).loadCount().incrementAndGet();
-        if (loadCount >= LOADS_BEFORE_READ_AHEAD && Integer.bitCount(loadCount) == 1) {
-            startWarming(
-                    table.getSegments().reversed().stream()
-                            .limit(Math.min(MAX_VISITED_FILE_COUNT, (long) READ_AHEAD_FILES_PER_LOAD * loadCount))
-                            .map(Segment::data)
-                            .filter(DataFile.class::isInstance)
-                            .map(DataFile.class::cast)
-                            .toList(),
-                    _ -> uses,
-                    cache.getPools().getBackgroundLoaders());
-        }
+        cancellation.throwIfCancelled();
     }
 
     /** Loads as many of {@code dataFiles} as fit, in their order. */
     @CanIgnoreReturnValue
-    private List<CompletableFuture<Void>> startWarming(
-            List<DataFile> dataFiles, Function<DataFile, List<ColumnUse>> usesOfFile, Executor executor) {
+    private List<CompletableFuture<Void>> startWarming(List<DataFile> dataFiles, ColumnDemand demand, Executor executor) {
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
+        Collection<List<ColumnUse>> usesByColumn = demand.uses().stream().collect(Collectors.groupingBy(ColumnUse::column)).values();
         long missingBytes = 0;
-        for (DataFile dataFile : dataFiles) {
-            List<ColumnUse> uses = usesOfFile.apply(dataFile);
-            if (uses.isEmpty()) {
+        for (DataFile dataFile : usesByColumn.isEmpty() ? List.<DataFile>of() : dataFiles) {
+            FileStructures file = getStructures(dataFile);
+            if (file.recordDemand(demand)) {
                 continue;
             }
-            FileStructures file = getStructures(dataFile);
-            file.recordUse(ColumnCache.getClockSeconds());
-            missingBytes += file.estimateMissingBytes(uses);
-            if (!cache.hasRoom(missingBytes)) {
+            missingBytes += file.estimateMissingBytes(demand.uses());
+            if (!(demand.isScan() ? cache.hasRoomForScans(missingBytes) : cache.hasRoomForLookups(file, missingBytes))) {
                 break;
             }
-            for (List<ColumnUse> columnUses : uses.stream()
-                    .collect(Collectors.groupingBy(ColumnUse::column))
-                    .values()) {
-                tasks.add(CompletableFuture.runAsync(() -> file.buildStructures(columnUses), executor));
-            }
+            usesByColumn.forEach(uses -> tasks.add(CompletableFuture.runAsync(() -> file.buildStructures(uses), executor)));
         }
         return tasks;
-    }
-
-    /** The cached file may be the announced instance, whose row ids are not those of the segment. */
-    private SegmentRows gatherRows(SegmentRows rows, List<ColumnUse> uses) {
-        DataFile file = ((FileStructures) rows.reader().getStructures()).getFile();
-        List<ColumnDefinition> columns =
-                uses.stream().map(ColumnUse::column).distinct().toList();
-        int[] positions = rows.positions().toIntArray();
-        return new SegmentRows(
-                SegmentReader.wrapGatheredRows(new GatheredRows(
-                        rows.reader().getRowAddress(0),
-                        positions,
-                        columns,
-                        cache.getFiles().readRows(file, columns, positions))),
-                IntArrayList.wrap(Vectors.createIndexes(positions.length)));
-    }
-
-    private ColdRequests getColdRequests(List<ColumnUse> uses) {
-        return coldRequests.get(uses, _ -> new ColdRequests(new AtomicInteger(), new AtomicInteger()));
-    }
-
-    private static long estimateMissingBytes(List<FileStructures> coldFiles, List<ColumnUse> uses) {
-        long sizeBytes = 0;
-        for (FileStructures file : coldFiles) {
-            sizeBytes += file.estimateMissingBytes(uses);
-        }
-        return sizeBytes;
     }
 }

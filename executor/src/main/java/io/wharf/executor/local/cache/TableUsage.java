@@ -13,13 +13,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What this node's queries have recently done with one table. It alone decides what is warmed. Thread-safe. */
 public final class TableUsage {
     static final long IDLE_SECONDS = 600;
-    private static final long INTERACTIVE_SECONDS = 60;
+    static final long INTERACTIVE_SECONDS = 60;
 
     /** Lookups are expected in files that start at most this many row ids after the newest row that one has read. */
     private static final long LOOKUP_DISTANCE_ROWS = 2_000_000;
@@ -28,6 +27,7 @@ public final class TableUsage {
     private record UseKey(
             int columnId, ColumnUse.Kind kind, @Nullable ColumnFunction function) {}
 
+    private final Map<UseKey, Long> useBits = new ConcurrentHashMap<>();
     private final Map<UseKey, Long> lastScanSeconds = new ConcurrentHashMap<>();
     private final Map<UseKey, Long> lastLookupSeconds = new ConcurrentHashMap<>();
     private final Map<RowIdSpace, AtomicLong> maxLookupAddresses =
@@ -73,17 +73,30 @@ public final class TableUsage {
         }
     }
 
-    /** Returns the structures of the announced {@code file} that queries are likely to need. */
-    List<ColumnUse> predictUses(TableDefinition table, DataFile file) {
+    ColumnDemand createDemand(List<ColumnUse> uses, boolean isScan) {
+        long mask = 0;
+        boolean hasAllBits = true;
+        for (ColumnUse use : uses) {
+            UseKey key = new UseKey(use.column().id(), use.kind(), use.function());
+            Long bit = useBits.get(key);
+            long useBit = bit != null ? bit : assignBit(key);
+            mask |= useBit;
+            hasAllBits &= useBit != 0;
+        }
+        return new ColumnDemand(uses, isScan, hasAllBits ? mask : 0, ColumnCache.getClockSeconds());
+    }
+
+    /** Returns 0 if no bit is left. */
+    private synchronized long assignBit(UseKey key) {
+        int bitIndex = useBits.size();
+        return bitIndex == Long.SIZE ? 0 : useBits.computeIfAbsent(key, _ -> 1L << bitIndex);
+    }
+
+    /** Returns whether lookups are likely to read the announced {@code file}. */
+    boolean expectsLookups(DataFile file) {
         RowIdSpace space = RowIdSpace.findSpace(file.getFirstRowId());
         // A bulk write has no row ids yet, and may replace any rows that lookups read.
-        boolean expectsLookups = space == RowIdSpace.STAGED
-                || file.getFirstRowId() - LOOKUP_DISTANCE_ROWS
-                        <= getMaxLookupAddress(space).get();
-        return Stream.concat(
-                        listScanUses(table).stream(), expectsLookups ? listLookupUses(table).stream() : Stream.empty())
-                .distinct()
-                .toList();
+        return space == RowIdSpace.STAGED || file.getFirstRowId() - LOOKUP_DISTANCE_ROWS <= getMaxLookupAddress(space).get();
     }
 
     List<ColumnUse> listScanUses(TableDefinition table) {
