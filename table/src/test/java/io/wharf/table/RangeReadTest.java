@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.wharf.data.vector.LongVector;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static io.wharf.table.TestDatabase.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -168,6 +170,23 @@ class RangeReadTest {
                             .getRow(0))
                     .isEqualTo(createRows(LongStream.of(125_000)).getRow(0));
             assertThat(downloadCount).hasValue(verifiesRanges ? 0 : 1);
+        }
+    }
+
+    @Test
+    void columnLoadTransfersOnlyItsOwnPages() {
+        keyKind = KeyKind.RANDOM_INTEGER;
+        valueLength = 64;
+        loadFiles(1, FILE_ROW_COUNT);
+        try (TestDatabase reader = startReader(LARGE_CACHE_BYTES)) {
+            StoredFile file = getFirstFile(reader);
+            LongArrayList keys = new LongArrayList();
+            ColumnSource source = reader.storage.getFileCache().openColumn(file, new ColumnDefinition(0, "k", SqlType.BIGINT, true));
+            assertThat(source.readValues(_ -> false)).isFalse();
+            assertThat(source.readValues(part -> keys.addAll(LongArrayList.wrap(((LongVector) part).getValues(), part.size())))).isTrue();
+            assertThat(keys.toLongArray()).isEqualTo(LongStream.range(0, FILE_ROW_COUNT).map(HashCommon::mix).toArray());
+            assertThat(rangeBytes).hasValueLessThan(file.getSizeBytes() / 3);
+            assertThat(downloadCount).hasValue(0);
         }
     }
 

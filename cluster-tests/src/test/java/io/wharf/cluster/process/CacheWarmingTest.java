@@ -39,7 +39,7 @@ class CacheWarmingTest {
             cluster.killNode(NODE);
             Directories.deleteDirectory(cacheDirectory);
             cluster.startNode(NODE);
-            assertThat(objectDirectory.list()).hasSize(2);
+            assertThat(objectDirectory.list()).as("the key index").hasSize(1);
             assertThat(columnDirectory.list()).hasSize(3);
             assertThat(cluster.queryLong(NODE, QUERY)).isEqualTo(1000);
         }

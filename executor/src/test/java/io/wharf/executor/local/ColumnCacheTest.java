@@ -1,5 +1,6 @@
 package io.wharf.executor.local;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.Cancellation;
@@ -90,6 +91,23 @@ class ColumnCacheTest {
             assertThat(fallbackCount).hasValue(0);
         }
         assertThat(measureColumnFiles()).isZero();
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void scanDisplacesTheColumnsOfBusyLookups() throws IOException {
+        Files.createDirectories(directory.resolve("columns"));
+        String lookup = "SELECT note FROM facts WHERE id = 3";
+        try (LocalExecutor local = openExecutor(1_400_000, Duration.ofMinutes(1))) {
+            while (measureColumnFiles() < 500_000) {
+                assertSameRows(local, lookup);
+            }
+            for (int round = 0; round < 3; round++) {
+                assertSameRows(local, "SELECT sum(weight) FROM facts WHERE weight = 1");
+                assertSameRows(local, "SELECT weight, note, amount FROM facts WHERE id IN (3, 60000)");
+            }
+            assertThat(fallbackCount).hasValue(0);
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.column;
 
+import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.data.SqlType;
@@ -68,6 +69,26 @@ class StoredColumnTest {
                                 .mapToLong(((LongVector) vector)::getLong)
                                 .toArray());
             }
+        }
+    }
+
+    @Test
+    void packsPartsOfAnySizeWithRunsOfNulls() {
+        Random random = new Random(3);
+        List<@Nullable Long> values = new ArrayList<>();
+        for (int index = 0; index < 9000; index++) {
+            values.add(index / 1500 % 4 < 2 ? null : 1000L * index + random.nextInt(1000));
+        }
+        for (int partSize : new int[] {1, 700, 1024, 5000}) {
+            StoredColumn column = ColumnPacker.packColumn(
+                            SqlType.BIGINT,
+                            values.size(),
+                            packer -> Lists.partition(values, partSize).stream()
+                                    .allMatch(part -> packer.addValues(ColumnVector.of(SqlType.BIGINT, part))),
+                            BufferStore.HEAP)
+                    .values();
+            assertThat(IntStream.range(0, values.size()).mapToObj(column.readRange(0, values.size())::getValue).toList())
+                    .isEqualTo(values);
         }
     }
 
