@@ -43,8 +43,11 @@ final class LocalObjectCache {
     /** Key indexes in use are evicted last while they take at most this part of the capacity: commits wait for them. */
     private static final int PROTECTED_INDEX_DIVISOR = 4;
 
-    /** It exceeds the reserves of the column cache and of a storage node, so that on a shared disk this cache yields first. */
-    private static final long RESERVED_DISK_BYTES = 4L << 30;
+    /** A storage node on the same disk refuses writes below this. */
+    private static final long MIN_RESERVED_DISK_BYTES = 1L << 30;
+
+    /** It exceeds the reserve of the column cache, so that this cache yields first. */
+    private static final long MAX_RESERVED_DISK_BYTES = 6L << 30;
 
     private static final int MIN_SIZE_DIVISOR = 8;
 
@@ -174,10 +177,24 @@ final class LocalObjectCache {
 
     /** Evicts objects until the disk has its reserve, or the cache its minimum size. */
     void releaseDiskSpace() {
-        long missingBytes = RESERVED_DISK_BYTES - directory.toFile().getUsableSpace();
+        long missingBytes = Math.min(MIN_RESERVED_DISK_BYTES + capacityBytes, MAX_RESERVED_DISK_BYTES) - directory.toFile().getUsableSpace();
         if (missingBytes > 0) {
             evictObjects(Math.max(capacityBytes / MIN_SIZE_DIVISOR, getSizeBytes() - missingBytes));
         }
+    }
+
+    /** Evicts the object, unless it is pinned or is a mapped key index. */
+    void evictObject(String key) {
+        Entry entry;
+        synchronized (this) {
+            entry = entries.get(key);
+            if (entry == null || entry.pinCount > 0 || entry.isIndex) {
+                return;
+            }
+            evictionQueue.removeLastOccurrence(entry);
+            removeEntry(entry);
+        }
+        deleteFile(entry.path);
     }
 
     synchronized boolean isLoaded(String key) {
@@ -301,14 +318,18 @@ final class LocalObjectCache {
                 entry.referenced = false;
                 evictionQueue.addLast(entry);
             } else {
-                entries.remove(entry.key);
-                sizeBytes -= entry.sizeBytes;
-                indexBytes -= entry.isIndex ? entry.sizeBytes : 0;
-                entry.mappedIndex = null;
+                removeEntry(entry);
                 evictedFiles.add(entry.path);
             }
         }
         return evictedFiles;
+    }
+
+    private synchronized void removeEntry(Entry entry) {
+        entries.remove(entry.key);
+        sizeBytes -= entry.sizeBytes;
+        indexBytes -= entry.isIndex ? entry.sizeBytes : 0;
+        entry.mappedIndex = null;
     }
 
     private static void deleteFile(Path path) {

@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import java.util.ArrayList;
+import io.wharf.table.proto.ObjectReference;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
@@ -18,11 +20,17 @@ final class SegmentRewriter {
         TableState table = state.getTableState(tableId);
         Rewrite.Builder rewrite = Rewrite.newBuilder().setTableId(tableId);
         RowIdSet.Builder liveIdBuilder = new RowIdSet.Builder();
+        // No later rewrite is likely to read the inputs, or the outputs that are nearly full.
+        List<ObjectReference> finishedObjects = new ArrayList<>();
+        TableStorage storage = state.getUploadScope().storage();
         try (DataFileWriter writer = new DataFileWriter(state.getUploadScope(), table.getDefinition())) {
             for (TableSegment input : resolveInputs(table, segments)) {
                 rewrite.addInputs(describeInput(input));
                 input.collectLiveIds(liveIdBuilder);
                 copyLiveRows(input, table.getDefinition(), writer);
+if (input.getRows() instanceof StoredFile file) {
+StoredFile.addObjects(file.getDescriptor(), finishedObjects);
+}
             }
             RowIdSet liveIds = liveIdBuilder.build();
             int writtenRowCount = 0;
@@ -32,6 +40,9 @@ final class SegmentRewriter {
                         .setRowIds(liveIds.sliceByRank(writtenRowCount, file.getRowCount())
                                 .encodeSet());
                 writtenRowCount += file.getRowCount();
+if (file.getRowCount() > storage.getOptions().fileRowCount() * 3 / 4) {
+StoredFile.addObjects(file, finishedObjects);
+}
             }
             if (writtenRowCount != liveIds.size()) {
                 throw new WharfException(
@@ -40,6 +51,7 @@ final class SegmentRewriter {
                                 .formatted(table.getDefinition().name(), writtenRowCount, liveIds.size()));
             }
         }
+finishedObjects.forEach(object -> storage.getObjectCache().evictObject(object.getKey()));
         return rewrite.build();
     }
 

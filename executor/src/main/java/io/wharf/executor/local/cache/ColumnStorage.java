@@ -33,8 +33,10 @@ final class ColumnStorage {
     /** Bounds the direct buffer that the JDK keeps for each writing thread. */
     private static final int WRITE_STEP_BYTES = 1 << 18;
 
-    /** Left free on the disk, which may also hold the file cache, spill files and a storage node, which stops at 1 GiB. */
-    private static final long RESERVED_DISK_BYTES = 2L << 30;
+    /** A storage node on the same disk refuses writes below this. */
+    private static final long MIN_RESERVED_DISK_BYTES = 1L << 30;
+
+    private static final long MAX_RESERVED_DISK_BYTES = 3L << 30;
 
     private final Path directory;
     private final long heapCapacityBytes;
@@ -72,7 +74,8 @@ final class ColumnStorage {
     /** Adapts the disk budget to the free space of the disk. */
     void updateDiskCapacity() {
         if (Files.isDirectory(directory)) {
-            diskCapacityBytes = Math.clamp(diskBytes.get() + directory.toFile().getUsableSpace() - RESERVED_DISK_BYTES, 0, maxDiskBytes);
+long reservedBytes = Math.min(MIN_RESERVED_DISK_BYTES + maxDiskBytes / 4, MAX_RESERVED_DISK_BYTES);
+            diskCapacityBytes = Math.clamp(diskBytes.get() + directory.toFile().getUsableSpace() - reservedBytes, 0, maxDiskBytes);
         }
     }
 
