@@ -40,6 +40,9 @@ public interface DataFileCache {
     /** Returns the local copy, after a download if necessary. */
     LocalFile openFile(DataFile file);
 
+    /** Downloads {@code file} if it fits, and reading {@code readBytes} of it by range would cost as much. Returns whether it is cached. */
+    boolean tryDownloadFile(DataFile file, long readBytes);
+
     /** Reads {@code columns} at all positions, in order. A column that was added later yields its missing value. */
     RowStream readColumns(DataFile file, List<ColumnDefinition> columns);
 

@@ -61,6 +61,14 @@ final class ParquetFileCache implements DataFileCache {
     }
 
     @Override
+    public boolean tryDownloadFile(DataFile file, long readBytes) {
+        if (storage.getDownloadPolicy().admitDownload(DownloadPolicy.ObjectKind.DATA_FILE, file.getObjectKey(), file.getSizeBytes(), readBytes)) {
+            openFile(file).close();
+        }
+        return isCached(file);
+    }
+
+    @Override
     public RowStream readColumns(DataFile file, List<ColumnDefinition> columns) {
         List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
         if (storedColumns.isEmpty()) {

@@ -17,9 +17,4 @@ public interface ColumnConsumer {
         Arrays.setAll(indexes, index -> codes.isNull(index) ? -1 : (int) codes.getLong(index));
         return addValues(dictionary.gather(indexes, indexes.length));
     }
-
-    /** Adds unconstrained numerics that equal the decimals {@code values}, and have the same or smaller {@code scales}. */
-    default boolean addNumerics(LongVector values, LongVector scales) {
-        return addValues(Decimals.joinShortNumerics(values, scales));
-    }
 }

@@ -100,11 +100,6 @@ record ColumnLayout(
                 ArrayVectors.getLengths(firstLeaf));
     }
 
-    /** Like {@link #joinLeaves} for unconstrained numerics with a {@link #shortDecimalType}, which it does not box. */
-    boolean streamShortNumerics(IntFunction<ColumnVector> readLeaf, ColumnConsumer consumer) {
-        return consumer.addNumerics((LongVector) readLeaf.apply(0), (LongVector) readLeaf.apply(2));
-    }
-
     private SqlType getScalarType() {
         return Objects.requireNonNullElse(type.elementType(), type);
     }

@@ -1,5 +1,6 @@
 package io.wharf.table.parquet;
 
+import io.wharf.data.vector.DecimalSlots;
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
@@ -98,11 +99,17 @@ final class Decimals {
         int valueScale = values.getType().scale();
         for (int index = 0; index < values.size(); index++) {
             int scale = (int) scales.getLong(index);
-            column.appendValue(
-                    values.isNull(index)
-                            ? null
-                            : BigDecimal.valueOf(
-                                    values.getLong(index) / Numerics.getPowerOfTen(valueScale - scale), scale));
+            if (values.isNull(index)) {
+                column.appendNull();
+                continue;
+            }
+            long unscaledValue = values.getLong(index) / Numerics.getPowerOfTen(valueScale - scale);
+            long slot = DecimalSlots.encodeSlot(unscaledValue, scale);
+            if (slot == DecimalSlots.NO_SLOT) {
+                column.appendValue(BigDecimal.valueOf(unscaledValue, scale));
+            } else {
+                column.appendDecimalSlot(slot);
+            }
         }
         return column.build();
     }

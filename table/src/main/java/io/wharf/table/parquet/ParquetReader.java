@@ -64,7 +64,6 @@ public final class ParquetReader implements AutoCloseable {
         int leafIndex = pageIndex.getSchema().getFirstLeafIndex(name);
         PageIndex.LeafPages leaf = pageIndex.getLeaf(leafIndex);
         boolean hasOneLeaf = layout.listFields().size() == 1;
-        boolean hasShortNumerics = type.equals(SqlType.NUMERIC) && layout.shortDecimalType() != null;
         boolean accepted = true;
         for (int start = 0, end; accepted && start < rowCount; start = end) {
             int pageNumber = leaf.findPage(start);
@@ -72,10 +71,6 @@ public final class ParquetReader implements AutoCloseable {
             end = hasOneLeaf ? leaf.getEndRow(pageNumber, rowCount) : Math.min(rowCount, start + ParquetWriter.PAGE_ROW_COUNT);
             if (type.getVectorKind() != VectorKind.OBJECT) {
                 accepted = streamPage(leafIndex, pageNumber, layout, consumer);
-            } else if (hasShortNumerics) {
-                int[] positions = Indexes.createRange(start, end);
-                accepted = layout.streamShortNumerics(
-                        field -> readLeaf(leafIndex + field, layout.getLeafType(field), layout.optional(), positions), consumer);
             } else {
                 accepted = consumer.addValues(readColumn(name, type, Indexes.createRange(start, end)));
             }

@@ -1,5 +1,10 @@
 package io.wharf.executor.local.cache;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -16,10 +21,30 @@ final class ColdLookups {
     /** While the cache has spare room, loads may take this many times as long as the lookups that they will speed up. */
     private static final int SPARE_ROOM_CREDIT_FACTOR = 8;
 
+    /** Bounds the wait of a lookup for a queued load. */
+    private static final int MAX_QUEUED_LOAD_COUNT = 64;
+
+    private static final long TRANSFER_TIMEOUT_SECONDS = 10;
+
+    /** The row readers are congested once reads have queued for longer than this, throughout a congestion period. */
+    private static final long MAX_QUEUE_NANOS = Duration.ofMillis(50).toNanos();
+
+    private static final long CONGESTION_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
+
     private final ColumnCache cache;
+
+    /** For each file that is loading, a future that completes when its rows no longer need the store. */
+    private final Map<FileStructures, CompletableFuture<Void>> transfers = new ConcurrentHashMap<>();
+
+    private final Semaphore transferPermits = new Semaphore(MAX_QUEUED_LOAD_COUNT);
 
     /** How much time loads into spare room may still take. */
     private final AtomicLong creditNanos = new AtomicLong();
+
+    // Guarded by this.
+    private boolean isQueueLong;
+    private long longQueueStartNanos;
+    private long congestionEndNanos = System.nanoTime();
 
     ColdLookups(ColumnCache cache) {
         this.cache = cache;
@@ -33,13 +58,38 @@ final class ColdLookups {
         for (TableCache.SegmentRows rows : found) {
             if (rows.reader().getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
                 readPermits.acquireUninterruptibly();
-                tasks.add(CompletableFuture.supplyAsync(() -> readFileRows(file, rows, demand), cache.getPools().getRowReaders())
-                        .whenComplete((_, _) -> readPermits.release()));
+                long queueNanos = System.nanoTime();
+                tasks.add(CompletableFuture.supplyAsync(() -> startRead(file, rows, demand, queueNanos), cache.getPools().getRowReaders())
+                        .whenComplete((_, _) -> readPermits.release())
+                        .thenCompose(Function.identity()));
             } else {
                 tasks.add(CompletableFuture.completedFuture(rows));
             }
         }
         return tasks.stream().map(LoaderPools::awaitResult).toList();
+    }
+
+    /** While range reads cannot keep up, further ones would only delay the loads, so the read waits for that of its file. */
+    private CompletableFuture<TableCache.SegmentRows> startRead(
+            FileStructures file, TableCache.SegmentRows rows, ColumnDemand demand, long queueNanos) {
+        if (detectCongestion(queueNanos) && !cache.getFiles().isCached(file.getFile())) {
+            recordReadTime(file, demand, System.nanoTime() - queueNanos);
+            CompletableFuture<Void> transfer = transfers.get(file);
+            if (transfer != null) {
+                return transfer.thenApplyAsync(_ -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
+            }
+        }
+        return CompletableFuture.completedFuture(readFileRows(file, rows, demand));
+    }
+
+    private synchronized boolean detectCongestion(long queueNanos) {
+        long nowNanos = System.nanoTime();
+        longQueueStartNanos = isQueueLong ? longQueueStartNanos : nowNanos;
+        isQueueLong = nowNanos - queueNanos > MAX_QUEUE_NANOS;
+        if (isQueueLong && nowNanos - longQueueStartNanos > CONGESTION_PERIOD_NANOS) {
+            congestionEndNanos = nowNanos + 4 * CONGESTION_PERIOD_NANOS;
+        }
+        return congestionEndNanos - nowNanos > 0;
     }
 
     private TableCache.SegmentRows readFileRows(FileStructures file, TableCache.SegmentRows rows, ColumnDemand demand) {
@@ -84,8 +134,39 @@ final class ColdLookups {
         BooleanSupplier isWorthwhile = () -> (fileReadNanos >= loadNanos
                         || (tableCreditNanos >= loadNanos && cache.hasSpareRoom(file, missingBytes)))
                 && cache.hasRoomForLookups(file, missingBytes);
-        if (isWorthwhile.getAsBoolean() && file.tryQueueLoad(demand.uses(), isWorthwhile)) {
+        if (missingBytes > 0 && !transfers.containsKey(file) && isWorthwhile.getAsBoolean()
+                && tryStartLoad(file, demand.uses(), isWorthwhile)) {
             creditNanos.updateAndGet(credit -> Math.max(0, credit - loadNanos));
         }
+    }
+
+    /** Downloads the file if the lookups need much of it, and then builds {@code uses} if that is still worthwhile. A failure is dropped. */
+    private synchronized boolean tryStartLoad(FileStructures file, List<ColumnUse> uses, BooleanSupplier isWorthwhile) {
+        if (transfers.containsKey(file) || !transferPermits.tryAcquire()) {
+            return false;
+        }
+        CompletableFuture<Void> transfer = new CompletableFuture<>();
+        transfers.put(file, transfer);
+        // The timeout also releases the waiting lookups if the pools are closed.
+        var _ = transfer.completeOnTimeout(null, TRANSFER_TIMEOUT_SECONDS, TimeUnit.SECONDS).thenRun(transferPermits::release);
+        var _ = CompletableFuture.runAsync(
+                        () -> {
+                            if (cache.getFiles().tryDownloadFile(file.getFile(), file.estimateMissingBytes(uses))) {
+                                transfer.complete(null);
+                            }
+                        },
+                        cache.getPools().getDownloaders())
+                .thenRunAsync(
+                        () -> {
+                            if (isWorthwhile.getAsBoolean()) {
+                                file.buildStructures(uses);
+                            }
+                        },
+                        cache.getPools().getBackgroundLoaders())
+                .whenComplete((_, _) -> {
+                    transfers.remove(file);
+                    transfer.complete(null);
+                });
+        return true;
     }
 }

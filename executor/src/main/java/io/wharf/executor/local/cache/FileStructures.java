@@ -9,9 +9,6 @@ import io.wharf.common.MemoryLimiter;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.table.DataFile;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 
 /** The structures of one data file. Times are in units of {@link ColumnCache#getClockSeconds}. */
 final class FileStructures extends SegmentStructures<FileColumn> {
@@ -24,7 +21,6 @@ final class FileStructures extends SegmentStructures<FileColumn> {
 
     private final DataFile file;
     private final ColumnCache cache;
-    private final AtomicBoolean loadQueued = new AtomicBoolean();
 
     /** It decays with each sweep. */
     private final AtomicLong lookupCount = new AtomicLong();
@@ -137,22 +133,6 @@ final class FileStructures extends SegmentStructures<FileColumn> {
             getLazyStructure(new ColumnUse(use.column(), ColumnUse.Kind.VALUES)).getStructure();
             getLazyStructure(use).getStructure();
         }
-    }
-
-    /** Queues {@link #buildStructures}, or returns false if it is queued. It runs if {@code isWorthwhile} still holds, and a failure is dropped. */
-    boolean tryQueueLoad(List<ColumnUse> uses, BooleanSupplier isWorthwhile) {
-        if (!loadQueued.compareAndSet(false, true)) {
-            return false;
-        }
-        var _ = CompletableFuture.runAsync(
-                        () -> {
-                            if (isWorthwhile.getAsBoolean()) {
-                                buildStructures(uses);
-                            }
-                        },
-                        cache.getPools().getBackgroundLoaders())
-                .whenComplete((_, _) -> loadQueued.set(false));
-        return true;
     }
 
     /** Adds the duration of a read of single rows from Parquet, and returns the total of the current period. */

@@ -24,6 +24,8 @@ final class LoaderPools implements AutoCloseable {
     /** They mostly wait for storage. */
     private static final int ROW_READERS_PER_CORE = 8;
 
+    private static final int DOWNLOADER_COUNT = 4;
+
     /** A build for which a query waits. Small loads pass large ones. */
     private record AwaitedBuild(int sizeClass, long sequenceNumber, Runnable build) implements Runnable {
         static final Comparator<Runnable> ORDER = Comparator.comparing(
@@ -46,6 +48,7 @@ final class LoaderPools implements AutoCloseable {
             Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 2), createFactory("column-warming-"));
     private final ExecutorService backgroundLoaders =
             Executors.newFixedThreadPool(threadCount, createFactory("column-background-"));
+    private final ExecutorService downloaders = Executors.newFixedThreadPool(DOWNLOADER_COUNT, createFactory("file-download-"));
     private final ExecutorService rowReaders =
             Executors.newFixedThreadPool(getRowReaderCount(), createFactory("row-reader-"));
 
@@ -78,6 +81,11 @@ final class LoaderPools implements AutoCloseable {
         return rowReaders;
     }
 
+    /** Returns the threads that download the files of recurring lookups. */
+    Executor getDownloaders() {
+        return downloaders;
+    }
+
     int getRowReaderCount() {
         return ROW_READERS_PER_CORE * threadCount;
     }
@@ -88,6 +96,7 @@ final class LoaderPools implements AutoCloseable {
         loaders.shutdown();
         warmers.shutdown();
         backgroundLoaders.shutdownNow();
+        downloaders.shutdownNow();
         rowReaders.shutdown();
     }
 

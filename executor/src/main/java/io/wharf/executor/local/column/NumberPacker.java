@@ -1,17 +1,16 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
-/** Builds a {@link PackedNumberColumn}. It rejects numerics that are not {@link PackedDecimals}. */
+/** Builds a {@link PackedNumberColumn}. It rejects numerics that are not {@link DecimalSlots}. */
 final class NumberPacker extends ColumnPacker {
     private final LongPacker slots = new LongPacker();
-    private long[] partSlots = {};
 
     NumberPacker(SqlType type) {
         super(type);
@@ -26,20 +25,15 @@ final class NumberPacker extends ColumnPacker {
         if (values instanceof LongVector longs) {
             return addSlots(values, longs.getValues());
         }
-        partSlots = LongArrays.ensureCapacity(partSlots, values.size());
         if (!(values instanceof DoubleVector doubles)) {
-            return PackedDecimals.tryEncode(values, partSlots) && addSlots(values, partSlots);
+            long[] decimalSlots = ((ObjectVector) values).findDecimalSlots();
+            return decimalSlots != null && addSlots(values, decimalSlots);
         }
+        long[] partSlots = new long[values.size()];
         for (int index = 0; index < values.size(); index++) {
             partSlots[index] = Double.doubleToRawLongBits(doubles.getDouble(index));
         }
         return addSlots(values, partSlots);
-    }
-
-    @Override
-    public boolean addNumerics(LongVector values, LongVector scales) {
-        partSlots = LongArrays.ensureCapacity(partSlots, values.size());
-        return PackedDecimals.tryEncode(values, scales, partSlots) && addSlots(values, partSlots);
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
-/** A bit-packed LONG or DOUBLE column, or one of {@link PackedDecimals}. */
+/** A bit-packed LONG or DOUBLE column, or one of {@link DecimalSlots}. */
 final class PackedNumberColumn extends PackedColumn {
     private final PackedLongs slots;
     private final VectorKind vectorKind;
@@ -25,7 +25,7 @@ final class PackedNumberColumn extends PackedColumn {
             if (isNull(positions[index])) {
                 builder.appendNull();
             } else if (vectorKind == VectorKind.OBJECT) {
-                builder.appendValue(PackedDecimals.decodeSlot(values[index - start]));
+                builder.appendDecimalSlot(values[index - start]);
             } else if (vectorKind == VectorKind.DOUBLE) {
                 builder.appendDouble(Double.longBitsToDouble(values[index - start]));
             } else {
