@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.table.parquet.ColumnConsumer;
+
 /** All values of one column, which can be read several times. One thread uses it. */
 @FunctionalInterface
 public interface ColumnSource {

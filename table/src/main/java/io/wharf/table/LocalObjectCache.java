@@ -177,7 +177,8 @@ final class LocalObjectCache {
 
     /** Evicts objects until the disk has its reserve, or the cache its minimum size. */
     void releaseDiskSpace() {
-        long missingBytes = Math.min(MIN_RESERVED_DISK_BYTES + capacityBytes, MAX_RESERVED_DISK_BYTES) - directory.toFile().getUsableSpace();
+        long missingBytes = Math.min(MIN_RESERVED_DISK_BYTES + capacityBytes, MAX_RESERVED_DISK_BYTES)
+                - directory.toFile().getUsableSpace();
         if (missingBytes > 0) {
             evictObjects(Math.max(capacityBytes / MIN_SIZE_DIVISOR, getSizeBytes() - missingBytes));
         }

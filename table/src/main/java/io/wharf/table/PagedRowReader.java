@@ -1,6 +1,5 @@
 package io.wharf.table;
 
-import io.wharf.table.parquet.ColumnConsumer;
 import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.SqlState;
@@ -13,6 +12,7 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.table.DownloadPolicy.ObjectKind;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.encoding.RangeReader;
+import io.wharf.table.parquet.ColumnConsumer;
 import io.wharf.table.parquet.PageIndex;
 import io.wharf.table.parquet.ParquetReader;
 import io.wharf.table.parquet.ParquetWriter;
@@ -82,7 +82,8 @@ final class PagedRowReader {
     ColumnSource openColumn(StoredFile file, ColumnDefinition column) {
         ObjectReference object = file.getDescriptor().getObject();
         if (readsByRange(object)) {
-            PageIndex index = loadPageIndex(object, ranges -> storage.getRangeCache().readRanges(object, ranges));
+            PageIndex index =
+                    loadPageIndex(object, ranges -> storage.getRangeCache().readRanges(object, ranges));
             PageIndex.Selection selection = index.selectColumn(ParquetFileCache.getColumnName(column), column.type());
             if (selection.getStoredBytes() <= MAX_FETCHED_COLUMN_BYTES) {
                 ParquetReader.PageSource pages =
@@ -99,9 +100,14 @@ final class PagedRowReader {
     }
 
     private static boolean streamColumn(
-            PageIndex index, ParquetReader.PageSource pages, StoredFile file, ColumnDefinition column, ColumnConsumer consumer) {
+            PageIndex index,
+            ParquetReader.PageSource pages,
+            StoredFile file,
+            ColumnDefinition column,
+            ColumnConsumer consumer) {
         try (ParquetReader reader = new ParquetReader(index, pages)) {
-            return reader.streamColumn(ParquetFileCache.getColumnName(column), column.type(), file.getRowCount(), consumer);
+            return reader.streamColumn(
+                    ParquetFileCache.getColumnName(column), column.type(), file.getRowCount(), consumer);
         }
     }
 
@@ -172,7 +178,8 @@ final class PagedRowReader {
     }
 
     private boolean readsByRange(ObjectReference object) {
-        return storage.getTransfers().allowsRangeReads(object) && !storage.getObjectCache().isLoaded(object.getKey());
+        return storage.getTransfers().allowsRangeReads(object)
+                && !storage.getObjectCache().isLoaded(object.getKey());
     }
 
     /** Returns an index near the middle of {@code positions}, at the start of a page if they have several. */

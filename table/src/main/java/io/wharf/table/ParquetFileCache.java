@@ -62,7 +62,9 @@ final class ParquetFileCache implements DataFileCache {
 
     @Override
     public boolean tryDownloadFile(DataFile file, long readBytes) {
-        if (storage.getDownloadPolicy().admitDownload(DownloadPolicy.ObjectKind.DATA_FILE, file.getObjectKey(), file.getSizeBytes(), readBytes)) {
+        if (storage.getDownloadPolicy()
+                .admitDownload(
+                        DownloadPolicy.ObjectKind.DATA_FILE, file.getObjectKey(), file.getSizeBytes(), readBytes)) {
             openFile(file).close();
         }
         return isCached(file);
@@ -104,7 +106,8 @@ final class ParquetFileCache implements DataFileCache {
             try (RowStream rows = readColumns(file, List.of(column))) {
                 return Stream.generate(rows::readBatch)
                         .takeWhile(Objects::nonNull)
-                        .allMatch(batch -> consumer.addValues(Objects.requireNonNull(batch).getColumn(0)));
+                        .allMatch(batch ->
+                                consumer.addValues(Objects.requireNonNull(batch).getColumn(0)));
             }
         };
     }

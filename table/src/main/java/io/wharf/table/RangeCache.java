@@ -94,7 +94,10 @@ final class RangeCache {
     }
 
     private void fetchRanges(
-            ObjectReference object, List<ByteRange> sortedRanges, int maxCachedBytes, Map<ByteRange, ByteBuffer> contents) {
+            ObjectReference object,
+            List<ByteRange> sortedRanges,
+            int maxCachedBytes,
+            Map<ByteRange, ByteBuffer> contents) {
         ObjectTrailer trailer = ObjectTrailer.hasTrailer(object) ? loadTrailer(object) : null;
         List<ByteRange> requests = coalesceRanges(
                 trailer == null

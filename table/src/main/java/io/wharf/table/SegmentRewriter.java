@@ -1,7 +1,5 @@
 package io.wharf.table;
 
-import java.util.ArrayList;
-import io.wharf.table.proto.ObjectReference;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
@@ -9,7 +7,9 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Flush and compaction: copies the live rows of consecutive segments, in order and with their ids, to new files. */
@@ -28,9 +28,9 @@ final class SegmentRewriter {
                 rewrite.addInputs(describeInput(input));
                 input.collectLiveIds(liveIdBuilder);
                 copyLiveRows(input, table.getDefinition(), writer);
-if (input.getRows() instanceof StoredFile file) {
-StoredFile.addObjects(file.getDescriptor(), finishedObjects);
-}
+                if (input.getRows() instanceof StoredFile file) {
+                    StoredFile.addObjects(file.getDescriptor(), finishedObjects);
+                }
             }
             RowIdSet liveIds = liveIdBuilder.build();
             int writtenRowCount = 0;
@@ -40,9 +40,9 @@ StoredFile.addObjects(file.getDescriptor(), finishedObjects);
                         .setRowIds(liveIds.sliceByRank(writtenRowCount, file.getRowCount())
                                 .encodeSet());
                 writtenRowCount += file.getRowCount();
-if (file.getRowCount() > storage.getOptions().fileRowCount() * 3 / 4) {
-StoredFile.addObjects(file, finishedObjects);
-}
+                if (file.getRowCount() > storage.getOptions().fileRowCount() * 3 / 4) {
+                    StoredFile.addObjects(file, finishedObjects);
+                }
             }
             if (writtenRowCount != liveIds.size()) {
                 throw new WharfException(
@@ -51,7 +51,7 @@ StoredFile.addObjects(file, finishedObjects);
                                 .formatted(table.getDefinition().name(), writtenRowCount, liveIds.size()));
             }
         }
-finishedObjects.forEach(object -> storage.getObjectCache().evictObject(object.getKey()));
+        finishedObjects.forEach(object -> storage.getObjectCache().evictObject(object.getKey()));
         return rewrite.build();
     }
 

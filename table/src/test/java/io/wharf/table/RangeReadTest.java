@@ -1,7 +1,5 @@
 package io.wharf.table;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.wharf.data.vector.LongVector;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static io.wharf.table.TestDatabase.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,12 +11,14 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.BatchList;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -181,10 +181,16 @@ class RangeReadTest {
         try (TestDatabase reader = startReader(LARGE_CACHE_BYTES)) {
             StoredFile file = getFirstFile(reader);
             LongArrayList keys = new LongArrayList();
-            ColumnSource source = reader.storage.getFileCache().openColumn(file, new ColumnDefinition(0, "k", SqlType.BIGINT, true));
+            ColumnSource source =
+                    reader.storage.getFileCache().openColumn(file, new ColumnDefinition(0, "k", SqlType.BIGINT, true));
             assertThat(source.readValues(_ -> false)).isFalse();
-            assertThat(source.readValues(part -> keys.addAll(LongArrayList.wrap(((LongVector) part).getValues(), part.size())))).isTrue();
-            assertThat(keys.toLongArray()).isEqualTo(LongStream.range(0, FILE_ROW_COUNT).map(HashCommon::mix).toArray());
+            assertThat(source.readValues(
+                            part -> keys.addAll(LongArrayList.wrap(((LongVector) part).getValues(), part.size()))))
+                    .isTrue();
+            assertThat(keys.toLongArray())
+                    .isEqualTo(LongStream.range(0, FILE_ROW_COUNT)
+                            .map(HashCommon::mix)
+                            .toArray());
             assertThat(rangeBytes).hasValueLessThan(file.getSizeBytes() / 3);
             assertThat(downloadCount).hasValue(0);
         }

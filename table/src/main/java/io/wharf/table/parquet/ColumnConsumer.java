@@ -1,9 +1,10 @@
 package io.wharf.table.parquet;
 
-import java.util.Arrays;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
+import java.util.Arrays;
+
 /**
  * Receives consecutive values of a column in the form in which they are stored. The arrays of the vectors are reused after
  * each call. A method returns false to reject the values, which ends the read.

@@ -1,11 +1,11 @@
 package io.wharf.table.parquet;
 
-import io.wharf.data.vector.DecimalSlots;
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DecimalSlots;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.duckdb.NumericFields;

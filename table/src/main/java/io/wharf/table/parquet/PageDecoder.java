@@ -1,12 +1,12 @@
 package io.wharf.table.parquet;
 
-import io.wharf.data.vector.DoubleVector;
-import io.wharf.data.vector.Indexes;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DoubleVector;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
 import io.wharf.table.encoding.ByteReader;
 import java.nio.ByteBuffer;
@@ -57,9 +57,10 @@ final class PageDecoder {
         Levels.ValueDecoder decoder = (indexes, count) -> switch (header.getEncoding()) {
             case DELTA_BINARY_PACKED -> decodeDeltas(header, page, type);
             case DELTA_LENGTH_BYTE_ARRAY -> decodeStrings(header, page, type);
-            default -> dictionary == null || dictionary instanceof DoubleVector
-                    ? decodeValues(header, page, type, dictionary, indexes, count)
-                    : decodeEntries(page, dictionary, count);
+            default ->
+                dictionary == null || dictionary instanceof DoubleVector
+                        ? decodeValues(header, page, type, dictionary, indexes, count)
+                        : decodeEntries(page, dictionary, count);
         };
         return optional
                 ? Levels.decodeScalars(page, ascendingIndexes, rowCount, decoder)

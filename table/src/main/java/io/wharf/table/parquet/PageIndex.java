@@ -180,7 +180,9 @@ public final class PageIndex {
 
     private List<LeafPages> listLeaves(String name, SqlType type) {
         int firstLeafIndex = schema.getFirstLeafIndex(name);
-        return leaves.subList(firstLeafIndex, firstLeafIndex + schema.getLayout(name, type).listFields().size());
+        return leaves.subList(
+                firstLeafIndex,
+                firstLeafIndex + schema.getLayout(name, type).listFields().size());
     }
 
     public int estimateHeapBytes() {

@@ -1,14 +1,14 @@
 package io.wharf.table.parquet;
 
-import io.wharf.data.vector.BytesVector;
-import io.wharf.data.vector.LongVector;
-import io.wharf.data.VectorKind;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.VectorKind;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.encoding.ByteReader;
@@ -68,7 +68,9 @@ public final class ParquetReader implements AutoCloseable {
         for (int start = 0, end; accepted && start < rowCount; start = end) {
             int pageNumber = leaf.findPage(start);
             // The pages of several leaves share only these boundaries.
-            end = hasOneLeaf ? leaf.getEndRow(pageNumber, rowCount) : Math.min(rowCount, start + ParquetWriter.PAGE_ROW_COUNT);
+            end = hasOneLeaf
+                    ? leaf.getEndRow(pageNumber, rowCount)
+                    : Math.min(rowCount, start + ParquetWriter.PAGE_ROW_COUNT);
             if (type.getVectorKind() != VectorKind.OBJECT) {
                 accepted = streamPage(leafIndex, pageNumber, layout, consumer);
             } else {
@@ -83,8 +85,8 @@ public final class ParquetReader implements AutoCloseable {
         PageIndex.Chunk chunk = leaf.getChunk(pageNumber);
         ColumnVector dictionary = loadDictionary(leafIndex, chunk, layout.type());
         Page page = readPage(leaf.getRange(pageNumber), chunk.compressed());
-        ColumnVector values =
-                decoder.decodePage(page.header.getData_page_header(), page.content, layout.type(), layout.optional(), dictionary);
+        ColumnVector values = decoder.decodePage(
+                page.header.getData_page_header(), page.content, layout.type(), layout.optional(), dictionary);
         return dictionary instanceof BytesVector strings
                 ? consumer.addCodes(strings, (LongVector) values)
                 : consumer.addValues(values);

@@ -1,21 +1,21 @@
 package io.wharf.executor.local.cache;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
-import java.util.concurrent.CompletableFuture;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
 import io.wharf.data.vector.RowBatch;
-import java.util.concurrent.Semaphore;
 import io.wharf.executor.local.vector.Vectors;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
 /** Reads single rows of one table's cold files, and loads a file once such reads have cost enough. Thread-safe. */
 final class ColdLookups {
     /** While the cache has spare room, loads may take this many times as long as the lookups that they will speed up. */
@@ -59,9 +59,16 @@ final class ColdLookups {
             if (rows.reader().getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
                 readPermits.acquireUninterruptibly();
                 long queueNanos = System.nanoTime();
-                tasks.add(CompletableFuture.supplyAsync(() -> startRead(file, rows, demand, queueNanos), cache.getPools().getRowReaders())
-                        .whenComplete((_, _) -> readPermits.release())
-                        .thenCompose(Function.identity()));
+                tasks.add(CompletableFuture.completedFuture(rows)
+                        .thenComposeAsync(
+                                _ -> {
+                                    try {
+                                        return startRead(file, rows, demand, queueNanos);
+                                    } finally {
+                                        readPermits.release();
+                                    }
+                                },
+                                cache.getPools().getRowReaders()));
             } else {
                 tasks.add(CompletableFuture.completedFuture(rows));
             }
@@ -76,7 +83,8 @@ final class ColdLookups {
             recordReadTime(file, demand, System.nanoTime() - queueNanos);
             CompletableFuture<Void> transfer = transfers.get(file);
             if (transfer != null) {
-                return transfer.thenApplyAsync(_ -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
+                return transfer.thenApplyAsync(
+                        _ -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
             }
         }
         return CompletableFuture.completedFuture(readFileRows(file, rows, demand));
@@ -117,11 +125,13 @@ final class ColdLookups {
             }
         }
         columns.addAll(missingColumns);
-        vectors.addAll(cache.getFiles().readRows(file.getFile(), missingColumns, positions).columns());
+        vectors.addAll(cache.getFiles()
+                .readRows(file.getFile(), missingColumns, positions)
+                .columns());
         // The cached file may be the announced instance, whose row ids are not those of the segment.
         return new TableCache.SegmentRows(
-                SegmentReader.wrapGatheredRows(
-                        new GatheredRows(rows.reader().getRowAddress(0), positions, columns, new RowBatch(vectors, positions.length))),
+                SegmentReader.wrapGatheredRows(new GatheredRows(
+                        rows.reader().getRowAddress(0), positions, columns, new RowBatch(vectors, positions.length))),
                 IntArrayList.wrap(Vectors.createIndexes(positions.length)));
     }
 
@@ -134,7 +144,9 @@ final class ColdLookups {
         BooleanSupplier isWorthwhile = () -> (fileReadNanos >= loadNanos
                         || (tableCreditNanos >= loadNanos && cache.hasSpareRoom(file, missingBytes)))
                 && cache.hasRoomForLookups(file, missingBytes);
-        if (missingBytes > 0 && !transfers.containsKey(file) && isWorthwhile.getAsBoolean()
+        if (missingBytes > 0
+                && !transfers.containsKey(file)
+                && isWorthwhile.getAsBoolean()
                 && tryStartLoad(file, demand.uses(), isWorthwhile)) {
             creditNanos.updateAndGet(credit -> Math.max(0, credit - loadNanos));
         }
@@ -148,7 +160,8 @@ final class ColdLookups {
         CompletableFuture<Void> transfer = new CompletableFuture<>();
         transfers.put(file, transfer);
         // The timeout also releases the waiting lookups if the pools are closed.
-        var _ = transfer.completeOnTimeout(null, TRANSFER_TIMEOUT_SECONDS, TimeUnit.SECONDS).thenRun(transferPermits::release);
+        var _ = transfer.completeOnTimeout(null, TRANSFER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .thenRun(transferPermits::release);
         var _ = CompletableFuture.runAsync(
                         () -> {
                             if (cache.getFiles().tryDownloadFile(file.getFile(), file.estimateMissingBytes(uses))) {

@@ -1,9 +1,9 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.data.ColumnDefinition;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.HeapBudget;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.MemoryRows;
 import java.nio.file.Path;
@@ -118,12 +118,16 @@ public final class ColumnCache implements AutoCloseable {
     boolean hasRoomForLookups(FileStructures file, long sizeBytes) {
         // The slack is for scans, and for an estimate that is too low.
         return fitsInHeap(file, sizeBytes)
-                || hasDiskRoom(sizeBytes + evictor.getSlackBytes(), ColumnEvictor.getLookupPriority(file), lastLookupFailureSeconds);
+                || hasDiskRoom(
+                        sizeBytes + evictor.getSlackBytes(),
+                        ColumnEvictor.getLookupPriority(file),
+                        lastLookupFailureSeconds);
     }
 
     /** Returns whether {@code sizeBytes} of {@code file} leave a third of the disk budget free. */
     boolean hasSpareRoom(FileStructures file, long sizeBytes) {
-        return fitsInHeap(file, sizeBytes) || sizeBytes <= storage.getFreeDiskBytes() - storage.getDiskCapacityBytes() / 3;
+        return fitsInHeap(file, sizeBytes)
+                || sizeBytes <= storage.getFreeDiskBytes() - storage.getDiskCapacityBytes() / 3;
     }
 
     private boolean fitsInHeap(FileStructures file, long sizeBytes) {
@@ -149,7 +153,9 @@ public final class ColumnCache implements AutoCloseable {
         files.releaseDiskSpace();
         storage.updateDiskCapacity();
         evictor.evictColumns(ColumnEvictor.SCAN_PRIORITY, null);
-        tables.values().removeIf(table -> table.getFiles().isEmpty() && !table.getUsage().isInUse());
+        tables.values()
+                .removeIf(
+                        table -> table.getFiles().isEmpty() && !table.getUsage().isInUse());
     }
 
     /** Evicts the files that have expired or were replaced. */

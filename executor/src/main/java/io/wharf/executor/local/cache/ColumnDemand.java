@@ -1,6 +1,7 @@
 package io.wharf.executor.local.cache;
 
 import java.util.List;
+
 /**
  * The structures that one scan, or one lookup of single rows, needs of each file.
  *

@@ -2,9 +2,10 @@ package io.wharf.executor.local.cache;
 
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides which cached columns make room for others. A column's priority is highest while scans use it, since they cannot run
  * locally without it. While only lookups use it, the priority is their frequency in its file. Thread-safe.
@@ -21,7 +22,8 @@ final class ColumnEvictor {
     /** An eviction frees this part of the disk budget, so that few loads have to list all columns. */
     private static final int SLACK_DIVISOR = 32;
 
-    private record Candidate(FileStructures file, FileColumn column, long priority, long lastUseSeconds, long diskBytes) {}
+    private record Candidate(
+            FileStructures file, FileColumn column, long priority, long lastUseSeconds, long diskBytes) {}
 
     /** {@code candidates} are in eviction order. */
     private record Ranking(long clockSeconds, long freeDiskBytes, List<Candidate> candidates) {}
@@ -66,8 +68,8 @@ final class ColumnEvictor {
         return evictableBytes >= sizeBytes;
     }
 
-    /** Evicts what the budgets require and a load of {@code priority} may displace, except from {@code sparedFile}. */
-    synchronized void evictColumns(long priority, @Nullable FileStructures sparedFile) {
+    /** Evicts what the budgets require and a load of {@code priority} may displace. It spares its equals in {@code loadingFile}. */
+    synchronized void evictColumns(long priority, @Nullable FileStructures loadingFile) {
         // The ranking would keep evicted columns reachable.
         ranking = new Ranking(0, 0, List.of());
         long requiredFreeBytes = storage.getFreeDiskBytes() < 0 ? getSlackBytes() : 0;
@@ -76,8 +78,10 @@ final class ColumnEvictor {
         }
         for (Candidate candidate : rankCandidates()) {
             if (isDisplaced(candidate, priority)
-                    && !candidate.file.equals(sparedFile)
-                    && (storage.isHeapExceeded() || (storage.getFreeDiskBytes() < requiredFreeBytes && candidate.diskBytes > 0))) {
+                    && !(candidate.file.equals(loadingFile)
+                            && getPriority(candidate.file, candidate.column) >= priority / DISPLACEMENT_RATIO)
+                    && (storage.isHeapExceeded()
+                            || (storage.getFreeDiskBytes() < requiredFreeBytes && candidate.diskBytes > 0))) {
                 candidate.file.evictColumn(candidate.column);
             }
         }
@@ -93,7 +97,8 @@ final class ColumnEvictor {
 
     private List<Candidate> rankCandidates() {
         long protectedSince = ColumnCache.getClockSeconds() - protectionSeconds;
-        return cachedFiles.get()
+        return cachedFiles
+                .get()
                 .flatMap(file -> file.listColumns().stream()
                         .map(column -> new Candidate(
                                 file,

@@ -1,9 +1,9 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.table.DataFile;
 import io.wharf.common.WriteBack;
 import io.wharf.executor.local.column.BufferStore;
 import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.table.DataFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -74,8 +74,9 @@ final class ColumnStorage {
     /** Adapts the disk budget to the free space of the disk. */
     void updateDiskCapacity() {
         if (Files.isDirectory(directory)) {
-long reservedBytes = Math.min(MIN_RESERVED_DISK_BYTES + maxDiskBytes / 4, MAX_RESERVED_DISK_BYTES);
-            diskCapacityBytes = Math.clamp(diskBytes.get() + directory.toFile().getUsableSpace() - reservedBytes, 0, maxDiskBytes);
+            long reservedBytes = Math.min(MIN_RESERVED_DISK_BYTES + maxDiskBytes / 4, MAX_RESERVED_DISK_BYTES);
+            diskCapacityBytes =
+                    Math.clamp(diskBytes.get() + directory.toFile().getUsableSpace() - reservedBytes, 0, maxDiskBytes);
         }
     }
 
@@ -144,8 +145,8 @@ long reservedBytes = Math.min(MIN_RESERVED_DISK_BYTES + maxDiskBytes / 4, MAX_RE
                 diskBytes.addAndGet(-chargedBytes);
                 deleteFile(path);
                 if (!isClosed()) {
-owner.recordWriteFailure();
-}
+                    owner.recordWriteFailure();
+                }
                 throw new FallbackException("cannot write column file %s: %s".formatted(path, exception.getMessage()));
             }
         }
@@ -167,8 +168,8 @@ owner.recordWriteFailure();
 
         synchronized void close() {
             if (closed) {
-return;
-}
+                return;
+            }
             closed = true;
             heapBytes.addAndGet(-ownHeapBytes);
             diskBytes.addAndGet(-ownDiskBytes);

@@ -1,7 +1,7 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.executor.local.column.ColumnPacker;
 import io.wharf.executor.local.column.ColumnFunction;
+import io.wharf.executor.local.column.ColumnPacker;
 import io.wharf.executor.local.column.EqualityIndex;
 import io.wharf.executor.local.column.FunctionIndex;
 import io.wharf.executor.local.column.OrderedIndex;

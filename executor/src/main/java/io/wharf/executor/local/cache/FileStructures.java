@@ -1,14 +1,14 @@
 package io.wharf.executor.local.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.wharf.table.ColumnSource;
-import java.util.function.Predicate;
-import io.wharf.executor.local.column.ColumnPacker;
 import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.executor.local.column.ColumnPacker;
+import io.wharf.table.ColumnSource;
 import io.wharf.table.DataFile;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** The structures of one data file. Times are in units of {@link ColumnCache#getClockSeconds}. */
 final class FileStructures extends SegmentStructures<FileColumn> {
@@ -53,13 +53,15 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         }
         long memoryBytes = LOAD_MEMORY_FACTOR * new ColumnUse(column, ColumnUse.Kind.VALUES).estimateSizeBytes(file);
         return new FileColumn(
-                () -> LOAD_MEMORY.runTask(memoryBytes, () -> loadColumn(column, allocation)), allocation, cache.getPools());
+                () -> LOAD_MEMORY.runTask(memoryBytes, () -> loadColumn(column, allocation)),
+                allocation,
+                cache.getPools());
     }
 
     private ColumnPacker.Result loadColumn(ColumnDefinition column, ColumnStorage.Allocation allocation) {
         ColumnSource source = cache.getFiles().openColumn(file, column);
-        ColumnPacker.Result packed =
-                cache.getPools().runDecoder(() -> ColumnPacker.packColumn(column.type(), file.getRowCount(), source, allocation));
+        ColumnPacker.Result packed = cache.getPools()
+                .runDecoder(() -> ColumnPacker.packColumn(column.type(), file.getRowCount(), source, allocation));
         allocation.addHeapBytes(packed.zoneMap().getSizeBytes());
         getColumn(column).recordUse(ColumnCache.getClockSeconds(), false);
         return packed;

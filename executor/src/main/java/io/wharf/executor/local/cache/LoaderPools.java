@@ -1,20 +1,20 @@
 package io.wharf.executor.local.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Comparator;
-import io.wharf.common.MemoryLimiter;
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.PriorityBlockingQueue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.MemoryLimiter;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * The platform threads that read data files for the column cache. Thread counts, not priorities, leave cores to queries:
@@ -42,13 +42,18 @@ final class LoaderPools implements AutoCloseable {
     private final AtomicLong buildCount = new AtomicLong();
     private final Semaphore decoderPermits = new Semaphore(threadCount - threadCount / 4, true);
     private final ExecutorService loaders = new ThreadPoolExecutor(
-            threadCount, threadCount, 0, TimeUnit.SECONDS,
-            new PriorityBlockingQueue<>(threadCount, AwaitedBuild.ORDER), createFactory("column-loader-"));
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new PriorityBlockingQueue<>(threadCount, AwaitedBuild.ORDER),
+            createFactory("column-loader-"));
     private final ExecutorService warmers =
             Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 2), createFactory("column-warming-"));
     private final ExecutorService backgroundLoaders =
             Executors.newFixedThreadPool(threadCount, createFactory("column-background-"));
-    private final ExecutorService downloaders = Executors.newFixedThreadPool(DOWNLOADER_COUNT, createFactory("file-download-"));
+    private final ExecutorService downloaders =
+            Executors.newFixedThreadPool(DOWNLOADER_COUNT, createFactory("file-download-"));
     private final ExecutorService rowReaders =
             Executors.newFixedThreadPool(getRowReaderCount(), createFactory("row-reader-"));
 

@@ -1,6 +1,7 @@
 package io.wharf.executor.local.cache;
 
 import java.time.Duration;
+
 /**
  * Decides when the scans that need one set of structures load those that are missing. The unit of all costs is the load of one
  * byte. See journal/cold-start.md. Thread-safe.
@@ -45,7 +46,8 @@ final class ScanLoadPolicy {
     }
 
     synchronized Decision decideLoad(Scan scan, long nowNanos) {
-        long scanCost = MIN_GENERAL_COST + scan.structureBytes / (scan.indexed ? SCANS_PER_LOAD : SCANS_PER_LOAD_AND_SUMMARY);
+        long scanCost =
+                MIN_GENERAL_COST + scan.structureBytes / (scan.indexed ? SCANS_PER_LOAD : SCANS_PER_LOAD_AND_SUMMARY);
         long downloadCost = scan.downloadBytes / 2;
         long queuedCost = idleNanos > nowNanos ? convertToCost(idleNanos - nowNanos) : 0;
         long avoidedDownloadCost = scan.indexed ? Math.min(downloadCost, convertToCost(MAX_SPECULATIVE_NANOS)) : 0;

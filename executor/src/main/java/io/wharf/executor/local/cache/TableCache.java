@@ -96,7 +96,8 @@ public final class TableCache {
                 file.countLookup();
             }
         }
-        return findColdFiles(table, Lists.transform(found, SegmentRows::reader), demand).isEmpty()
+        return findColdFiles(table, Lists.transform(found, SegmentRows::reader), demand)
+                        .isEmpty()
                 ? found
                 : coldLookups.readRows(found, demand);
     }
@@ -104,7 +105,8 @@ public final class TableCache {
     /** Builds, for files that are about to commit, the structures that queries on the table are likely to need. */
     public void warmFiles(TableDefinition table, List<DataFile> newFiles) {
         Executor warmers = cache.getPools().getWarmers();
-        List<CompletableFuture<Void>> tasks = startWarming(newFiles, usage.createDemand(usage.listScanUses(table), true), warmers);
+        List<CompletableFuture<Void>> tasks =
+                startWarming(newFiles, usage.createDemand(usage.listScanUses(table), true), warmers);
         tasks.addAll(startWarming(
                 newFiles.stream().filter(usage::expectsLookups).toList(),
                 usage.createDemand(usage.listLookupUses(table), false),
@@ -140,7 +142,11 @@ public final class TableCache {
         List<DataFile> dataFiles = NewestFiles.listFiles(table).stream()
                 .filter(workingSet::containsFile)
                 .toList();
-        startWarming(dataFiles, usage.createDemand(scanUses, true), cache.getPools().getBackgroundLoaders()).forEach(LoaderPools::awaitResult);
+        startWarming(
+                        dataFiles,
+                        usage.createDemand(scanUses, true),
+                        cache.getPools().getBackgroundLoaders())
+                .forEach(LoaderPools::awaitResult);
     }
 
     Collection<FileStructures> getFiles() {
@@ -196,7 +202,9 @@ public final class TableCache {
 
     /** Throws {@link FallbackException} unless the scan should wait for the load. */
     private void admitLoad(List<SegmentReader> readers, List<FileStructures> coldFiles, List<ColumnUse> uses) {
-        long missingBytes = coldFiles.stream().mapToLong(file -> file.estimateMissingBytes(uses)).sum();
+        long missingBytes = coldFiles.stream()
+                .mapToLong(file -> file.estimateMissingBytes(uses))
+                .sum();
         if (missingBytes == 0) {
             return;
         }
@@ -212,10 +220,13 @@ public final class TableCache {
                 downloadBytes += cache.getFiles().isCached(file) ? 0 : file.getSizeBytes();
             }
         }
-        boolean indexed = uses.stream().anyMatch(use -> use.kind() == ColumnUse.Kind.EQUALITY || use.kind() == ColumnUse.Kind.ORDER);
+        boolean indexed = uses.stream()
+                .anyMatch(use -> use.kind() == ColumnUse.Kind.EQUALITY || use.kind() == ColumnUse.Kind.ORDER);
         ScanLoadPolicy.Decision decision = loadPolicies
                 .get(uses, _ -> new ScanLoadPolicy(Runtime.getRuntime().availableProcessors()))
-                .decideLoad(new ScanLoadPolicy.Scan(structureBytes, missingBytes, downloadBytes, indexed), System.nanoTime());
+                .decideLoad(
+                        new ScanLoadPolicy.Scan(structureBytes, missingBytes, downloadBytes, indexed),
+                        System.nanoTime());
         if (decision == ScanLoadPolicy.Decision.START_LOAD) {
             usage.recordScan(uses, ColumnCache.getClockSeconds());
             startWarming(
@@ -245,9 +256,12 @@ public final class TableCache {
 
     /** Loads as many of {@code dataFiles} as fit, in their order. */
     @CanIgnoreReturnValue
-    private List<CompletableFuture<Void>> startWarming(List<DataFile> dataFiles, ColumnDemand demand, Executor executor) {
+    private List<CompletableFuture<Void>> startWarming(
+            List<DataFile> dataFiles, ColumnDemand demand, Executor executor) {
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
-        Collection<List<ColumnUse>> usesByColumn = demand.uses().stream().collect(Collectors.groupingBy(ColumnUse::column)).values();
+        Collection<List<ColumnUse>> usesByColumn = demand.uses().stream()
+                .collect(Collectors.groupingBy(ColumnUse::column))
+                .values();
         long missingBytes = 0;
         for (DataFile dataFile : usesByColumn.isEmpty() ? List.<DataFile>of() : dataFiles) {
             FileStructures file = getStructures(dataFile);
@@ -255,10 +269,13 @@ public final class TableCache {
                 continue;
             }
             missingBytes += file.estimateMissingBytes(demand.uses());
-            if (!(demand.isScan() ? cache.hasRoomForScans(missingBytes) : cache.hasRoomForLookups(file, missingBytes))) {
+            if (!(demand.isScan()
+                    ? cache.hasRoomForScans(missingBytes)
+                    : cache.hasRoomForLookups(file, missingBytes))) {
                 break;
             }
-            usesByColumn.forEach(uses -> tasks.add(CompletableFuture.runAsync(() -> file.buildStructures(uses), executor)));
+            usesByColumn.forEach(
+                    uses -> tasks.add(CompletableFuture.runAsync(() -> file.buildStructures(uses), executor)));
         }
         return tasks;
     }

@@ -96,7 +96,9 @@ public final class TableUsage {
     boolean expectsLookups(DataFile file) {
         RowIdSpace space = RowIdSpace.findSpace(file.getFirstRowId());
         // A bulk write has no row ids yet, and may replace any rows that lookups read.
-        return space == RowIdSpace.STAGED || file.getFirstRowId() - LOOKUP_DISTANCE_ROWS <= getMaxLookupAddress(space).get();
+        return space == RowIdSpace.STAGED
+                || file.getFirstRowId() - LOOKUP_DISTANCE_ROWS
+                        <= getMaxLookupAddress(space).get();
     }
 
     List<ColumnUse> listScanUses(TableDefinition table) {

@@ -1,17 +1,18 @@
 package io.wharf.executor.local.column;
 
+import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.data.SqlType;
+import io.wharf.data.format.BinaryFormat;
+import io.wharf.data.format.OutputBuffer;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.wharf.data.format.BinaryFormat;
-import java.nio.ByteBuffer;
-import io.wharf.data.vector.BytesVector;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.wharf.data.vector.ColumnVector;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import io.wharf.data.format.OutputBuffer;
-import io.wharf.data.SqlType;
-import com.google.common.primitives.Bytes;
+
 /** Builds a {@link PackedBytesColumn} without a dictionary. It accepts all BYTES and OBJECT values. */
 final class BytesPacker extends ColumnPacker {
     private final LongPacker offsets = new LongPacker();

@@ -1,13 +1,14 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.table.ColumnSource;
+import io.wharf.table.parquet.ColumnConsumer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.nio.ByteBuffer;
-import io.wharf.table.parquet.ColumnConsumer;
-import io.wharf.table.ColumnSource;
-import io.wharf.data.vector.ColumnVector;
 import java.util.List;
-import io.wharf.data.SqlType;
+
 /** Builds one form of {@link PackedColumn} from the parts of a column, without a vector of all its values. */
 public abstract class ColumnPacker implements ColumnConsumer {
     /** {@code zoneMap} is empty unless the column is LONG. */
@@ -28,7 +29,11 @@ public abstract class ColumnPacker implements ColumnConsumer {
             packers.add(new NumberPacker(type));
         }
         packers.addAll(List.of(new DictionaryPacker(type, rowCount), new BytesPacker(type)));
-        return packers.stream().filter(source::readValues).findFirst().orElseThrow().finishColumn(store);
+        return packers.stream()
+                .filter(source::readValues)
+                .findFirst()
+                .orElseThrow()
+                .finishColumn(store);
     }
 
     abstract Result finishColumn(BufferStore store);

@@ -1,16 +1,17 @@
 package io.wharf.executor.local.column;
 
-import java.nio.ByteBuffer;
-import io.wharf.data.vector.BytesVector;
-import io.wharf.data.vector.ColumnVector;
-import io.wharf.executor.local.vector.GroupTable;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import io.wharf.data.vector.LongVector;
-import org.jspecify.annotations.Nullable;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.vector.GroupTable;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Builds a {@link PackedBytesColumn} with a dictionary. It rejects a column with too many distinct values. */
 final class DictionaryPacker extends ColumnPacker {
     private static final int MAX_DICTIONARY_SIZE = 1 << 16;
@@ -64,8 +65,8 @@ final class DictionaryPacker extends ColumnPacker {
         BytesPacker entryPacker = new BytesPacker(entryType);
         entryPacker.addValues(entries.getKeys().getColumn(0));
         List<ByteBuffer> packedEntries = entryPacker.finishEntries();
-        List<ByteBuffer> buffers =
-                store.storeBuffers(List.of(packNullFlags(), packedEntries.get(0), packedEntries.get(1), codes.finishBuffer()));
+        List<ByteBuffer> buffers = store.storeBuffers(
+                List.of(packNullFlags(), packedEntries.get(0), packedEntries.get(1), codes.finishBuffer()));
         return new ColumnPacker.Result(new PackedBytesColumn(this, entries.getGroupCount(), buffers), ZoneMap.EMPTY);
     }
 

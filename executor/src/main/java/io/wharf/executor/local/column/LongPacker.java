@@ -1,13 +1,14 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.LongVector;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.wharf.data.vector.Indexes;
 import java.util.List;
-import io.wharf.data.vector.LongVector;
 import org.jspecify.annotations.Nullable;
-import io.wharf.data.SqlType;
+
 /**
  * Packs longs whose bounds are not known in advance. Until the end it packs each leaf {@link Zone} by its own bounds, which
  * needs less memory than an array of all values.
@@ -55,7 +56,8 @@ final class LongPacker {
                 Arrays.fill(block, bounds.minimum());
             } else {
                 int leafStart = start % LEAF_SIZE;
-                leaves.get(start / LEAF_SIZE).gatherLongs(LEAF_INDEXES, leafStart, leafStart + length, 0, pendingValues);
+                leaves.get(start / LEAF_SIZE)
+                        .gatherLongs(LEAF_INDEXES, leafStart, leafStart + length, 0, pendingValues);
                 System.arraycopy(pendingValues, leafStart, block, 0, length);
             }
         });
@@ -75,7 +77,10 @@ final class LongPacker {
         }
         mayHaveNulls = false;
         leaves.add(new PackedLongs(PackedLongs.packValues(
-                count, bounds.minimum(), bounds.maximum(), (start, length, block) -> System.arraycopy(pendingValues, start, block, 0, length))));
+                count,
+                bounds.minimum(),
+                bounds.maximum(),
+                (start, length, block) -> System.arraycopy(pendingValues, start, block, 0, length))));
         leafBounds.add(bounds);
     }
 }

@@ -1,13 +1,14 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.data.vector.ObjectVector;
-import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.DoubleVector;
-import java.util.List;
-import io.wharf.data.vector.LongVector;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DoubleVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.ObjectVector;
+import java.util.List;
+
 /** Builds a {@link PackedNumberColumn}. It rejects numerics that are not {@link DecimalSlots}. */
 final class NumberPacker extends ColumnPacker {
     private final LongPacker slots = new LongPacker();
@@ -17,7 +18,9 @@ final class NumberPacker extends ColumnPacker {
     }
 
     static boolean supportsType(SqlType type) {
-        return type.getVectorKind() == VectorKind.LONG || type.getVectorKind() == VectorKind.DOUBLE || type.kind() == TypeKind.NUMERIC;
+        return type.getVectorKind() == VectorKind.LONG
+                || type.getVectorKind() == VectorKind.DOUBLE
+                || type.kind() == TypeKind.NUMERIC;
     }
 
     @Override
@@ -38,8 +41,10 @@ final class NumberPacker extends ColumnPacker {
 
     @Override
     ColumnPacker.Result finishColumn(BufferStore store) {
-        StoredColumn values = new PackedNumberColumn(this, store.storeBuffers(List.of(packNullFlags(), slots.finishBuffer())));
-        return new ColumnPacker.Result(values, getType().getVectorKind() == VectorKind.LONG ? slots.createZoneMap() : ZoneMap.EMPTY);
+        StoredColumn values =
+                new PackedNumberColumn(this, store.storeBuffers(List.of(packNullFlags(), slots.finishBuffer())));
+        return new ColumnPacker.Result(
+                values, getType().getVectorKind() == VectorKind.LONG ? slots.createZoneMap() : ZoneMap.EMPTY);
     }
 
     private boolean addSlots(ColumnVector values, long[] valueSlots) {

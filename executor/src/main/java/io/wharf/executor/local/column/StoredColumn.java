@@ -26,7 +26,8 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
 
     /** Copies {@code vector} into {@code store}, in the most compact form that keeps random access. */
     public static StoredColumn compressVector(ColumnVector vector, BufferStore store) {
-        return ColumnPacker.packColumn(vector.getType(), vector.size(), packer -> packer.addValues(vector), store).values();
+        return ColumnPacker.packColumn(vector.getType(), vector.size(), packer -> packer.addValues(vector), store)
+                .values();
     }
 
     public final int size() {

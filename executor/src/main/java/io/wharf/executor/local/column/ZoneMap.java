@@ -1,9 +1,9 @@
 package io.wharf.executor.local.column;
 
-import java.util.function.Function;
 import io.wharf.data.vector.LongVector;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Bounds} of each {@link Zone} of a LONG column. It is also valid for any prefix of the rows that it covers. */
@@ -49,7 +49,8 @@ public final class ZoneMap {
 
     /** Returns the map of {@code column}, of which this map covers a prefix. */
     public ZoneMap extendTo(LongVector column) {
-        return extendTo(column.size(), leaf -> Bounds.computeBounds(column, leaf.getStart(), leaf.getEnd(column.size())));
+        return extendTo(
+                column.size(), leaf -> Bounds.computeBounds(column, leaf.getStart(), leaf.getEnd(column.size())));
     }
 
     ZoneMap extendTo(int newRowCount, Function<Zone, Bounds> leafBounds) {

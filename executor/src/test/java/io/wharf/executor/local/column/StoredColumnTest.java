@@ -1,8 +1,8 @@
 package io.wharf.executor.local.column;
 
-import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
@@ -87,7 +87,9 @@ class StoredColumnTest {
                                     .allMatch(part -> packer.addValues(ColumnVector.of(SqlType.BIGINT, part))),
                             BufferStore.HEAP)
                     .values();
-            assertThat(IntStream.range(0, values.size()).mapToObj(column.readRange(0, values.size())::getValue).toList())
+            assertThat(IntStream.range(0, values.size())
+                            .mapToObj(column.readRange(0, values.size())::getValue)
+                            .toList())
                     .isEqualTo(values);
         }
     }
