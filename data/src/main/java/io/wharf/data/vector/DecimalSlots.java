@@ -9,7 +9,7 @@ public final class DecimalSlots {
     public static final long NO_SLOT = Long.MIN_VALUE;
 
     private static final int SCALE_BITS = 5;
-    private static final int MAX_SCALE = (1 << SCALE_BITS) - 1;
+    public static final int MAX_SCALE = (1 << SCALE_BITS) - 1;
     private static final int MAX_PRECISION = 17;
     private static final long UNSCALED_LIMIT = Numerics.getPowerOfTen(MAX_PRECISION);
 

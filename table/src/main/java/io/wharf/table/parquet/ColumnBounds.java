@@ -7,10 +7,8 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntBinaryOperator;
 
 /** Computes the statistics of columns, for row groups and for whole files. */
@@ -58,7 +56,7 @@ public final class ColumnBounds {
         } else if (vector.getType().kind() == TypeKind.NUMERIC) {
             findBoundIndexes(
                     vector,
-                    (left, right) -> getDecimal(vector, left).compareTo(getDecimal(vector, right)),
+                    Decimals.createComparator(vector),
                     boundIndexes);
         }
         return vector.gather(boundIndexes, 2);
@@ -66,10 +64,6 @@ public final class ColumnBounds {
 
     private static boolean hasBytewiseOrder(SqlType type) {
         return type.kind() != TypeKind.JSON && type.kind() != TypeKind.JSONB;
-    }
-
-    private static BigDecimal getDecimal(ColumnVector vector, int index) {
-        return (BigDecimal) Objects.requireNonNull(vector.getValue(index));
     }
 
     private static void findLongBounds(LongVector vector, int[] boundIndexes) {

@@ -2,11 +2,13 @@ package io.wharf.table.parquet;
 
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
+import io.wharf.data.Values;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DecimalSlots;
 import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.duckdb.NumericFields;
 import java.math.BigDecimal;
@@ -15,9 +17,11 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Converts boxed numerics to and from the leaf vectors of Parquet decimals, which have 8 or 16 bytes. */
+/** Converts numerics to and from the leaf vectors of Parquet decimals, which have 8 or 16 bytes. */
 final class Decimals {
     /** The type of a leaf vector of 16-byte decimals, which are big-endian strings of fixed length as UUIDs are. */
     private static final SqlType WIDE_LEAF_TYPE = SqlType.UUID;
@@ -31,8 +35,9 @@ final class Decimals {
         for (ColumnVector column : columns) {
             ColumnVector values = column.getType().elementType() == null ? column : ArrayVectors.flattenArrays(column);
             scale = Math.max(scale, values.getType().scale());
-            for (int index = 0; index < values.size(); index++) {
-                if (values.getValue(index) instanceof BigDecimal value) {
+            ColumnVector widest = selectWidestValues(values);
+            for (int index = 0; index < widest.size(); index++) {
+                if (widest.getValue(index) instanceof BigDecimal value) {
                     scale = Math.max(scale, value.scale());
                     integerDigitCount = Math.max(integerDigitCount, value.precision() - value.scale());
                 }
@@ -49,6 +54,14 @@ final class Decimals {
 
     /** Converts numerics of a fixed scale. */
     static ColumnVector encodeDecimals(ColumnVector column, SqlType decimalType) {
+        long[] slots = findSlots(column);
+        if (slots != null && decimalType.getVectorKind() == VectorKind.LONG) {
+            long[] values = new long[column.size()];
+            for (int index = 0; index < values.length; index++) {
+                values[index] = column.isNull(index) ? 0 : DecimalSlots.getUnscaledValue(slots[index]) * Numerics.getPowerOfTen(decimalType.scale() - DecimalSlots.getScale(slots[index]));
+            }
+            return new LongVector(decimalType, values.length, column.getNulls(), values);
+        }
         VectorBuilder leaf = new VectorBuilder(getLeafType(decimalType), column.size());
         boolean isWide = leaf.getType().equals(WIDE_LEAF_TYPE);
         for (int index = 0; index < column.size(); index++) {
@@ -73,8 +86,10 @@ final class Decimals {
     static List<ColumnVector> splitNumerics(ColumnVector column, SqlType valueType) {
         int size = column.size();
         long[] scales = new long[size];
-        Arrays.setAll(
-                scales, index -> column.getValue(index) instanceof BigDecimal value ? Math.max(0, value.scale()) : 0);
+        long[] slots = findSlots(column);
+        for (int index = 0; index < size; index++) {
+            scales[index] = slots != null ? DecimalSlots.getScale(slots[index]) : column.getValue(index) instanceof BigDecimal value ? Math.max(0, value.scale()) : 0;
+        }
         ColumnVector scaleLeaf = new LongVector(SqlType.SMALLINT, size, column.getNulls(), scales);
         if (valueType.getVectorKind() == VectorKind.LONG) {
             return List.of(
@@ -98,11 +113,11 @@ final class Decimals {
         VectorBuilder column = new VectorBuilder(SqlType.NUMERIC, values.size());
         int valueScale = values.getType().scale();
         for (int index = 0; index < values.size(); index++) {
-            int scale = (int) scales.getLong(index);
             if (values.isNull(index)) {
                 column.appendNull();
                 continue;
             }
+            int scale = (int) scales.getLong(index);
             long unscaledValue = values.getLong(index) / Numerics.getPowerOfTen(valueScale - scale);
             long slot = DecimalSlots.encodeSlot(unscaledValue, scale);
             if (slot == DecimalSlots.NO_SLOT) {
@@ -128,6 +143,35 @@ final class Decimals {
                                     .joinFields());
         }
         return column.build();
+    }
+
+    /** Returns the comparator of the non-NULL numerics at two indexes of {@code column}. */
+    static IntBinaryOperator createComparator(ColumnVector column) {
+        long[] slots = findSlots(column);
+        return (left, right) -> slots != null && DecimalSlots.getScale(slots[left]) == DecimalSlots.getScale(slots[right])
+                ? Long.compare(slots[left], slots[right])
+                : Values.compareValues(Objects.requireNonNull(column.getValue(left)), Objects.requireNonNull(column.getValue(right)));
+    }
+
+    private static long @Nullable [] findSlots(ColumnVector column) {
+        return column instanceof ObjectVector objects ? objects.findDecimalSlots() : null;
+    }
+
+    /** Returns numerics that have, for each scale, as many digits as those of {@code column}. */
+    private static ColumnVector selectWidestValues(ColumnVector column) {
+        long[] slots = findSlots(column);
+        if (slots == null) {
+            return column;
+        }
+        long[] magnitudes = new long[DecimalSlots.MAX_SCALE + 1];
+        Arrays.fill(magnitudes, -1);
+        for (int index = 0; index < column.size(); index++) {
+            if (!column.isNull(index)) {
+                int scale = DecimalSlots.getScale(slots[index]);
+                magnitudes[scale] = Math.max(magnitudes[scale], Math.abs(DecimalSlots.getUnscaledValue(slots[index])));
+            }
+        }
+        return ColumnVector.of(SqlType.NUMERIC, IntStream.range(0, magnitudes.length).filter(scale -> magnitudes[scale] >= 0).mapToObj(scale -> BigDecimal.valueOf(magnitudes[scale], scale)).toList());
     }
 
     private static byte[] encodeWide(BigDecimal value, SqlType type) {
