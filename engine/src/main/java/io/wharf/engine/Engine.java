@@ -1,5 +1,6 @@
 package io.wharf.engine;
 
+import com.google.common.reflect.Reflection;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
@@ -25,6 +26,7 @@ import io.wharf.engine.transaction.SessionDatabase;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
+import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.store.StoreUnavailableException;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,8 @@ public final class Engine implements SqlService, AutoCloseable {
             QueryExecutor executor,
             WriteSplitter writeSplitter,
             EngineOptions options) {
+        // This links several hundred lambdas, which would otherwise delay the first statement by 0.1 s.
+        Reflection.initialize(FunctionCatalog.class);
         timer = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name("statement-timer").daemon().factory());
         timer.setRemoveOnCancelPolicy(true);
