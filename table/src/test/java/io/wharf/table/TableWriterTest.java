@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableWriterTest {
@@ -95,6 +96,23 @@ class TableWriterTest {
             }
         }
         assertFails(SqlState.UNIQUE_VIOLATION, () -> database.commitRows(LongStream.of(1, 3, 2000)));
+    }
+
+    /** The inline limit is 40 rows. */
+    @ParameterizedTest
+    @CsvSource({"40, 3, false", "40, 4, true", "41, 1, true"})
+    void extendedInlineLimitHoldsThreeFullWrites(int rowCount, int writeCount, boolean expectsUpload) {
+        Workspace workspace = database.beginTransaction();
+        for (long firstKey = 0; firstKey < (long) rowCount * writeCount; firstKey += rowCount) {
+            try (TableWriter writer = workspace.openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+                writer.extendInlineLimit();
+                writer.appendRows(createRows(LongStream.range(firstKey, firstKey + rowCount)));
+                workspace = writer.finish();
+            }
+        }
+        assertThat(workspace.isBulk()).isEqualTo(expectsUpload);
+        database.commitWorkspace(workspace);
+        assertThat(database.head.getTable(TABLE_ID).getRowCount()).isEqualTo((long) rowCount * writeCount);
     }
 
     @Test

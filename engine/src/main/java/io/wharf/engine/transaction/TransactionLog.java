@@ -41,6 +41,8 @@ final class TransactionLog {
     private @Nullable String disabledReason;
     private long runNanos;
     private long catchUpNanos;
+    /** It does not count toward the timeout, since one round may build an index of the whole target. */
+    private long longestRoundNanos;
 
     boolean isEnabled() {
         return disabledReason == null;
@@ -116,7 +118,7 @@ final class TransactionLog {
             throw conflict.withHint(
                     "Another transaction changed a row that this one updates or deletes by key. Retry the transaction.");
         }
-        if (catchUpNanos > Math.max(MIN_CATCH_UP_TIMEOUT.toNanos(), CATCH_UP_TIMEOUT_FACTOR * runNanos)) {
+        if (catchUpNanos - longestRoundNanos > Math.max(MIN_CATCH_UP_TIMEOUT.toNanos(), CATCH_UP_TIMEOUT_FACTOR * runNanos)) {
             throw conflict.withHint("Concurrent commits change the transaction's inputs faster than it can catch up."
                     + " Fix its sources first with a staging table or FOR VERSION AS OF.");
         }
@@ -135,7 +137,9 @@ final class TransactionLog {
                     "A statement cannot catch up with concurrent commits, because it %s.".formatted(e.getMessage()));
         }
         catalog = newer.getCatalog();
-        catchUpNanos += System.nanoTime() - startNanos;
+        long roundNanos = System.nanoTime() - startNanos;
+        catchUpNanos += roundNanos;
+        longestRoundNanos = Math.max(longestRoundNanos, roundNanos);
         return workspace;
     }
 
