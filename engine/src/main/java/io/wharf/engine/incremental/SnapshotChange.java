@@ -73,12 +73,11 @@ public final class SnapshotChange {
                 _ -> new RowDifference(runner.getTable(scan, older.snapshot), runner.getTable(scan, newer.snapshot)));
     }
 
-    /** Returns two batches: {@code expressions} for the removed rows of {@code scan}, and for its added rows. */
-    public List<RowBatch> readChangedValues(Plan.TableScan scan, List<Expression> expressions) {
-        RowDifference difference = getDifference(scan);
+    /** Returns two batches: {@code expressions} for the removed rows of {@code scan}, and for its added rows at {@code addedAddresses}. */
+    public List<RowBatch> readChangedValues(Plan.TableScan scan, List<Expression> expressions, long[] addedAddresses) {
         return List.of(
-                lookup.readValues(scan, expressions, older.snapshot, difference.getRemovedAddresses()),
-                lookup.readValues(scan, expressions, newer.snapshot, difference.getAddedAddresses()));
+                lookup.readValues(scan, expressions, older.snapshot, getDifference(scan).getRemovedAddresses()),
+                lookup.readValues(scan, expressions, newer.snapshot, addedAddresses));
     }
 
     /** Returns whether {@code plan} may yield other rows on the newer snapshot. The scan of a write's target counts as unchanged. */

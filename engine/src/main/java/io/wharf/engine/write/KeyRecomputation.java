@@ -1,6 +1,5 @@
 package io.wharf.engine.write;
 
-import io.wharf.data.Values;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.incremental.KeySets;
@@ -9,6 +8,7 @@ import io.wharf.engine.incremental.RestrictedPlan;
 import io.wharf.engine.incremental.RowIndex;
 import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.engine.write.StaleChangeFinder.StaleChanges;
+import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.sql.binder.KeyAnalysis;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.KeyPath;
@@ -19,15 +19,13 @@ import io.wharf.table.RowReader;
 import io.wharf.table.StatementChanges;
 import io.wharf.table.TableWriter;
 import io.wharf.table.Workspace;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Moves the changes of one run of a write to newer snapshots. It keeps the changes of the keys that no concurrent change
@@ -46,8 +44,10 @@ final class KeyRecomputation {
     private final StaleChangeFinder finder;
     private final Function<Workspace, ChangeApplier> applierFactory;
     private final StatementChanges firstChanges;
-    /** The primary keys that have a change now but had none in the first run, or the reverse. */
-    private final Set<List<Object>> toggledKeys = new HashSet<>();
+    /** The primary keys that had a change before or after a recomputation. Other keys have those of the first run. */
+    private final GroupTable recomputedKeys;
+    /** The groups of {@link #recomputedKeys} that have a change now. */
+    private final BitSet writtenGroups = new BitSet();
 
     private StatementChanges changes;
 
@@ -61,6 +61,7 @@ final class KeyRecomputation {
         this.change = change;
         this.applierFactory = applierFactory;
         firstChanges = changes;
+        recomputedKeys = new GroupTable(write.table().getPrimaryKeyTypes());
         finder = new StaleChangeFinder(write, change, this::findWrittenKeys);
     }
 
@@ -74,10 +75,9 @@ final class KeyRecomputation {
             Workspace after = applier.finishChanges();
             long discardedCount = stale.insertedAddresses().size();
             if (keys.rowCount() > 0) {
-                BitSet toggled = findWrittenKeys(keys);
-                discardedCount += toggled.cardinality();
-                toggled.xor(new StatementChanges(kept, after, changes.tableId()).findWrittenKeys(keys));
-                toggled.stream().mapToObj(index -> boxKey(keys, index)).forEach(this::toggleKey);
+                BitSet discarded = findWrittenKeys(keys);
+                discardedCount += discarded.cardinality();
+                recordWrittenKeys(keys, discarded, new StatementChanges(kept, after, changes.tableId()).findWrittenKeys(keys));
             }
             changes = new StatementChanges(before, after, changes.tableId());
             return new Result(after, applier.getRowCount() - discardedCount, keys, applier.getReturnedRows());
@@ -165,24 +165,22 @@ final class KeyRecomputation {
         if (keys.rowCount() == 0) {
             return new BitSet();
         }
-        BitSet written = firstChanges.findWrittenKeys(keys);
-        if (!toggledKeys.isEmpty()) {
-            IntStream.range(0, keys.rowCount())
-                    .filter(index -> toggledKeys.contains(boxKey(keys, index)))
-                    .forEach(written::flip);
+        int[] groupIds = recomputedKeys.findGroups(keys);
+        BitSet written = new BitSet(groupIds.length);
+        IntArrayList otherIndexes = new IntArrayList();
+        for (int index = 0; index < groupIds.length; index++) {
+            if (groupIds[index] == GroupTable.ABSENT) {
+                otherIndexes.add(index);
+            } else {
+                written.set(index, writtenGroups.get(groupIds[index]));
+            }
         }
+        firstChanges.findWrittenKeys(keys.gather(otherIndexes.elements(), otherIndexes.size())).stream().map(otherIndexes::getInt).forEach(written::set);
         return written;
     }
 
-    private void toggleKey(List<Object> key) {
-        if (!toggledKeys.remove(key)) {
-            toggledKeys.add(key);
-        }
-    }
-
-    private static List<Object> boxKey(RowBatch keys, int index) {
-        return keys.getRow(index).stream()
-                .map(value -> Values.normalizeValue(Objects.requireNonNull(value)))
-                .toList();
+    private void recordWrittenKeys(RowBatch keys, BitSet discarded, BitSet written) {
+        Arrays.stream(recomputedKeys.addGroups(KeySets.filterRows(keys, row -> discarded.get(row) && !written.get(row)))).forEach(writtenGroups::clear);
+        Arrays.stream(recomputedKeys.addGroups(KeySets.filterRows(keys, written::get))).forEach(writtenGroups::set);
     }
 }

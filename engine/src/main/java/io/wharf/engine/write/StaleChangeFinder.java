@@ -134,8 +134,9 @@ final class StaleChangeFinder {
             KeyAnalysis keys, StatementChanges changes, Workspace before, RowBatch changedKeys, RowBatch affectedKeys) {
         RowBatch writtenKeys = KeySets.filterRows(changedKeys, writtenKeyFinder.apply(changedKeys)::get);
         RowBatch collidingKeys = findCollidingInserts(keys, changes, writtenKeys);
+        long[] joinedAddresses = keys.join() == null ? new long[0] : findJoinedRows(keys, before.getSnapshot());
         RowBatch sourceKeys = KeySets.unionKeys(
-                keys.changes().getKeyTypes(), List.of(affectedKeys, collidingKeys, findRematchedKeys(keys)));
+                keys.changes().getKeyTypes(), List.of(affectedKeys, collidingKeys, findRematchedKeys(keys, joinedAddresses)));
         if (!keys.keptByInserts() && sourceKeys.rowCount() + collidingKeys.rowCount() > 0) {
             throw new RerunRequiredException("inserts other values than it joins on");
         }
@@ -154,7 +155,7 @@ final class StaleChangeFinder {
                 selectEarlierKeys(changes, before, changedKeys),
                 readPrimaryKeys(keys, stagedRows, stagedAddresses)));
         if (keys.join() != null) {
-            primaryKeys.add(keys.keepsTargetRows() ? changedKeys : findJoinedRows(keys, before.getSnapshot()));
+            primaryKeys.add(keys.keepsTargetRows() ? changedKeys : readPrimaryKeys(keys, before.getSnapshot(), joinedAddresses));
             RowBatch probes = KeySets.convertKeys(
                     KeySets.removeNulls(sourceKeys), keys.target().getKeyTypes());
             primaryKeys.add(readPrimaryKeys(
@@ -163,21 +164,15 @@ final class StaleChangeFinder {
         return new StaleChanges(KeySets.unionKeys(keyTypes, primaryKeys), sourceKeys);
     }
 
-    /** Returns the primary keys of the target's new and updated rows that a source row may match. */
-    private RowBatch findJoinedRows(KeyAnalysis keys, DatabaseSnapshot snapshot) {
+    /** Returns the ascending addresses of the target's new and updated rows that a source row may match. */
+    private long[] findJoinedRows(KeyAnalysis keys, DatabaseSnapshot snapshot) {
         long[] addresses = change.getDifference(keys.getTargetScan()).getAddedAddresses();
         RowBatch values = lookup.readValues(keys.getTargetScan(), keys.target().keys(), snapshot, addresses);
         RowBatch joinedValues = new RestrictedPlan(change)
                 .selectSourceKeys(
                         keys.changes(),
                         KeySets.unionKeys(keys.target().getKeyTypes(), List.of(KeySets.removeNulls(values))));
-        return readPrimaryKeys(
-                keys,
-                snapshot,
-                new RowIndex(joinedValues)
-                        .findMatchingProbes(values).stream()
-                                .mapToLong(index -> addresses[index])
-                                .toArray());
+        return new RowIndex(joinedValues).findMatchingProbes(values).stream().mapToLong(index -> addresses[index]).toArray();
     }
 
     /** Returns the keys of the statement's inserts whose primary keys are among {@code writtenKeys}. */
@@ -200,7 +195,7 @@ final class StaleChangeFinder {
      * Returns the keys of the source rows that may have gained or lost a match. An update that keeps the columns of the join
      * condition changes no match, and so needs no search of the target, unless the source may yield another row in a second run.
      */
-    private RowBatch findRematchedKeys(KeyAnalysis keys) {
+    private RowBatch findRematchedKeys(KeyAnalysis keys, long[] joinedAddresses) {
         Plan.Join join = keys.join();
         boolean deterministic = join == null || Determinism.isDeterministic(join);
         if (join == null
@@ -213,7 +208,7 @@ final class StaleChangeFinder {
                 .map(Expression.Column::new)
                 .filter(column -> !keys.target().keys().contains(column))
                 .forEach(values::add);
-        List<RowBatch> changed = change.readChangedValues(keys.getTargetScan(), values);
+        List<RowBatch> changed = change.readChangedValues(keys.getTargetScan(), values, joinedAddresses);
         List<Integer> keyIndexes =
                 IntStream.range(0, keys.target().keys().size()).boxed().toList();
         List<RowBatch> candidates = new ArrayList<>();
