@@ -1,7 +1,5 @@
 package io.wharf.table;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.HeapBudget;
@@ -12,15 +10,12 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One node's access to the objects of tables: the store, the local caches and the workers. Thread-safe. */
 public final class TableStorage implements AutoCloseable {
-    private static final int BYTES_PER_DELETE_SLOT = 48;
-    private static final Duration DELETE_CACHE_EXPIRY = Duration.ofMinutes(5);
     private static final int TRANSFER_THREAD_COUNT = 8;
 
     /** The most uncached key indexes that one search reads at a time. */
@@ -75,15 +70,7 @@ public final class TableStorage implements AutoCloseable {
     private final Semaphore writeBufferMebibytes;
     private final AtomicLong unendedFileBytes = new AtomicLong();
     private volatile UploadListener uploadListener = (_, _) -> {};
-    private final int deleteCacheSlotCount =
-            (int) (HeapBudget.DELETE_FILE_CACHE.getSizeBytes() / BYTES_PER_DELETE_SLOT);
-
-    /** Weights are capped, because a commit can only be checked while its delete files are cached, however large. */
-    private final Cache<String, DeleteFile> deleteFiles = Caffeine.newBuilder()
-            .maximumWeight(deleteCacheSlotCount)
-            .weigher((String _, DeleteFile file) -> Math.min(file.getIds().getSlotCount(), deleteCacheSlotCount / 4))
-            .expireAfterAccess(DELETE_CACHE_EXPIRY)
-            .build();
+    private final DeleteFileCache deleteFiles = new DeleteFileCache(HeapBudget.DELETE_FILE_CACHE.getSizeBytes());
 
     /** {@code duckDb} must allow access to the directory of {@code options}. The caller closes it and the store. */
     public TableStorage(ObjectStore store, DuckDbInstance duckDb, Options options) {
@@ -220,17 +207,16 @@ public final class TableStorage implements AutoCloseable {
 
     ObjectReference uploadDeleteFile(String key, RowIdSet ids) {
         ObjectReference object = transfers.uploadBytes(key, ids.encodeSet());
-        deleteFiles.put(key, new DeleteFile(ids));
+        deleteFiles.putFile(key, ids);
         return object;
     }
 
     boolean isDeleteFileLoaded(ObjectReference object) {
-        return deleteFiles.getIfPresent(object.getKey()) != null;
+        return deleteFiles.containsFile(object.getKey());
     }
 
     DeleteFile loadDeleteFile(ObjectReference object) {
-        return deleteFiles.get(
-                object.getKey(), _ -> new DeleteFile(RowIdSet.decodeSet(transfers.downloadBytes(object))));
+        return deleteFiles.loadFile(object.getKey(), () -> RowIdSet.decodeSet(transfers.downloadBytes(object)));
     }
 
     private static int convertToPermits(long sizeBytes) {

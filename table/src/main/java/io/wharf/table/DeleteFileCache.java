@@ -1,0 +1,46 @@
+package io.wharf.table;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.wharf.table.encoding.RowIdSet;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+
+/**
+ * Decoded delete files by object key. The owner can check a commit only while its delete files are cached, so the newest file
+ * must always be admitted: eviction is LRU, not by frequency as in Caffeine, and weights are capped. Thread-safe.
+ */
+final class DeleteFileCache {
+    private static final int BYTES_PER_SLOT = 48;
+    private static final Duration EXPIRY = Duration.ofMinutes(5);
+
+    private final Cache<String, DeleteFile> files;
+
+    DeleteFileCache(long capacityBytes) {
+        int maxSlotCount = (int) (capacityBytes / BYTES_PER_SLOT);
+        files = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(maxSlotCount)
+                .weigher((String _, DeleteFile file) -> Math.min(file.getIds().getSlotCount(), maxSlotCount / 4))
+                .expireAfterAccess(EXPIRY)
+                .build();
+    }
+
+    void putFile(String key, RowIdSet ids) {
+        files.put(key, new DeleteFile(ids));
+    }
+
+    boolean containsFile(String key) {
+        return files.getIfPresent(key) != null;
+    }
+
+    DeleteFile loadFile(String key, Supplier<RowIdSet> loader) {
+        try {
+            return files.get(key, () -> new DeleteFile(loader.get()));
+        } catch (ExecutionException | UncheckedExecutionException exception) {
+            throw exception.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(exception);
+        }
+    }
+}
