@@ -64,16 +64,24 @@ class CatchUpTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"FROM s WHERE t.b = s.b AND t.a = s.a", "WHERE (b, a) IN (SELECT b, a FROM s)", "FROM s WHERE t.a = s.a AND t.b = 7"})
+    @ValueSource(
+            strings = {
+                "FROM s WHERE t.b = s.b AND t.a = s.a",
+                "WHERE (b, a) IN (SELECT b, a FROM s)",
+                "FROM s WHERE t.a = s.a AND t.b = 7"
+            })
     void recomputesTheCompositeKeysThatTheSourceHas(String join) {
-        local.execute("CREATE TABLE t (a int, b int, n int, PRIMARY KEY (a, b)); CREATE TABLE s (a bigint, b smallint)");
-        local.execute("INSERT INTO t SELECT a, b, 1 FROM generate_series(0, 9) a, generate_series(0, 9) b; INSERT INTO s VALUES (2, 7), (1e12, 7)");
+        local.execute(
+                "CREATE TABLE t (a int, b int, n int, PRIMARY KEY (a, b)); CREATE TABLE s (a bigint, b smallint)");
+        local.execute(
+                "INSERT INTO t SELECT a, b, 1 FROM generate_series(0, 9) a, generate_series(0, 9) b; INSERT INTO s VALUES (2, 7), (1e12, 7)");
 
         local.executeWithoutSync("UPDATE t SET n = n * 10 " + join);
         remote.execute("UPDATE t SET n = 2; INSERT INTO t VALUES (20, 7, 2)");
         local.sync();
 
-        assertThat(local.queryValue("SELECT string_agg(concat_ws(' ', a, b, n), ',') FROM t WHERE n <> 2")).isEqualTo("2 7 20");
+        assertThat(local.queryValue("SELECT string_agg(concat_ws(' ', a, b, n), ',') FROM t WHERE n <> 2"))
+                .isEqualTo("2 7 20");
     }
 
     @Test

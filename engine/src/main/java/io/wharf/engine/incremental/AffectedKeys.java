@@ -32,7 +32,8 @@ public final class AffectedKeys {
                                     .boxed()
                                     .toList())
                     ? List.of(change.getDifference(scan).readKeys())
-                    : change.readChangedValues(scan, path.keys(), change.getDifference(scan).getAddedAddresses());
+                    : change.readChangedValues(
+                            scan, path.keys(), change.getDifference(scan).getAddedAddresses());
         }
         List<KeyPath> inputs = path.listInputs();
         if (inputs.isEmpty()) {

@@ -76,7 +76,8 @@ public final class SnapshotChange {
     /** Returns two batches: {@code expressions} for the removed rows of {@code scan}, and for its added rows at {@code addedAddresses}. */
     public List<RowBatch> readChangedValues(Plan.TableScan scan, List<Expression> expressions, long[] addedAddresses) {
         return List.of(
-                lookup.readValues(scan, expressions, older.snapshot, getDifference(scan).getRemovedAddresses()),
+                lookup.readValues(
+                        scan, expressions, older.snapshot, getDifference(scan).getRemovedAddresses()),
                 lookup.readValues(scan, expressions, newer.snapshot, addedAddresses));
     }
 

@@ -118,7 +118,8 @@ final class TransactionLog {
             throw conflict.withHint(
                     "Another transaction changed a row that this one updates or deletes by key. Retry the transaction.");
         }
-        if (catchUpNanos - longestRoundNanos > Math.max(MIN_CATCH_UP_TIMEOUT.toNanos(), CATCH_UP_TIMEOUT_FACTOR * runNanos)) {
+        if (catchUpNanos - longestRoundNanos
+                > Math.max(MIN_CATCH_UP_TIMEOUT.toNanos(), CATCH_UP_TIMEOUT_FACTOR * runNanos)) {
             throw conflict.withHint("Concurrent commits change the transaction's inputs faster than it can catch up."
                     + " Fix its sources first with a staging table or FOR VERSION AS OF.");
         }

@@ -77,7 +77,8 @@ final class KeyRecomputation {
             if (keys.rowCount() > 0) {
                 BitSet discarded = findWrittenKeys(keys);
                 discardedCount += discarded.cardinality();
-                recordWrittenKeys(keys, discarded, new StatementChanges(kept, after, changes.tableId()).findWrittenKeys(keys));
+                recordWrittenKeys(
+                        keys, discarded, new StatementChanges(kept, after, changes.tableId()).findWrittenKeys(keys));
             }
             changes = new StatementChanges(before, after, changes.tableId());
             return new Result(after, applier.getRowCount() - discardedCount, keys, applier.getReturnedRows());
@@ -175,12 +176,17 @@ final class KeyRecomputation {
                 written.set(index, writtenGroups.get(groupIds[index]));
             }
         }
-        firstChanges.findWrittenKeys(keys.gather(otherIndexes.elements(), otherIndexes.size())).stream().map(otherIndexes::getInt).forEach(written::set);
+        firstChanges.findWrittenKeys(keys.gather(otherIndexes.elements(), otherIndexes.size())).stream()
+                .map(otherIndexes::getInt)
+                .forEach(written::set);
         return written;
     }
 
     private void recordWrittenKeys(RowBatch keys, BitSet discarded, BitSet written) {
-        Arrays.stream(recomputedKeys.addGroups(KeySets.filterRows(keys, row -> discarded.get(row) && !written.get(row)))).forEach(writtenGroups::clear);
-        Arrays.stream(recomputedKeys.addGroups(KeySets.filterRows(keys, written::get))).forEach(writtenGroups::set);
+        Arrays.stream(recomputedKeys.addGroups(
+                        KeySets.filterRows(keys, row -> discarded.get(row) && !written.get(row))))
+                .forEach(writtenGroups::clear);
+        Arrays.stream(recomputedKeys.addGroups(KeySets.filterRows(keys, written::get)))
+                .forEach(writtenGroups::set);
     }
 }

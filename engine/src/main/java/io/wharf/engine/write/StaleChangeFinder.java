@@ -136,7 +136,8 @@ final class StaleChangeFinder {
         RowBatch collidingKeys = findCollidingInserts(keys, changes, writtenKeys);
         long[] joinedAddresses = keys.join() == null ? new long[0] : findJoinedRows(keys, before.getSnapshot());
         RowBatch sourceKeys = KeySets.unionKeys(
-                keys.changes().getKeyTypes(), List.of(affectedKeys, collidingKeys, findRematchedKeys(keys, joinedAddresses)));
+                keys.changes().getKeyTypes(),
+                List.of(affectedKeys, collidingKeys, findRematchedKeys(keys, joinedAddresses)));
         if (!keys.keptByInserts() && sourceKeys.rowCount() + collidingKeys.rowCount() > 0) {
             throw new RerunRequiredException("inserts other values than it joins on");
         }
@@ -155,7 +156,10 @@ final class StaleChangeFinder {
                 selectEarlierKeys(changes, before, changedKeys),
                 readPrimaryKeys(keys, stagedRows, stagedAddresses)));
         if (keys.join() != null) {
-            primaryKeys.add(keys.keepsTargetRows() ? changedKeys : readPrimaryKeys(keys, before.getSnapshot(), joinedAddresses));
+            primaryKeys.add(
+                    keys.keepsTargetRows()
+                            ? changedKeys
+                            : readPrimaryKeys(keys, before.getSnapshot(), joinedAddresses));
             RowBatch probes = KeySets.convertKeys(
                     KeySets.removeNulls(sourceKeys), keys.target().getKeyTypes());
             primaryKeys.add(readPrimaryKeys(
@@ -172,7 +176,10 @@ final class StaleChangeFinder {
                 .selectSourceKeys(
                         keys.changes(),
                         KeySets.unionKeys(keys.target().getKeyTypes(), List.of(KeySets.removeNulls(values))));
-        return new RowIndex(joinedValues).findMatchingProbes(values).stream().mapToLong(index -> addresses[index]).toArray();
+        return new RowIndex(joinedValues)
+                .findMatchingProbes(values).stream()
+                        .mapToLong(index -> addresses[index])
+                        .toArray();
     }
 
     /** Returns the keys of the statement's inserts whose primary keys are among {@code writtenKeys}. */

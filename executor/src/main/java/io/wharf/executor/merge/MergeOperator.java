@@ -7,6 +7,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -128,10 +129,12 @@ public final class MergeOperator {
         for (Branch branch : branches) {
             List<ColumnVector> columns = new ArrayList<>(branch.inputs.size());
             for (int sourceIndex : branch.sourceIndexes) {
+                Symbol input = branch.inputs.get(columns.size());
+                // A source key may stand for a key column of another type.
                 columns.add(
                         sourceIndex >= 0
-                                ? sourceVectors.apply(sourceIndex)
-                                : Objects.requireNonNull(targetVectors).apply(branch.inputs.get(columns.size())));
+                                ? Vectors.convertExactly(sourceVectors.apply(sourceIndex), input.type())
+                                : Objects.requireNonNull(targetVectors).apply(input));
             }
             changes.addAll(branch.query
                     .get()

@@ -54,10 +54,7 @@ public final class ColumnBounds {
                     (left, right) -> Double.compare(doubles.getDouble(left), doubles.getDouble(right)),
                     boundIndexes);
         } else if (vector.getType().kind() == TypeKind.NUMERIC) {
-            findBoundIndexes(
-                    vector,
-                    Decimals.createComparator(vector),
-                    boundIndexes);
+            findBoundIndexes(vector, Decimals.createComparator(vector), boundIndexes);
         }
         return vector.gather(boundIndexes, 2);
     }

@@ -58,7 +58,10 @@ final class Decimals {
         if (slots != null && decimalType.getVectorKind() == VectorKind.LONG) {
             long[] values = new long[column.size()];
             for (int index = 0; index < values.length; index++) {
-                values[index] = column.isNull(index) ? 0 : DecimalSlots.getUnscaledValue(slots[index]) * Numerics.getPowerOfTen(decimalType.scale() - DecimalSlots.getScale(slots[index]));
+                values[index] = column.isNull(index)
+                        ? 0
+                        : DecimalSlots.getUnscaledValue(slots[index])
+                                * Numerics.getPowerOfTen(decimalType.scale() - DecimalSlots.getScale(slots[index]));
             }
             return new LongVector(decimalType, values.length, column.getNulls(), values);
         }
@@ -88,7 +91,9 @@ final class Decimals {
         long[] scales = new long[size];
         long[] slots = findSlots(column);
         for (int index = 0; index < size; index++) {
-            scales[index] = slots != null ? DecimalSlots.getScale(slots[index]) : column.getValue(index) instanceof BigDecimal value ? Math.max(0, value.scale()) : 0;
+            scales[index] = slots != null
+                    ? DecimalSlots.getScale(slots[index])
+                    : column.getValue(index) instanceof BigDecimal value ? Math.max(0, value.scale()) : 0;
         }
         ColumnVector scaleLeaf = new LongVector(SqlType.SMALLINT, size, column.getNulls(), scales);
         if (valueType.getVectorKind() == VectorKind.LONG) {
@@ -148,9 +153,11 @@ final class Decimals {
     /** Returns the comparator of the non-NULL numerics at two indexes of {@code column}. */
     static IntBinaryOperator createComparator(ColumnVector column) {
         long[] slots = findSlots(column);
-        return (left, right) -> slots != null && DecimalSlots.getScale(slots[left]) == DecimalSlots.getScale(slots[right])
+        return (left, right) -> slots != null
+                        && DecimalSlots.getScale(slots[left]) == DecimalSlots.getScale(slots[right])
                 ? Long.compare(slots[left], slots[right])
-                : Values.compareValues(Objects.requireNonNull(column.getValue(left)), Objects.requireNonNull(column.getValue(right)));
+                : Values.compareValues(
+                        Objects.requireNonNull(column.getValue(left)), Objects.requireNonNull(column.getValue(right)));
     }
 
     private static long @Nullable [] findSlots(ColumnVector column) {
@@ -171,7 +178,12 @@ final class Decimals {
                 magnitudes[scale] = Math.max(magnitudes[scale], Math.abs(DecimalSlots.getUnscaledValue(slots[index])));
             }
         }
-        return ColumnVector.of(SqlType.NUMERIC, IntStream.range(0, magnitudes.length).filter(scale -> magnitudes[scale] >= 0).mapToObj(scale -> BigDecimal.valueOf(magnitudes[scale], scale)).toList());
+        return ColumnVector.of(
+                SqlType.NUMERIC,
+                IntStream.range(0, magnitudes.length)
+                        .filter(scale -> magnitudes[scale] >= 0)
+                        .mapToObj(scale -> BigDecimal.valueOf(magnitudes[scale], scale))
+                        .toList());
     }
 
     private static byte[] encodeWide(BigDecimal value, SqlType type) {
