@@ -12,8 +12,8 @@ import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,10 +133,16 @@ public final class RowBatchEncoding {
             }
             case BytesVector strings -> StringEncoding.writeStrings(writer, strings, version);
             case ObjectVector objects -> {
+                long[] decimalSlots = objects.findDecimalSlots();
                 for (int index = 0; index < size; index++) {
-                    Object value = objects.getValue(index);
-                    if (value != null) {
-                        writeObject(writer, objects.getType(), value, version);
+                    if (objects.isNull(index)) {
+                        continue;
+                    }
+                    if (decimalSlots != null) {
+                        NumericEncoding.writeDecimalSlot(writer, decimalSlots[index]);
+                    } else {
+                        writeObject(
+                                writer, objects.getType(), Objects.requireNonNull(objects.getValue(index)), version);
                     }
                 }
             }
@@ -156,11 +162,17 @@ public final class RowBatchEncoding {
             }
             case BYTES -> StringEncoding.readStrings(reader, type, size, nulls, version);
             case OBJECT -> {
-                @Nullable Object[] values = new Object[size];
+                VectorBuilder builder = new VectorBuilder(type, size);
                 for (int index = 0; index < size; index++) {
-                    values[index] = nulls != null && nulls[index] ? null : readObject(reader, type, version);
+                    if (nulls != null && nulls[index]) {
+                        builder.appendNull();
+                    } else if (type.kind() == TypeKind.NUMERIC) {
+                        NumericEncoding.readNumeric(reader, builder);
+                    } else {
+                        builder.appendValue(readObject(reader, type, version));
+                    }
                 }
-                yield new ObjectVector(type, size, nulls, values);
+                yield builder.build();
             }
         };
     }
@@ -190,12 +202,7 @@ public final class RowBatchEncoding {
 
     private static void writeObject(ByteWriter writer, SqlType type, Object value, int version) {
         switch (value) {
-            case BigDecimal decimal -> {
-                byte[] unscaledBytes = decimal.unscaledValue().toByteArray();
-                writer.writeSignedVarint(decimal.scale());
-                writer.writeVarint(unscaledBytes.length);
-                writer.reserveBytes(unscaledBytes.length).put(unscaledBytes);
-            }
+            case BigDecimal decimal -> NumericEncoding.writeNumeric(writer, decimal);
             case Interval interval -> {
                 writer.writeSignedVarint(interval.months());
                 writer.writeSignedVarint(interval.days());
@@ -224,10 +231,6 @@ public final class RowBatchEncoding {
             }
             return elements;
         }
-        if (type.kind() == TypeKind.INTERVAL) {
-            return readInterval(reader);
-        }
-        int scale = (int) reader.readSignedVarint();
-        return new BigDecimal(new BigInteger(reader.readBytes(reader.readCount())), scale);
+        return readInterval(reader);
     }
 }

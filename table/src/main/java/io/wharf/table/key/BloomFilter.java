@@ -1,6 +1,5 @@
 package io.wharf.table.key;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 
@@ -19,17 +18,12 @@ final class BloomFilter {
         return keyCount / KEYS_PER_BLOCK + 1;
     }
 
-    /** Adds {@code code} to the filter at {@code filterOffset} of {@code buffer}, and returns whether that set a bit. */
-    @CanIgnoreReturnValue
-    static boolean addCode(ByteBuffer buffer, int filterOffset, int blockCount, long code) {
+    /** Adds {@code code} to the filter at {@code filterOffset} of {@code buffer}. */
+    static void addCode(ByteBuffer buffer, int filterOffset, int blockCount, long code) {
         long hash = computeHash(code);
         int offset = filterOffset + computeBlockIndex(hash, blockCount) * BLOCK_BYTES;
-        long firstWord = buffer.getLong(offset);
-        long secondWord = buffer.getLong(offset + Long.BYTES);
-        long firstMask = computeFirstMask(hash);
-        long secondMask = computeSecondMask(hash);
-        buffer.putLong(offset, firstWord | firstMask).putLong(offset + Long.BYTES, secondWord | secondMask);
-        return ((firstMask & ~firstWord) | (secondMask & ~secondWord)) != 0;
+        buffer.putLong(offset, buffer.getLong(offset) | computeFirstMask(hash));
+        buffer.putLong(offset + Long.BYTES, buffer.getLong(offset + Long.BYTES) | computeSecondMask(hash));
     }
 
     /** Returns 0 if the filter at {@code filterOffset} of {@code buffer} may contain the key with {@code hash} and the masks. */

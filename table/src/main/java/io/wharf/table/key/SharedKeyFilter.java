@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A Bloom filter of the keys of many segments, its members. One thread adds members, while any number of threads probe. */
 final class SharedKeyFilter {
-    private static final int CODE_BATCH_SIZE = 1024;
+    private static final int CODE_BATCH_SIZE = 256;
 
     private final int blockCount;
 
@@ -17,6 +17,9 @@ final class SharedKeyFilter {
     /** Written after a member's bits, which it publishes. */
     private volatile int memberCount;
 
+    // Only the adding thread uses these.
+    private final int[] blockIndexes = new int[CODE_BATCH_SIZE];
+    private final long[] firstWords = new long[CODE_BATCH_SIZE];
     private long distinctKeyCount;
 
     SharedKeyFilter(int sizeBytes) {
@@ -58,11 +61,20 @@ final class SharedKeyFilter {
         return memberIndex;
     }
 
-    /** Returns the number of codes that set a bit. */
+    /** Returns about how many codes are new. A short loop reads their blocks first, so that the cache misses overlap. */
     private int addCodes(ByteBuffer buffer, long[] codes, int count) {
+        for (int index = 0; index < count; index++) {
+            blockIndexes[index] = BloomFilter.computeBlockIndex(BloomFilter.computeHash(codes[index]), blockCount);
+        }
+        for (int index = 0; index < count; index++) {
+            firstWords[index] = buffer.getLong(blockIndexes[index] * BloomFilter.BLOCK_BYTES);
+        }
         int newCount = 0;
         for (int index = 0; index < count; index++) {
-            newCount += BloomFilter.addCode(buffer, 0, blockCount, codes[index]) ? 1 : 0;
+            newCount += (BloomFilter.computeFirstMask(BloomFilter.computeHash(codes[index])) & ~firstWords[index]) == 0
+                    ? 0
+                    : 1;
+            BloomFilter.addCode(buffer, 0, blockCount, codes[index]);
         }
         return newCount;
     }

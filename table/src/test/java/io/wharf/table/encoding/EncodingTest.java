@@ -41,7 +41,12 @@ class EncodingTest {
         generators.put(SqlType.TEXT, () -> "ü".repeat(random.nextInt(200)));
         generators.put(SqlType.JSON, () -> "1".repeat(1 + 300 * random.nextInt(5)));
         generators.put(SqlType.UUID, () -> new UUID(random.nextLong(), random.nextLong()));
-        generators.put(SqlType.NUMERIC, () -> new BigDecimal(new BigInteger(100, random).negate(), random.nextInt(20)));
+        generators.put(
+                SqlType.NUMERIC,
+                () -> new BigDecimal(
+                        new BigInteger(random.nextInt(200) == 0 ? 100 : random.nextInt(57), random)
+                                .multiply(BigInteger.valueOf(random.nextBoolean() ? 1 : -1)),
+                        random.nextInt(20)));
         generators.put(SqlType.createNumeric(10, 2), () -> BigDecimal.valueOf(random.nextInt(), 2));
         generators.put(SqlType.INTERVAL, () -> new Interval(random.nextInt(), random.nextInt(), random.nextLong()));
         generators.put(
