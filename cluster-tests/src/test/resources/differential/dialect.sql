@@ -116,3 +116,29 @@ SELECT count(*) FROM (SELECT n, row_number() OVER (ORDER BY id) AS position FROM
 SELECT ARRAY['k'] COLLATE "C", 'k' COLLATE "C";
 SELECT 1 COLLATE "C";
 SELECT has_table_privilege(1::oid, 'select'), has_table_privilege('pg_class'::regclass, 'select');
+-- In the collations "C" and "POSIX", only ASCII characters are letters.
+CREATE TABLE collated (k text COLLATE "C" PRIMARY KEY CHECK (upper(k) <> 'É'), padded char(4) COLLATE "POSIX", other text);
+INSERT INTO collated VALUES ('é', 'Éa', 'é'), ('Élan éTé 1a', NULL, 'É'), ('abc', 'ABC', NULL);
+INSERT INTO collated VALUES ('é') ON CONFLICT (k) DO UPDATE SET other = upper(excluded.k) RETURNING upper(k), other;
+SELECT upper(k), lower(k), initcap(k), k ILIKE 'é%', k NOT ILIKE 'ÉL%', padded ILIKE 'ÉA  ', padded ILIKE 'éa%', k < 'b' FROM collated ORDER BY k;
+SELECT upper('éa' COLLATE "C"), lower(('É' COLLATE "POSIX") || other), upper(other COLLATE "C"), upper(k COLLATE pg_c_utf8) FROM collated;
+WITH s AS (SELECT k || 'x' AS v FROM collated) SELECT upper(v), upper((SELECT max(v) FROM s)) FROM (TABLE s UNION SELECT 'ü') u;
+SELECT upper(first_value(k) OVER (ORDER BY k DESC)), upper(e) FROM collated, unnest(ARRAY[k]) e;
+SELECT k ~ '^é', regexp_replace(k, '[0-9]', '', 'g') FROM collated;
+SELECT k ~* '^A\w+$' FROM collated WHERE k = 'abc';
+SELECT k ~ '^\w' FROM collated; -- refused
+SELECT regexp_matches(k, 'é', 'gi') FROM collated; -- refused
+ALTER TABLE collated ALTER other TYPE text COLLATE "C";
+ALTER TABLE collated RENAME other TO renamed;
+CREATE TABLE collated_copy AS SELECT renamed FROM collated;
+CREATE TABLE collated_like (LIKE collated_copy);
+INSERT INTO collated_like TABLE collated_copy;
+SELECT upper(renamed), lower(renamed) FROM collated_like;
+-- A regclass literal in a view keeps its relation, and a regclass output sorts by OID.
+CREATE VIEW class_literal AS SELECT 'collated_like'::regclass::text AS name;
+ALTER TABLE collated_like RENAME TO collated_old;
+ALTER TABLE collated_copy RENAME TO collated_like;
+TABLE class_literal;
+DROP TABLE collated_old;
+CREATE VIEW index_literal AS SELECT 'collated_pkey'::regclass::text; -- refused
+SELECT o::regclass FROM (VALUES (10::oid), (9), (100)) v (o) ORDER BY 1;

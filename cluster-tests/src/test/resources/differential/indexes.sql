@@ -1,7 +1,7 @@
 -- The vectors of pg_index, the names of copied indexes, and upserts that change a key.
 CREATE TABLE t (a int PRIMARY KEY, b text, c int, d date);
 CREATE INDEX t_main ON t (c DESC, b, d NULLS FIRST);
-CREATE VIEW main_index AS SELECT indkey, indoption FROM pg_index WHERE indexrelid = 't_main'::regclass;
+CREATE VIEW main_index AS SELECT indkey, indoption FROM pg_index WHERE indexrelid = to_regclass('t_main');
 SELECT indkey[0], indkey[2], indkey[3], indoption[0], indoption[-1], indkey[:1], indkey[1:], indkey::text, concat(indoption) FROM main_index;
 SELECT array_lower(indkey, 1), array_upper(indkey, 1), array_length(indkey, 1), array_dims(indkey), array_position(indkey, 2), array_positions(indkey, 4), 4 = ANY (indkey) FROM main_index;
 SELECT (indkey::int2[])[0], array_position(indkey::int[], 3), (indkey[0:1])[1], string_to_array(indkey::text, ' ') FROM main_index;

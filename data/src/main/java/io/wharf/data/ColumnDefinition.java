@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param id identifies the column in data files; it survives a rename and is never reused among the committed versions of the table
  * @param defaultSql the text of the DEFAULT expression, or null if there is none
  * @param missingValueText the value, in text format, of rows written before the column was added; null for NULL
+ * @param hasAsciiCollation whether the collation is "C" or "POSIX", in which only ASCII characters are letters
  */
 public record ColumnDefinition(
         int id,
@@ -18,7 +19,9 @@ public record ColumnDefinition(
         SqlType type,
         boolean notNull,
         @Nullable String defaultSql,
-        @Nullable String missingValueText) {
+        @Nullable String missingValueText, boolean hasAsciiCollation) {
+public ColumnDefinition(int id, String name, SqlType type, boolean notNull, @Nullable String defaultSql, @Nullable String missingValueText) { this(id, name, type, notNull, defaultSql, missingValueText, false); }
+
     public ColumnDefinition(int id, String name, SqlType type, boolean notNull) {
         this(id, name, type, notNull, null, null);
     }

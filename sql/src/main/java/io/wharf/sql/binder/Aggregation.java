@@ -68,7 +68,7 @@ final class Aggregation {
             throw new WharfException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
         }
         return new Expression.Column(calls.computeIfAbsent(
-                call, _ -> context.createSymbol(call.function().resultType())));
+                call, _ -> context.createDerivedSymbol(call.function().resultType(), call.arguments())));
     }
 
     boolean hasCalls() {

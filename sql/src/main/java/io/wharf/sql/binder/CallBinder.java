@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.function.AsciiFunctions;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -189,7 +190,10 @@ final class CallBinder {
     private Expression createCall(ScalarFunction function, List<Expression> arguments) {
         List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
         context.getTextForms().checkArguments(function.name(), function.argumentTypes());
-        return FunctionCatalog.createCall(function, coerced);
+        if (AsciiFunctions.dependsOnCollation(function.name()) && context.getCollations().isAscii(arguments)) {
+coerced.forEach(context::repeatExpression);
+return FunctionCatalog.createCall(AsciiFunctions.selectVariant(function), AsciiFunctions.guardPattern(function.name(), coerced)); }
+return FunctionCatalog.createCall(function, coerced);
     }
 
     private Expression bindAggregateCall(String name, FunctionCall call, CallModifiers modifiers) {

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import org.jspecify.annotations.Nullable;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -107,7 +108,13 @@ final class CatalogCalls {
         return context.getCoercions().coerce(pair, alias.getResultType(), CastContext.EXPLICIT);
     }
 
-    /** Binds a call that {@link #convertOutputsToNames} has added. */
+    /** Returns the OID if {@code output} is a result of {@link #convertToResult} for an OID alias type, otherwise null. */
+@Nullable Expression findResultOid(Expression output) {
+if (!CatalogType.isAliasResult(output.type())) { return null; }
+Expression digits = new CallBinder(binder).createFunctionCall("split_part", List.of(context.repeatExpression(output), new Expression.Constant(SqlType.TEXT, " "), new Expression.Constant(SqlType.INTEGER, -1L)));
+return context.getCoercions().coerce(digits, SqlType.BIGINT, CastContext.EXPLICIT); }
+
+/** Binds a call that {@link #convertOutputsToNames} has added. */
     Expression bindResultCall(FunctionCall call) {
         if (call.arguments().size() != 1) {
             throw WharfException.createUnsupported("function " + call.name());
@@ -241,7 +248,7 @@ final class CatalogCalls {
         Optional<Long> classOid = literal != null && typeName.equals("regclass")
                 ? findClassOid(Parser.parseName(literal))
                 : Optional.empty();
-        if (classOid.isPresent()) {
+        if (literal != null && classOid.isPresent()) { context.getRelations().recordLiteral(Parser.parseName(literal));
             return new Expression.Constant(SqlType.OID, classOid.get());
         }
         Expression name = coercions.coerce(operand, SqlType.TEXT, CastContext.EXPLICIT);

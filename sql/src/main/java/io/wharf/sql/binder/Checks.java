@@ -105,7 +105,7 @@ final class Checks {
     private static Expression bindCondition(
             BindContext context, TableDefinition table, ExpressionSyntax syntax, List<Expression> row) {
         // The stored text cannot name the table, which may be renamed.
-        Namespace columns = new Namespace(List.of(), Field.createAll(Field.getColumnNames(table), row));
+        Namespace columns = new Namespace(List.of(), context.createFields(table, row));
         return new ExpressionBinder(context, Scope.EMPTY.createChild(columns), Clause.of("check constraints"))
                 .bindCondition(syntax, "CHECK");
     }

@@ -66,7 +66,7 @@ final class Coercions {
             return expression;
         }
         if (source.kind() == TypeKind.UNKNOWN) {
-            return coerceUnknown(expression, target, castContext);
+            return context.getCollations().recordCopy(coerceUnknown(expression, target, castContext), expression);
         }
         boolean allowed = source.getOid() == target.getOid()
                 || Casts.findCastContext(source, target)

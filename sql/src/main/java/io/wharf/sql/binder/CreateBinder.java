@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.plan.Expression;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -169,7 +170,7 @@ final class CreateBinder {
                         column.name(),
                         column.type(),
                         column.notNull(),
-                        like.withDefaults() ? column.defaultSql() : null));
+                        like.withDefaults() ? column.defaultSql() : null, column.hasAsciiCollation()));
         Map<Integer, Integer> copiedIds = source.columns().stream()
                 .collect(Collectors.toMap(
                         ColumnDefinition::id,
@@ -223,9 +224,9 @@ final class CreateBinder {
             throw new WharfException(SqlState.SYNTAX_ERROR, "too many column names were specified");
         }
         TableBuilder builder = startTable(relation);
-        Iterator<SqlType> types = DeclaredTypes.findColumnTypes(query).iterator();
+        Iterator<SqlType> types = DeclaredTypes.findColumnTypes(query).iterator(); Iterator<Expression> outputs = Field.referenceSymbols(query.outputs()).iterator();
         ColumnNames.applyAliases(names, aliases, "query")
-                .forEach(name -> builder.addColumn(name, types.next(), false, null));
+                .forEach(name -> builder.addColumn(name, types.next(), false, null, context.getCollations().isAscii(List.of(outputs.next()))));
         return builder.build();
     }
 

@@ -81,7 +81,7 @@ final class QueryBinder {
                 .toList();
         rows.replaceAll(row -> context.getCoercions().coerceArguments(row, types));
         return BoundQuery.of(
-                new Plan.Values(context.createSymbols(types), rows),
+                new Plan.Values(context.createDerivedSymbols(types, rows), rows),
                 IntStream.rangeClosed(1, columnCount)
                         .mapToObj(number -> "column" + number)
                         .toList());
@@ -110,7 +110,7 @@ final class QueryBinder {
                 Projection.projectOutputs(context, right.input(), coercions.coerceArguments(right.outputs(), types));
         return BoundQuery.of(
                 new Plan.SetOperation(
-                        combination.operator(), combination.all(), leftPlan, rightPlan, context.createSymbols(types)),
+                        combination.operator(), combination.all(), leftPlan, rightPlan, context.createDerivedSymbols(types, List.of(left.outputs(), right.outputs()))),
                 left.names());
     }
 }

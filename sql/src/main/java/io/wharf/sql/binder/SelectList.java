@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import java.util.Objects;
 import io.wharf.common.SqlState;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -92,8 +93,7 @@ final class SelectList {
 
     private int addKey(ExpressionSyntax syntax, ExpressionBinder binder, String clauseName, boolean ordered) {
         int index = findOutputIndex(syntax, clauseName);
-        if (index < 0) {
-            Expression key = binder.bindTyped(syntax);
+        Expression key = index < 0 ? binder.bindTyped(syntax) : new CatalogCalls(binder).findResultOid(expressions.get(index)); if (key != null) {
             if (!expressions.contains(key)) {
                 expressions.add(key);
             }

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.function.AsciiFunctions;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.sql.function.FunctionCatalog;
@@ -37,12 +38,16 @@ final class SetReturningCalls {
                 .toList();
         return new Plan.TableFunction(
                 function.name(),
-                context.getCoercions().coerceArguments(arguments, function.argumentTypes()),
+                coerceArguments(context, function, arguments),
                 withOrdinality,
-                context.createSymbols(types));
+                types.stream().map(type -> context.createDerivedSymbol(type, arguments)).toList());
     }
 
-    private static SetFunction resolveFunction(String name, List<Expression> arguments) {
+    private static List<Expression> coerceArguments(BindContext context, SetFunction function, List<Expression> arguments) {
+List<Expression> coerced = context.getCoercions().coerceArguments(arguments, function.argumentTypes());
+return context.getCollations().isAscii(arguments) ? AsciiFunctions.guardPattern(function.name(), coerced) : coerced; }
+
+private static SetFunction resolveFunction(String name, List<Expression> arguments) {
         return FunctionCatalog.resolveTableFunction(
                 CatalogVectors.selectFunction(name, arguments), Coercions.getTypes(arguments));
     }
@@ -55,9 +60,9 @@ final class SetReturningCalls {
         if (arguments.stream().anyMatch(this::isReferencedBy)) {
             throw WharfException.createUnsupported("a set-returning function in the arguments of another");
         }
-        Call call = new Call(function, context.getCoercions().coerceArguments(arguments, function.argumentTypes()));
+        Call call = new Call(function, coerceArguments(context, function, arguments));
         return new Expression.Column(calls.computeIfAbsent(
-                call, _ -> context.createSymbol(function.columns().getFirst().type())));
+                call, _ -> context.createDerivedSymbol(function.columns().getFirst().type(), arguments)));
     }
 
     boolean isReferencedBy(Expression expression) {

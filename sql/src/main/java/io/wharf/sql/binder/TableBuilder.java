@@ -101,13 +101,13 @@ final class TableBuilder {
         }
     }
 
-    void addColumn(String name, SqlType type, boolean notNull, @Nullable String defaultSql) {
+    void addColumn(String name, SqlType type, boolean notNull, @Nullable String defaultSql, boolean hasAsciiCollation) {
         checkNameIsFree(name);
         if (columns.size() == MAX_COLUMN_COUNT) {
             throw new WharfException(
                     SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
         }
-        columns.add(new ColumnDefinition(nextColumnId++, name, type, notNull, defaultSql, null));
+        columns.add(new ColumnDefinition(nextColumnId++, name, type, notNull, defaultSql, null, hasAsciiCollation));
     }
 
     private static void checkColumnType(SqlType type) {
@@ -139,7 +139,7 @@ final class TableBuilder {
     void addColumn(SchemaSyntax.ColumnElement element) {
         checkColumnType(element.type());
 
-        addColumn(element.name().name(), element.type(), element.notNull(), null);
+        addColumn(element.name().name(), element.type(), element.notNull(), null, element.hasAsciiCollation());
         setDefault(element.name().name(), element.defaultClause());
         if (element.identity() != null) {
             addIdentity(element.name().name(), element.identity());
@@ -225,7 +225,7 @@ final class TableBuilder {
                     column.type(),
                     column.notNull(),
                     column.defaultSql(),
-                    column.missingValueText());
+                    column.missingValueText(), column.hasAsciiCollation());
         });
         UnaryOperator<String> rename = sql -> ColumnRenaming.renameColumn(sql, name, newName);
         indexes.replaceAll(index -> index.mapColumns(UnaryOperator.identity(), rename));
@@ -243,7 +243,7 @@ final class TableBuilder {
         replaceColumn(
                 name,
                 column -> new ColumnDefinition(
-                        column.id(), name, column.type(), notNull, column.defaultSql(), column.missingValueText()));
+                        column.id(), name, column.type(), notNull, column.defaultSql(), column.missingValueText(), column.hasAsciiCollation()));
     }
 
     void setDefault(String name, SchemaSyntax.@Nullable SourceExpression clause) {
@@ -254,7 +254,7 @@ final class TableBuilder {
         replaceColumn(
                 name,
                 column -> new ColumnDefinition(
-                        column.id(), name, column.type(), column.notNull(), defaultSql, column.missingValueText()));
+                        column.id(), name, column.type(), column.notNull(), defaultSql, column.missingValueText(), column.hasAsciiCollation()));
     }
 
     /** Validates {@code clause}, and returns the text to store. */
@@ -277,7 +277,7 @@ final class TableBuilder {
         replaceColumn(
                 name,
                 column -> new ColumnDefinition(
-                        column.id(), name, column.type(), column.notNull(), column.defaultSql(), valueText));
+                        column.id(), name, column.type(), column.notNull(), column.defaultSql(), valueText, column.hasAsciiCollation()));
     }
 
     boolean hasPrimaryKey() {

@@ -70,7 +70,7 @@ final class TypeChanges {
                 type,
                 column.notNull(),
                 convertDefault(column, type),
-                widens ? widenMissingValue(column, type) : null));
+                widens ? widenMissingValue(column, type) : null, action.hasAsciiCollation()));
     }
 
     /** Returns the insert of all rows of the table into {@code altered}, or null if the stored rows stay valid. */

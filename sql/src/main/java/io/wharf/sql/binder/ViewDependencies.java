@@ -1,5 +1,8 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.system.SystemCatalog;
+import org.jspecify.annotations.Nullable;
+import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
@@ -25,7 +28,7 @@ final class ViewDependencies {
     private record Scan(String writtenName, RelationDefinition relation, List<Expression> columns) {}
 
     private final List<Scan> scans = new ArrayList<>();
-    private final Set<Expression> usedColumns = new HashSet<>();
+    private final Set<Expression> usedColumns = new HashSet<>(); private boolean hasUntrackedLiteral;
 
     static String formatName(QualifiedName name) {
         return name.parts().stream().map(Keywords::quoteIdentifier).collect(Collectors.joining("."));
@@ -57,12 +60,16 @@ final class ViewDependencies {
         scans.add(new Scan(formatName(name), relation, columns));
     }
 
-    void recordUse(Expression column) {
+    /** Records a {@code regclass} literal. {@code relation} is null for an index or a sequence. */
+void recordLiteral(QualifiedName name, @Nullable RelationDefinition relation) {
+if (relation == null || SystemCatalog.isTemporarySchema(relation.schemaName())) { hasUntrackedLiteral = true; } else { recordScan(name, relation, List.of()); } }
+
+void recordUse(Expression column) {
         usedColumns.add(column);
     }
 
     /** Returns the dependencies of the query that was bound. */
-    List<ViewDefinition.Dependency> listDependencies() {
+    List<ViewDefinition.Dependency> listDependencies() { if (hasUntrackedLiteral) { throw WharfException.createUnsupported("in a view, a regclass literal for an index, a sequence or a temporary relation").withHint("Call to_regclass, which resolves the name each time that the view is read."); }
         Map<String, List<Scan>> scansByName = scans.stream()
                 .collect(Collectors.groupingBy(Scan::writtenName, LinkedHashMap::new, Collectors.toList()));
         return scansByName.values().stream().map(this::createDependency).toList();
@@ -77,7 +84,7 @@ final class ViewDependencies {
                         relation.columns().get(index).name(),
                         sameNameScans.stream()
                                 .anyMatch(scan ->
-                                        usedColumns.contains(scan.columns().get(index)))))
+                                        !scan.columns().isEmpty() && usedColumns.contains(scan.columns().get(index)))))
                 .toList();
         return new ViewDefinition.Dependency(sameNameScans.getFirst().writtenName(), relation.id(), columns);
     }

@@ -105,7 +105,7 @@ final class Windows {
                         frame.exclusion());
         return new Expression.Column(calls.computeIfAbsent(
                 new Call(function, arguments, filter, partitionBy, orderBy, boundFrame),
-                _ -> context.createSymbol(function.resultType())));
+                _ -> context.createDerivedSymbol(function.resultType(), arguments)));
     }
 
     private Bound bindBound(

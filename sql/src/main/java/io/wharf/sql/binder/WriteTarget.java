@@ -69,14 +69,14 @@ final class WriteTarget {
 
     /** Returns the namespace in which the target's name stands for {@code row}. */
     Namespace nameRow(List<Expression> row) {
-        List<Field> fields = Field.createAll(Field.getColumnNames(table), row);
+        List<Field> fields = context.createFields(table, row);
         return alias != null
                 ? Namespace.of(alias.name(), fields)
                 : Namespace.of(new Namespace.Relation(table.name(), table.schemaName(), fields, List.of()));
     }
 
     Namespace nameRow(String relationName, List<Expression> row) {
-        return Namespace.of(relationName, Field.createAll(Field.getColumnNames(table), row));
+        return Namespace.of(relationName, context.createFields(table, row));
     }
 
     /** Returns the indexes of {@code columnNames}, or of all columns if it is empty. */

@@ -49,7 +49,8 @@ public final class FunctionCatalog {
         NumberFormatting.defineAll(SCALARS);
         StringFunctions.defineAll(SCALARS);
         QuotingFunctions.defineAll(SCALARS);
-        LikeFunctions.defineAll(SCALARS);
+        AsciiFunctions.defineAll(SCALARS);
+LikeFunctions.defineAll(SCALARS);
         BinaryFunctions.defineAll(SCALARS);
         DateTimeOperators.defineAll(SCALARS);
         DateTimeFunctions.defineAll(SCALARS);

@@ -1,5 +1,6 @@
 package io.wharf.sql.function;
 
+import com.google.common.base.Ascii;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -16,6 +17,8 @@ final class LikeFunctions {
         defineLike(registry, "!~~", "NOT LIKE", false, false);
         defineLike(registry, "~~*", "ILIKE", true, true);
         defineLike(registry, "!~~*", "NOT ILIKE", true, false);
+registry.define(AsciiFunctions.PREFIX + "ilike(T, text) -> bool for T in text, bpchar").withJava(LikeFunctions::matchIgnoringAsciiCase);
+registry.define(AsciiFunctions.PREFIX + "not_ilike(T, text) -> bool for T in text, bpchar").withJava(call -> !matchIgnoringAsciiCase(call));
         registry.define("like_escape(text, text) -> text")
                 .withJava(call -> convertEscape(call.getText(0), parseEscape(call.getText(1))));
         registry.define("similar_to_escape(text, text?) -> text")
@@ -36,7 +39,7 @@ final class LikeFunctions {
                             : Definition.guardTemplate(template, "contains({1}, '\\')");
                 })
                 .withJava(call -> {
-                    String text = call.getType(0).kind() == TypeKind.CHAR ? call.formatValue(0) : call.getText(0);
+                    String text = getPaddedText(call);
                     return expectsMatch
                             == (ignoresCase
                                     ? matchPattern(
@@ -46,7 +49,11 @@ final class LikeFunctions {
                 });
     }
 
-    /** On a mismatch, only the last {@code %} has to absorb one more character, so the time is at most quadratic. */
+    private static String getPaddedText(Arguments call) { return call.getType(0).kind() == TypeKind.CHAR ? call.formatValue(0) : call.getText(0); }
+
+private static boolean matchIgnoringAsciiCase(Arguments call) { return matchPattern(Ascii.toLowerCase(getPaddedText(call)), Ascii.toLowerCase(call.getText(1))); }
+
+/** On a mismatch, only the last {@code %} has to absorb one more character, so the time is at most quadratic. */
     private static boolean matchPattern(String text, String pattern) {
         int textIndex = 0;
         int patternIndex = 0;

@@ -19,8 +19,7 @@ public final class Collations {
 
     /** Throws 0A000 unless {@code collationName} orders text bytewise, and 42804 unless {@code type} holds text. */
     public static void checkCollation(String collationName, SqlType type) {
-        if (!COLLATABLE_KINDS.contains(
-                Objects.requireNonNullElse(type.elementType(), type).kind())) {
+        if (!isCollatable(type)) {
             throw new WharfException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type);
         }
 
@@ -28,4 +27,9 @@ public final class Collations {
             throw WharfException.createUnsupported("collation \"" + collationName + "\"");
         }
     }
+
+public static boolean isCollatable(SqlType type) { return COLLATABLE_KINDS.contains(Objects.requireNonNullElse(type.elementType(), type).kind()); }
+
+/** Returns whether only ASCII characters are letters in the collation {@code collationName}. */
+public static boolean isAscii(String collationName) { return collationName.equals("C") || collationName.equals("POSIX"); }
 }

@@ -113,7 +113,7 @@ final class TableElementParser {
         List<SchemaSyntax.CheckElement> checks = new ArrayList<>();
         tokens.rejectFeature("a storage option of a column", "storage", "compression");
         boolean notNull = false;
-        boolean nullable = false;
+        boolean nullable = false; boolean hasAsciiCollation = false;
         SchemaSyntax.PrimaryKeyElement primaryKey = null;
         SchemaSyntax.SourceExpression defaultClause = null;
         while (!tokens.isAt(",") && !tokens.isAt(")") && !tokens.isAtStatementEnd()) {
@@ -128,7 +128,7 @@ final class TableElementParser {
             } else if (tokens.accept("null")) {
                 nullable = true;
             } else if (tokens.accept("collate")) {
-                parseCollation(type);
+                hasAsciiCollation = parseCollation(type);
             } else if (tokens.accept("default")) {
                 if (defaultClause != null) {
                     throw tokens.createError(
@@ -156,11 +156,11 @@ final class TableElementParser {
                     name.offset());
         }
         return new SchemaSyntax.ColumnElement(
-                name, type, notNull || identity != null, primaryKey, defaultClause, identity, checks);
+                name, type, hasAsciiCollation, notNull || identity != null, primaryKey, defaultClause, identity, checks);
     }
 
-    private void parseCollation(SqlType type) {
-        Collations.checkCollation(tokens.parseQualifiedName().getLastPart(), type);
+    /** Returns whether only ASCII characters are letters in the collation. */
+private boolean parseCollation(SqlType type) { String name = tokens.parseQualifiedName().getLastPart(); Collations.checkCollation(name, type); return Collations.isAscii(name);
     }
 
     private SchemaSyntax.SourceExpression parseDefault() {
@@ -216,11 +216,9 @@ final class TableElementParser {
             return new SchemaSyntax.RestartIdentity(columnName, new IdentityParser(tokens).parseRestartValue());
         } else if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
             SqlType type = new TypeParser(tokens).parseType();
-            if (tokens.accept("collate")) {
-                parseCollation(type);
-            }
+            boolean hasAsciiCollation = tokens.accept("collate") && parseCollation(type);
             return new SchemaSyntax.SetType(
-                    columnName, type, tokens.accept("using") ? expressions.parseExpression() : null);
+                    columnName, type, hasAsciiCollation, tokens.accept("using") ? expressions.parseExpression() : null);
         } else if (tokens.accept("set", "default")) {
             return new SchemaSyntax.SetDefault(columnName, parseDefault());
         } else if (tokens.accept("drop", "default")) {
