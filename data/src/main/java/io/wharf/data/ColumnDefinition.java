@@ -19,8 +19,17 @@ public record ColumnDefinition(
         SqlType type,
         boolean notNull,
         @Nullable String defaultSql,
-        @Nullable String missingValueText, boolean hasAsciiCollation) {
-public ColumnDefinition(int id, String name, SqlType type, boolean notNull, @Nullable String defaultSql, @Nullable String missingValueText) { this(id, name, type, notNull, defaultSql, missingValueText, false); }
+        @Nullable String missingValueText,
+        boolean hasAsciiCollation) {
+    public ColumnDefinition(
+            int id,
+            String name,
+            SqlType type,
+            boolean notNull,
+            @Nullable String defaultSql,
+            @Nullable String missingValueText) {
+        this(id, name, type, notNull, defaultSql, missingValueText, false);
+    }
 
     public ColumnDefinition(int id, String name, SqlType type, boolean notNull) {
         this(id, name, type, notNull, null, null);

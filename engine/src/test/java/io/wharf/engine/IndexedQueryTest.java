@@ -49,6 +49,26 @@ class IndexedQueryTest extends EngineTestBase {
                 "SELECT n FROM funded WHERE created::date = (SELECT max(created)::date - 2 FROM events WHERE n = 1) ORDER BY n");
     }
 
+    @Test
+    void drivesJoinsFromTheirSelectiveSide() {
+        local.execute("""
+                CREATE TABLE orders AS SELECT n AS id, n / 5 AS customer, jsonb_build_object('code', n) AS attributes
+                FROM generate_series(1, 300000) n""");
+        String groups = "(SELECT customer, string_agg('x', '') FROM orders GROUP BY 1) g";
+        for (String sql : List.of(
+                "SELECT id FROM orders o WHERE EXISTS (SELECT FROM orders p WHERE p.customer = o.customer AND p.id = 77)",
+                "SELECT id FROM orders WHERE id = 77 AND customer IN (SELECT id FROM orders)",
+                "SELECT id FROM orders WHERE attributes @> '{\"code\": 77.0}'",
+                "SELECT id FROM orders WHERE attributes -> 'code' = '77'",
+                "SELECT * FROM orders LEFT JOIN " + groups + " USING (customer) WHERE id = 77",
+                "SELECT * FROM orders JOIN " + groups + " USING (customer) WHERE id = 77",
+                "SELECT k FROM orders LEFT JOIN (SELECT id k FROM orders UNION ALL SELECT customer FROM orders) u ON k = customer WHERE id = 77",
+                "WITH b AS (SELECT 299990 AS low) SELECT id FROM orders, b WHERE id > low",
+                "SELECT id FROM unnest(ARRAY[5, 900]) g LEFT JOIN orders ON id >= g AND id < g + 3")) {
+            assertAnswersLocally(sql + " ORDER BY 1");
+        }
+    }
+
     private void assertAnswersLocally(String sql) {
         local.execute("SET enable_local_executor = off");
         List<String> expected = local.query(sql);

@@ -22,6 +22,10 @@ public record ExecutionContext(
         Cancellation cancellation) {
     /** Returns this context with {@code rows} as every input relation. */
     public ExecutionContext withInput(RowBatch rows) {
-        return new ExecutionContext(snapshot, parameters, _ -> List.of(rows), session, cancellation);
+        return withInputs(_ -> List.of(rows));
+    }
+
+    public ExecutionContext withInputs(Function<String, List<RowBatch>> otherInputs) {
+        return new ExecutionContext(snapshot, parameters, otherInputs, session, cancellation);
     }
 }

@@ -1,15 +1,18 @@
 package io.wharf.executor.local;
 
+import com.google.common.base.Suppliers;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
-import io.wharf.executor.local.operator.ExistsStep;
+import io.wharf.data.VectorKind;
+import io.wharf.executor.local.operator.BoundedQuery;
 import io.wharf.executor.local.operator.JoinStep;
 import io.wharf.executor.local.operator.LateralStep;
 import io.wharf.executor.local.operator.Pipeline;
-import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.scan.TableAccess;
+import io.wharf.executor.local.vector.Vectors;
+import io.wharf.executor.pruning.ColumnComparison;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -24,7 +27,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles a tree of joins into a driving input followed by one {@link JoinStep} for each other input. */
@@ -75,28 +81,6 @@ final class JoinPlanner {
         };
     }
 
-    /** Returns the step for a prepared {@code condition}: a join if it is an EXISTS that is correlated by an equality on a table. */
-    Step compileFilter(Expression condition) {
-        Step.Filter filter = new Step.Filter(condition);
-        if (!((condition instanceof Expression.Not not ? not.operand() : condition)
-                instanceof Expression.Exists(Plan query))) {
-            return filter;
-        }
-        if (!(query instanceof Plan.Project(Plan.Filter(Plan.TableScan table, Expression where), var _))
-                || !Expressions.isRepeatable(where)) {
-            return filter;
-        }
-        List<Symbol> outerSymbols = List.copyOf(Plans.getFreeSymbols(query));
-        conditions.addAll(Expressions.splitConjuncts(where));
-        Plan right = addFilter(table, takeConditions(conditions, outerSymbols));
-        return conditions.stream().anyMatch(conjunct -> findJoinKeys(conjunct, outerSymbols, right.outputs()) != null)
-                ? new ExistsStep(
-                        filter,
-                        createJoinStep(outerSymbols, right, planner.compilePlan(right, List.of()), false, conditions),
-                        condition instanceof Expression.Not)
-                : filter;
-    }
-
     private static boolean isCorrelated(Plan.Join join) {
         return join.lateral()
                 && (join.right() instanceof Plan.TableFunction
@@ -132,6 +116,7 @@ final class JoinPlanner {
         int outerConditionCount = conditions.size();
         collectJoin(join);
         Collections.rotate(conditions, -outerConditionCount);
+        List<Plan> inlinedInputs = new SingleRowInliner(planner).inlineRows(inputs, conditions);
         deriveEqualities();
         List<Symbol> unjoinedSymbols = new ArrayList<>(join.outputs());
         inputs.replaceAll(
@@ -140,7 +125,9 @@ final class JoinPlanner {
         inputs.forEach(input -> operators.put(input, planner.compilePlan(input, List.of())));
         Plan driver = Collections.max(
                 inputs,
-                Comparator.comparingInt(input -> scoreDriver(input, Objects.requireNonNull(operators.get(input)))));
+                Comparator.comparingInt(input -> inlinedInputs.contains(input)
+                        ? -1
+                        : scoreDriver(input, Objects.requireNonNull(operators.get(input)))));
         Operator operator = addKeyHints(driver, new LinkedHashMap<>(operators));
         List<Symbol> joinedSymbols = new ArrayList<>(driver.outputs());
         inputs.remove(driver);
@@ -173,7 +160,7 @@ final class JoinPlanner {
     private Operator addKeyHints(Plan input, Map<Plan, Operator> operators) {
         Operator operator = Objects.requireNonNull(operators.remove(input));
         if (!(operator instanceof Pipeline pipeline)) {
-            return operator;
+            return restrictToNeighborKeys(input, operator, operators);
         }
         TableAccess access = pipeline.access();
         for (Expression condition : conditions) {
@@ -183,14 +170,41 @@ final class JoinPlanner {
                 if (keys != null
                         && column != null
                         && addKeyHints(neighbor, operators) instanceof Pipeline source
-                        && source.access().hasEqualityCondition()
-                        && !source.isVolatile()
-                        && source.findColumn(keys.getLast()) != null) {
-                    access = access.addKeyHint(column, execution -> source.findFewKeys(keys.getLast(), execution));
+                        && suppliesKeys(source, keys.getLast())) {
+                    access = access.addKeyHint(
+                            List.of(column), execution -> source.findFewKeys(keys.getLast(), execution));
                 }
             }
         }
         return new Pipeline(access, pipeline.steps());
+    }
+
+    /** Returns {@code operator}, which computes {@code input}, narrowed to the join keys of the first of {@code neighbors} that has an equality condition. */
+    private Operator restrictToNeighborKeys(Plan input, Operator operator, Map<Plan, Operator> neighbors) {
+        for (Expression condition : conditions) {
+            for (Map.Entry<Plan, Operator> neighbor : neighbors.entrySet()) {
+                List<Expression> keys = findJoinKeys(
+                        condition, input.outputs(), neighbor.getKey().outputs());
+                if (keys != null
+                        && neighbor.getValue() instanceof Pipeline source
+                        && suppliesKeys(source, keys.getLast())) {
+                    return compileKeyLookup(input, List.of(keys.getFirst()))
+                            .map(query -> query.createOperator(
+                                    execution -> Optional.ofNullable(source.findFewKeys(keys.getLast(), execution))
+                                            .map(values -> Vectors.convertExactly(
+                                                    values,
+                                                    List.of(keys.getFirst().type())))
+                                            .orElse(null),
+                                    operator))
+                            .orElse(operator);
+                }
+            }
+        }
+        return operator;
+    }
+
+    private static boolean suppliesKeys(Pipeline source, Expression key) {
+        return source.access().hasEqualityCondition() && !source.isVolatile() && source.findColumn(key) != null;
     }
 
     private void collectJoin(Plan.Join join) {
@@ -278,7 +292,7 @@ final class JoinPlanner {
                         leftSymbols, right, planner.compilePlan(right, List.of()), keepsUnmatched, joinConditions));
     }
 
-    private JoinStep createJoinStep(
+    JoinStep createJoinStep(
             List<Symbol> leftSymbols,
             Plan right,
             Operator rightOperator,
@@ -300,11 +314,81 @@ final class JoinPlanner {
             }
         }
         return new JoinStep(
-                rightOperator, right, keepsUnmatched, leftKeys, rightKeys, Expressions.combineConjuncts(residual));
+                rightOperator,
+                right,
+                keepsUnmatched,
+                leftKeys,
+                rightKeys,
+                Expressions.combineConjuncts(residual),
+                Suppliers.memoize(() -> compileKeyLookup(right, rightKeys)),
+                leftKeys.isEmpty()
+                                && rightOperator instanceof Pipeline scan
+                                && residual.stream().anyMatch(condition -> boundsColumn(condition, scan, right))
+                        ? compileRangeLookup(leftSymbols, right, keepsUnmatched, residual)
+                        : null);
+    }
+
+    /** Compiles {@code input} with the condition that each of {@code keys} is in an input relation, if that condition reaches a scan. */
+    private Optional<BoundedQuery> compileKeyLookup(Plan input, List<Expression> keys) {
+        if (readsInputRelation(input) || !Plans.containsNode(input, Plan.TableScan.class::isInstance)) {
+            return Optional.empty();
+        }
+        List<Expression> memberships = IntStream.range(0, keys.size())
+                .<Expression>mapToObj(index -> new Expression.SubqueryComparison(
+                        ComparisonOperator.EQUAL,
+                        false,
+                        List.of(keys.get(index)),
+                        new Plan.InputRelation(
+                                Integer.toString(index), List.of(createKeySymbol(index, keys.get(index))))))
+                .toList();
+        return planner.compileBoundedQuery(
+                Plans.selectOutputs(addFilter(input, memberships), planner.listLiveOutputs(input)),
+                access -> readsInputRelation(addFilter(access.getScan(), access.getConditions())));
+    }
+
+    /** Returns a symbol that no bound plan has. */
+    static Symbol createKeySymbol(int keyIndex, Expression key) {
+        return new Symbol(Integer.MAX_VALUE - keyIndex, key.type());
+    }
+
+    static boolean readsInputRelation(Plan plan) {
+        return Plans.containsNode(plan, Plan.InputRelation.class::isInstance);
+    }
+
+    /** Returns whether {@code condition} restricts a column of {@code scan}, which computes {@code input}, to a range that depends only on other inputs. */
+    private static boolean boundsColumn(Expression condition, Pipeline scan, Plan input) {
+        return condition instanceof Expression.Comparison(var operator, var left, var right)
+                && Stream.of(new ColumnComparison(left, operator, right), new ColumnComparison(right, operator, left))
+                        .anyMatch(comparison -> comparison.selectsRange()
+                                && scan.findColumn(comparison.operand()) != null
+                                && comparison.operand().type().getVectorKind() == VectorKind.LONG
+                                && Collections.disjoint(
+                                        Expressions.getReferencedSymbols(comparison.value()), input.outputs()));
+    }
+
+    /** Returns null for an input with joins, since compiling nested inputs twice would take exponential time. */
+    private @Nullable LateralStep compileRangeLookup(
+            List<Symbol> leftSymbols, Plan right, boolean keepsUnmatched, List<Expression> joinConditions) {
+        if (Plans.containsNode(right, Plan.Join.class::isInstance)
+                || joinConditions.stream()
+                        .anyMatch(condition ->
+                                Expressions.mayRejectInput(condition) || !Expressions.isRepeatable(condition))) {
+            return null;
+        }
+        Plan search = addFilter(right, joinConditions);
+        return new LateralStep(
+                new Plan.Join(
+                        keepsUnmatched ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER,
+                        new Plan.Values(leftSymbols, List.of()),
+                        search,
+                        Expressions.TRUE,
+                        true),
+                planner.compileSubquery(search),
+                planner.listLiveOutputs(right));
     }
 
     /** Returns the left and the right operand if {@code condition} equates an expression over each side, otherwise null. */
-    private @Nullable List<Expression> findJoinKeys(
+    static @Nullable List<Expression> findJoinKeys(
             Expression condition, List<Symbol> leftSymbols, List<Symbol> rightSymbols) {
         if (condition instanceof Expression.Comparison comparison
                 && comparison.operator() == ComparisonOperator.EQUAL) {
@@ -318,12 +402,12 @@ final class JoinPlanner {
         return null;
     }
 
-    private static boolean refersOnlyTo(Expression expression, List<Symbol> symbols) {
+    static boolean refersOnlyTo(Expression expression, List<Symbol> symbols) {
         return !isConstant(expression) && symbols.containsAll(Expressions.getReferencedSymbols(expression));
     }
 
     /** Removes and returns the conditions that refer to none of {@code excludedSymbols}. */
-    private static List<Expression> takeConditions(List<Expression> conditions, List<Symbol> excludedSymbols) {
+    static List<Expression> takeConditions(List<Expression> conditions, List<Symbol> excludedSymbols) {
         List<Expression> taken = conditions.stream()
                 .filter(condition -> Collections.disjoint(Expressions.getReferencedSymbols(condition), excludedSymbols))
                 .toList();
@@ -337,7 +421,7 @@ final class JoinPlanner {
         return remaining;
     }
 
-    private static Plan addFilter(Plan plan, List<Expression> filters) {
+    static Plan addFilter(Plan plan, List<Expression> filters) {
         return filters.isEmpty() ? plan : new Plan.Filter(plan, Expressions.combineConjuncts(filters));
     }
 }

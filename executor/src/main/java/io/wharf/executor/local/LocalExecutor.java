@@ -8,6 +8,7 @@ import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.summary.SummaryCache;
+import io.wharf.executor.rewrite.JsonbEquality;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
@@ -58,7 +59,8 @@ public final class LocalExecutor implements AutoCloseable {
     /** Returns null if {@code plan} has no local form. */
     public @Nullable PhysicalPlan compileQuery(Plan plan) {
         try {
-            return new LocalQuery(plan, () -> new Planner(plan, columns, summaries, general), columns);
+            Plan rewritten = JsonbEquality.rewritePlan(plan);
+            return new LocalQuery(rewritten, () -> new Planner(rewritten, columns, summaries, general), columns);
         } catch (FallbackException e) {
             LOGGER.debug("The query has no local form: {}", e.getMessage());
             return null;

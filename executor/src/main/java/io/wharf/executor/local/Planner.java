@@ -7,6 +7,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.operator.AggregateOperator;
+import io.wharf.executor.local.operator.BoundedQuery;
 import io.wharf.executor.local.operator.DelegatedOperator;
 import io.wharf.executor.local.operator.DistinctOnOperator;
 import io.wharf.executor.local.operator.LimitOperator;
@@ -42,8 +43,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,27 +57,32 @@ final class Planner {
     private static final Expression ONE_ROW = new Expression.Constant(SqlType.BIGINT, 1L);
     private static final Expression NO_OFFSET = new Expression.Constant(SqlType.BIGINT, 0L);
 
-    private record CommonTable(Operator operator, List<Symbol> outputs) {}
+    private record CommonTable(Operator operator, Plan query) {
+        List<Symbol> outputs() {
+            return query.outputs();
+        }
+    }
 
     private final Plan root;
     private final ColumnCache columns;
-    private final SummaryPlanner summaries;
+    private final @Nullable SummaryPlanner summaries;
     private final QueryExecutor general;
     private final Set<Symbol> liveSymbols;
     private final Fallibility fallibility;
     private final IdentityHashMap<Plan, Subquery> subqueries = new IdentityHashMap<>();
     private final Map<Integer, CommonTable> commonTables = new HashMap<>();
+    private final List<TableAccess> accesses = new ArrayList<>();
     private @Nullable OperatorProfiler profiler;
 
     /** The parts of pushed conditions that read no column. If one fails, it must not matter which rows reach it. */
     private final Set<Expression> pushedConstants = new LinkedHashSet<>();
 
-    Planner(Plan root, ColumnCache columns, SummaryCache summaries, QueryExecutor general) {
+    Planner(Plan root, ColumnCache columns, @Nullable SummaryCache summaries, QueryExecutor general) {
         this.root = root;
         this.columns = columns;
         this.general = general;
         this.liveSymbols = LiveSymbols.findLiveSymbols(root);
-        this.summaries = new SummaryPlanner(summaries, columns, liveSymbols);
+        this.summaries = summaries == null ? null : new SummaryPlanner(summaries, columns, liveSymbols);
         this.fallibility = new Fallibility(root);
     }
 
@@ -134,7 +142,7 @@ final class Planner {
     Operator appendFilters(Operator input, List<Expression> conditions) {
         Operator operator = input;
         for (Expression condition : conditions) {
-            operator = Pipeline.appendStep(operator, new JoinPlanner(this).compileFilter(prepareExpression(condition)));
+            operator = new SemiJoinPlanner(this).appendFilter(operator, prepareExpression(condition));
         }
         return operator;
     }
@@ -177,11 +185,43 @@ final class Planner {
     }
 
     Subquery compileSubquery(Plan plan) {
+        int firstAccessIndex = accesses.size();
         return new Subquery(
                 compilePlan(plan, List.of()),
                 Plans.getFreeSymbols(plan).stream()
                         .filter(liveSymbols::contains)
+                        .toList(),
+                accesses.stream()
+                        .skip(firstAccessIndex)
+                        .filter(Planner::isNarrowed)
+                        .map(access -> access.getScan().table().id())
                         .toList());
+    }
+
+    private static boolean isNarrowed(TableAccess access) {
+        return access.hasEqualityCondition() || access.hasRangeCondition();
+    }
+
+    /** Compiles {@code plan} by itself. The result is empty unless that is possible and {@code isUseful} accepts one of its narrowed scans. Thread-safe. */
+    Optional<BoundedQuery> compileBoundedQuery(Plan plan, Predicate<TableAccess> isUseful) {
+        if (Plans.isVolatile(plan)
+                || !Plans.getFreeSymbols(plan).isEmpty()
+                || Plans.containsNode(plan, Plan.CommonTableScan.class::isInstance)) {
+            return Optional.empty();
+        }
+        Planner planner = new Planner(plan, columns, null, general);
+        try {
+            Operator operator = planner.compileRoot();
+            return planner.accesses.stream().filter(Planner::isNarrowed).anyMatch(isUseful)
+                    ? Optional.of(new BoundedQuery(operator, plan.outputs(), planner.subqueries))
+                    : Optional.empty();
+        } catch (FallbackException unsupported) {
+            return Optional.empty();
+        }
+    }
+
+    Plan getCommonTableQuery(Plan.CommonTableScan scan) {
+        return Objects.requireNonNull(commonTables.get(scan.id())).query();
     }
 
     List<Symbol> listLiveOutputs(Plan plan) {
@@ -222,8 +262,13 @@ final class Planner {
     }
 
     private Operator compileScan(Plan.TableScan scan, List<Expression> conditions) {
-        conditions.forEach(this::prepareExpression);
-        TableAccess access = TableAccess.createAccess(scan, conditions, liveSymbols, columns);
+        List<Expression> rewritten = SemiJoinPlanner.correlateMemberships(
+                conditions,
+                others -> TableAccess.createAccess(scan, others, liveSymbols, columns)
+                        .hasEqualityCondition());
+        rewritten.forEach(this::prepareExpression);
+        TableAccess access = TableAccess.createAccess(scan, rewritten, liveSymbols, columns);
+        accesses.add(access);
         return appendFilters(new Pipeline(access, List.of()), access.getResidualConditions());
     }
 
@@ -297,7 +342,8 @@ final class Planner {
     }
 
     private Operator compileLocalAggregate(Plan.Aggregate aggregate, Operator input) {
-        return summaries.compileAggregate(aggregate, input, new AggregateOperator(aggregate, input));
+        AggregateOperator scan = new AggregateOperator(aggregate, input);
+        return summaries == null ? scan : summaries.compileAggregate(aggregate, input, scan);
     }
 
     private Operator compileWindow(Plan.Window window, List<Expression> conditions) {
@@ -367,7 +413,8 @@ final class Planner {
                 limit,
                 keys,
                 compilePlan(limit.input() instanceof Plan.Sort sort ? sort.input() : limit.input(), List.of()),
-                (pipeline, search) -> summaries.compileTopRows(pipeline, keys, limit, search));
+                (pipeline, search) ->
+                        summaries == null ? search : summaries.compileTopRows(pipeline, keys, limit, search));
     }
 
     private Operator compileSetOperation(Plan.SetOperation set, List<Expression> conditions) {
@@ -417,10 +464,7 @@ final class Planner {
             if (table.recursive() || !Plans.getFreeSymbols(table.query()).isEmpty()) {
                 throw new FallbackException("a recursive or correlated common table");
             }
-            commonTables.put(
-                    table.id(),
-                    new CommonTable(
-                            compilePlan(table.query(), List.of()), table.query().outputs()));
+            commonTables.put(table.id(), new CommonTable(compilePlan(table.query(), List.of()), table.query()));
         }
         return compilePlan(with.input(), conditions);
     }

@@ -1,14 +1,12 @@
 package io.wharf.executor.merge;
 
-import io.wharf.data.SqlType;
 import io.wharf.executor.pruning.ConstantFolder;
-import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.executor.rewrite.JsonbEquality;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
-import java.util.List;
 
 /** Specializes the expressions of a write for the rows that matched a target row, or for those that did not. */
 final class BranchSimplifier {
@@ -29,16 +27,8 @@ final class BranchSimplifier {
         return switch (node) {
             case Expression.IsNull test
             when test.equals(unmatchedTest) -> matched ? Expressions.FALSE : Expressions.TRUE;
-            // The local executor does not compare jsonb, and DuckDB would cost milliseconds for each batch.
-            case Expression.Comparison(var operator, var left, var right)
-            when left.type().equals(SqlType.JSONB) ->
-                new Expression.Comparison(operator, createEqualityKey(left), createEqualityKey(right));
-            default -> ConstantFolder.foldConditional(node);
-        };
-    }
 
-    private static Expression createEqualityKey(Expression json) {
-        return new Expression.Call(
-                FunctionCatalog.resolveScalar("wharf_jsonb_equality_key", List.of(SqlType.JSONB)), List.of(json));
+            default -> ConstantFolder.foldConditional(JsonbEquality.rewriteComparison(node));
+        };
     }
 }

@@ -205,7 +205,7 @@ final class ComparisonPrinter {
 
     private static String printOperator(ComparisonOperator operator, Expression operand) {
         String symbol = " " + operator.getSymbol() + " ";
-        if (symbol.contains("<") || symbol.contains(">")) {
+        if (operator != ComparisonOperator.NOT_EQUAL && (symbol.contains("<") || symbol.contains(">"))) {
             ExpressionPrinter.checkOrdered(operand.type());
         }
         return symbol;

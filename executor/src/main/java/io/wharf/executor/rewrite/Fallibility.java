@@ -227,6 +227,7 @@ public final class Fallibility {
             case "||" -> arguments.stream().allMatch(argument -> argument.type().kind() == TypeKind.TEXT);
             case "substring", "substr" -> arguments.stream().skip(1).allMatch(Fallibility::isPositiveInteger);
             case "/", "%", "mod" -> isPositiveInteger(arguments.getLast());
+            case JsonbEquality.KEY_FUNCTION -> true;
             default -> TOTAL_FUNCTIONS.contains(name);
         };
     }

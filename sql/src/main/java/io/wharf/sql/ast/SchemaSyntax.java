@@ -20,7 +20,8 @@ public sealed interface SchemaSyntax extends StatementSyntax {
 
     record ColumnElement(
             Identifier name,
-            SqlType type, boolean hasAsciiCollation,
+            SqlType type,
+            boolean hasAsciiCollation,
             boolean notNull,
             @Nullable PrimaryKeyElement primaryKey,
             @Nullable SourceExpression defaultClause,
@@ -124,7 +125,10 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     record SetDefault(String columnName, @Nullable SourceExpression defaultClause) implements Alteration {}
 
     record SetType(
-            String columnName, SqlType type, boolean hasAsciiCollation, @Nullable ExpressionSyntax using) implements Alteration {}
+            String columnName,
+            SqlType type,
+            boolean hasAsciiCollation,
+            @Nullable ExpressionSyntax using) implements Alteration {}
 
     record SetNotNull(String columnName, boolean notNull) implements Alteration {}
 

@@ -35,7 +35,8 @@ final class BindContext {
     private final RelationResolver relations;
     private final PastTables pastTables;
     private final Coercions coercions = new Coercions(this);
-    private final TextForms textForms = new TextForms(); private final DerivedCollations collations = new DerivedCollations();
+    private final TextForms textForms = new TextForms();
+    private final DerivedCollations collations = new DerivedCollations();
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
     private final Set<Symbol> keyDependentSymbols = new HashSet<>();
@@ -98,18 +99,31 @@ final class BindContext {
         return textForms;
     }
 
-    DerivedCollations getCollations() { return collations; }
+    DerivedCollations getCollations() {
+        return collations;
+    }
 
-/** Returns a symbol with the collation of {@code sources}, from which its values are computed. */
-Symbol createDerivedSymbol(SqlType type, List<Expression> sources) { Symbol symbol = createSymbol(type); collations.recordSymbol(symbol, sources); return symbol; }
+    /** Returns a symbol with the collation of {@code sources}, from which its values are computed. */
+    Symbol createDerivedSymbol(SqlType type, List<Expression> sources) {
+        Symbol symbol = createSymbol(type);
+        collations.recordSymbol(symbol, sources);
+        return symbol;
+    }
 
-/** Returns symbols with the collations of the columns of {@code rows}. */
-List<Symbol> createDerivedSymbols(List<SqlType> types, List<List<Expression>> rows) { List<Symbol> symbols = createSymbols(types); rows.forEach(row -> collations.recordRow(symbols, row)); return symbols; }
+    /** Returns symbols with the collations of the columns of {@code rows}. */
+    List<Symbol> createDerivedSymbols(List<SqlType> types, List<List<Expression>> rows) {
+        List<Symbol> symbols = createSymbols(types);
+        rows.forEach(row -> collations.recordRow(symbols, row));
+        return symbols;
+    }
 
-/** Gives the values of {@code row} the names and collations of the columns of {@code table}. */
-List<Field> createFields(TableDefinition table, List<Expression> row) { collations.recordColumns(table.columns(), row); return Field.createAll(Field.getColumnNames(table), row); }
+    /** Gives the values of {@code row} the names and collations of the columns of {@code table}. */
+    List<Field> createFields(TableDefinition table, List<Expression> row) {
+        collations.recordColumns(table.columns(), row);
+        return Field.createAll(Field.getColumnNames(table), row);
+    }
 
-Symbol createSymbol(SqlType type) {
+    Symbol createSymbol(SqlType type) {
         return new Symbol(nextSymbolId++, type);
     }
 

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.function.AsciiFunctions;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -11,6 +10,7 @@ import io.wharf.sql.ast.ExpressionSyntax.CallModifiers;
 import io.wharf.sql.ast.ExpressionSyntax.FunctionCall;
 import io.wharf.sql.ast.WindowSyntax;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.AsciiFunctions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
@@ -190,10 +190,13 @@ final class CallBinder {
     private Expression createCall(ScalarFunction function, List<Expression> arguments) {
         List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
         context.getTextForms().checkArguments(function.name(), function.argumentTypes());
-        if (AsciiFunctions.dependsOnCollation(function.name()) && context.getCollations().isAscii(arguments)) {
-coerced.forEach(context::repeatExpression);
-return FunctionCatalog.createCall(AsciiFunctions.selectVariant(function), AsciiFunctions.guardPattern(function.name(), coerced)); }
-return FunctionCatalog.createCall(function, coerced);
+        if (AsciiFunctions.dependsOnCollation(function.name())
+                && context.getCollations().isAscii(arguments)) {
+            coerced.forEach(context::repeatExpression);
+            return FunctionCatalog.createCall(
+                    AsciiFunctions.selectVariant(function), AsciiFunctions.guardPattern(function.name(), coerced));
+        }
+        return FunctionCatalog.createCall(function, coerced);
     }
 
     private Expression bindAggregateCall(String name, FunctionCall call, CallModifiers modifiers) {

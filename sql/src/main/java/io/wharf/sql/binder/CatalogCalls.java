@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the functions and casts that read the system catalog. A value of an OID alias type (see {@link CatalogType})
@@ -109,12 +109,22 @@ final class CatalogCalls {
     }
 
     /** Returns the OID if {@code output} is a result of {@link #convertToResult} for an OID alias type, otherwise null. */
-@Nullable Expression findResultOid(Expression output) {
-if (!CatalogType.isAliasResult(output.type())) { return null; }
-Expression digits = new CallBinder(binder).createFunctionCall("split_part", List.of(context.repeatExpression(output), new Expression.Constant(SqlType.TEXT, " "), new Expression.Constant(SqlType.INTEGER, -1L)));
-return context.getCoercions().coerce(digits, SqlType.BIGINT, CastContext.EXPLICIT); }
+    @Nullable
+    Expression findResultOid(Expression output) {
+        if (!CatalogType.isAliasResult(output.type())) {
+            return null;
+        }
+        Expression digits = new CallBinder(binder)
+                .createFunctionCall(
+                        "split_part",
+                        List.of(
+                                context.repeatExpression(output),
+                                new Expression.Constant(SqlType.TEXT, " "),
+                                new Expression.Constant(SqlType.INTEGER, -1L)));
+        return context.getCoercions().coerce(digits, SqlType.BIGINT, CastContext.EXPLICIT);
+    }
 
-/** Binds a call that {@link #convertOutputsToNames} has added. */
+    /** Binds a call that {@link #convertOutputsToNames} has added. */
     Expression bindResultCall(FunctionCall call) {
         if (call.arguments().size() != 1) {
             throw WharfException.createUnsupported("function " + call.name());
@@ -248,7 +258,8 @@ return context.getCoercions().coerce(digits, SqlType.BIGINT, CastContext.EXPLICI
         Optional<Long> classOid = literal != null && typeName.equals("regclass")
                 ? findClassOid(Parser.parseName(literal))
                 : Optional.empty();
-        if (literal != null && classOid.isPresent()) { context.getRelations().recordLiteral(Parser.parseName(literal));
+        if (literal != null && classOid.isPresent()) {
+            context.getRelations().recordLiteral(Parser.parseName(literal));
             return new Expression.Constant(SqlType.OID, classOid.get());
         }
         Expression name = coercions.coerce(operand, SqlType.TEXT, CastContext.EXPLICIT);

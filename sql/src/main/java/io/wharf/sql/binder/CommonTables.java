@@ -50,7 +50,11 @@ final class CommonTables {
             }
             referenceCount++;
             return BoundQuery.of(
-                    new Plan.CommonTableScan(id, context.createDerivedSymbols(query.getOutputTypes(), List.of(Field.referenceSymbols(query.outputs())))), columnNames);
+                    new Plan.CommonTableScan(
+                            id,
+                            context.createDerivedSymbols(
+                                    query.getOutputTypes(), List.of(Field.referenceSymbols(query.outputs())))),
+                    columnNames);
         }
 
         private void define(Plan plan, List<String> names) {

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.Expression;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -16,6 +15,7 @@ import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.ObjectNames;
@@ -170,7 +170,8 @@ final class CreateBinder {
                         column.name(),
                         column.type(),
                         column.notNull(),
-                        like.withDefaults() ? column.defaultSql() : null, column.hasAsciiCollation()));
+                        like.withDefaults() ? column.defaultSql() : null,
+                        column.hasAsciiCollation()));
         Map<Integer, Integer> copiedIds = source.columns().stream()
                 .collect(Collectors.toMap(
                         ColumnDefinition::id,
@@ -224,9 +225,11 @@ final class CreateBinder {
             throw new WharfException(SqlState.SYNTAX_ERROR, "too many column names were specified");
         }
         TableBuilder builder = startTable(relation);
-        Iterator<SqlType> types = DeclaredTypes.findColumnTypes(query).iterator(); Iterator<Expression> outputs = Field.referenceSymbols(query.outputs()).iterator();
+        Iterator<SqlType> types = DeclaredTypes.findColumnTypes(query).iterator();
+        Iterator<Expression> outputs = Field.referenceSymbols(query.outputs()).iterator();
         ColumnNames.applyAliases(names, aliases, "query")
-                .forEach(name -> builder.addColumn(name, types.next(), false, null, context.getCollations().isAscii(List.of(outputs.next()))));
+                .forEach(name -> builder.addColumn(
+                        name, types.next(), false, null, context.getCollations().isAscii(List.of(outputs.next()))));
         return builder.build();
     }
 

@@ -135,7 +135,8 @@ final class ExpressionBinder {
         context.repeatExpression(value);
         context.getRelations().getDependencies().recordUse(value);
         return value instanceof Expression.Column column
-                ? context.recordOffset(context.getCollations().recordCopy(new Expression.Column(column.symbol()), column), offset)
+                ? context.recordOffset(
+                        context.getCollations().recordCopy(new Expression.Column(column.symbol()), column), offset)
                 : value;
     }
 
@@ -231,7 +232,8 @@ final class ExpressionBinder {
 
     private Expression bindCollate(ExpressionSyntax.Collate collate) {
         Expression operand = bind(collate.operand());
-        Collations.checkCollation(collate.collationName(), operand.type()); context.getCollations().recordClause(operand, collate.collationName());
+        Collations.checkCollation(collate.collationName(), operand.type());
+        context.getCollations().recordClause(operand, collate.collationName());
         return operand;
     }
 

@@ -75,7 +75,8 @@ final class Projection {
             symbol = context.createSymbol(expression.type());
             computesValues = true;
         }
-        context.getCollations().recordSymbol(symbol, List.of(expression)); assignments.add(new Plan.Assignment(symbol, expression));
+        context.getCollations().recordSymbol(symbol, List.of(expression));
+        assignments.add(new Plan.Assignment(symbol, expression));
         symbolsByExpression.putIfAbsent(expression, symbol);
         return symbol;
     }

@@ -110,7 +110,11 @@ final class QueryBinder {
                 Projection.projectOutputs(context, right.input(), coercions.coerceArguments(right.outputs(), types));
         return BoundQuery.of(
                 new Plan.SetOperation(
-                        combination.operator(), combination.all(), leftPlan, rightPlan, context.createDerivedSymbols(types, List.of(left.outputs(), right.outputs()))),
+                        combination.operator(),
+                        combination.all(),
+                        leftPlan,
+                        rightPlan,
+                        context.createDerivedSymbols(types, List.of(left.outputs(), right.outputs()))),
                 left.names());
     }
 }

@@ -43,11 +43,14 @@ final class RelationResolver {
     }
 
     /** Records that a {@code regclass} literal has the value {@code name}. */
-void recordLiteral(QualifiedName name) {
-RelationDefinition relation = findRelation(name).orElse(null);
-if (!context.isInStoredText() && (relation == null || !SystemCatalog.isSystemSchema(relation.schemaName()))) { dependencies.recordLiteral(name, relation); } }
+    void recordLiteral(QualifiedName name) {
+        RelationDefinition relation = findRelation(name).orElse(null);
+        if (!context.isInStoredText() && (relation == null || !SystemCatalog.isSystemSchema(relation.schemaName()))) {
+            dependencies.recordLiteral(name, relation);
+        }
+    }
 
-RelationDefinition resolveScanned(QualifiedName name) {
+    RelationDefinition resolveScanned(QualifiedName name) {
         RelationDefinition relation = resolveRelation(name);
         recordScan(relation);
         return relation;
@@ -140,7 +143,8 @@ RelationDefinition resolveScanned(QualifiedName name) {
     }
 
     /** Returns the fields under which the {@code columns} of {@code relation}, written as {@code name}, are visible. */
-    List<Field> nameColumns(QualifiedName name, RelationDefinition relation, BoundQuery columns) { context.getCollations().recordColumns(relation.columns(), columns.outputs());
+    List<Field> nameColumns(QualifiedName name, RelationDefinition relation, BoundQuery columns) {
+        context.getCollations().recordColumns(relation.columns(), columns.outputs());
         if (expandedView == null && !SystemCatalog.isSystemSchema(relation.schemaName())) {
             dependencies.recordScan(name, relation, columns.outputs());
         }

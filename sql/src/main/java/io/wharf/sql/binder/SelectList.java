@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import java.util.Objects;
 import io.wharf.common.SqlState;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -93,7 +92,9 @@ final class SelectList {
 
     private int addKey(ExpressionSyntax syntax, ExpressionBinder binder, String clauseName, boolean ordered) {
         int index = findOutputIndex(syntax, clauseName);
-        Expression key = index < 0 ? binder.bindTyped(syntax) : new CatalogCalls(binder).findResultOid(expressions.get(index)); if (key != null) {
+        Expression key =
+                index < 0 ? binder.bindTyped(syntax) : new CatalogCalls(binder).findResultOid(expressions.get(index));
+        if (key != null) {
             if (!expressions.contains(key)) {
                 expressions.add(key);
             }

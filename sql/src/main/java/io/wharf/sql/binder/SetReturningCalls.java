@@ -1,8 +1,8 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.function.AsciiFunctions;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.sql.function.AsciiFunctions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.SetFunction;
 import io.wharf.sql.plan.Expression;
@@ -40,14 +40,20 @@ final class SetReturningCalls {
                 function.name(),
                 coerceArguments(context, function, arguments),
                 withOrdinality,
-                types.stream().map(type -> context.createDerivedSymbol(type, arguments)).toList());
+                types.stream()
+                        .map(type -> context.createDerivedSymbol(type, arguments))
+                        .toList());
     }
 
-    private static List<Expression> coerceArguments(BindContext context, SetFunction function, List<Expression> arguments) {
-List<Expression> coerced = context.getCoercions().coerceArguments(arguments, function.argumentTypes());
-return context.getCollations().isAscii(arguments) ? AsciiFunctions.guardPattern(function.name(), coerced) : coerced; }
+    private static List<Expression> coerceArguments(
+            BindContext context, SetFunction function, List<Expression> arguments) {
+        List<Expression> coerced = context.getCoercions().coerceArguments(arguments, function.argumentTypes());
+        return context.getCollations().isAscii(arguments)
+                ? AsciiFunctions.guardPattern(function.name(), coerced)
+                : coerced;
+    }
 
-private static SetFunction resolveFunction(String name, List<Expression> arguments) {
+    private static SetFunction resolveFunction(String name, List<Expression> arguments) {
         return FunctionCatalog.resolveTableFunction(
                 CatalogVectors.selectFunction(name, arguments), Coercions.getTypes(arguments));
     }
@@ -62,7 +68,8 @@ private static SetFunction resolveFunction(String name, List<Expression> argumen
         }
         Call call = new Call(function, coerceArguments(context, function, arguments));
         return new Expression.Column(calls.computeIfAbsent(
-                call, _ -> context.createDerivedSymbol(function.columns().getFirst().type(), arguments)));
+                call,
+                _ -> context.createDerivedSymbol(function.columns().getFirst().type(), arguments)));
     }
 
     boolean isReferencedBy(Expression expression) {

@@ -225,7 +225,8 @@ final class TableBuilder {
                     column.type(),
                     column.notNull(),
                     column.defaultSql(),
-                    column.missingValueText(), column.hasAsciiCollation());
+                    column.missingValueText(),
+                    column.hasAsciiCollation());
         });
         UnaryOperator<String> rename = sql -> ColumnRenaming.renameColumn(sql, name, newName);
         indexes.replaceAll(index -> index.mapColumns(UnaryOperator.identity(), rename));
@@ -243,7 +244,13 @@ final class TableBuilder {
         replaceColumn(
                 name,
                 column -> new ColumnDefinition(
-                        column.id(), name, column.type(), notNull, column.defaultSql(), column.missingValueText(), column.hasAsciiCollation()));
+                        column.id(),
+                        name,
+                        column.type(),
+                        notNull,
+                        column.defaultSql(),
+                        column.missingValueText(),
+                        column.hasAsciiCollation()));
     }
 
     void setDefault(String name, SchemaSyntax.@Nullable SourceExpression clause) {
@@ -254,7 +261,13 @@ final class TableBuilder {
         replaceColumn(
                 name,
                 column -> new ColumnDefinition(
-                        column.id(), name, column.type(), column.notNull(), defaultSql, column.missingValueText(), column.hasAsciiCollation()));
+                        column.id(),
+                        name,
+                        column.type(),
+                        column.notNull(),
+                        defaultSql,
+                        column.missingValueText(),
+                        column.hasAsciiCollation()));
     }
 
     /** Validates {@code clause}, and returns the text to store. */
@@ -277,7 +290,13 @@ final class TableBuilder {
         replaceColumn(
                 name,
                 column -> new ColumnDefinition(
-                        column.id(), name, column.type(), column.notNull(), column.defaultSql(), valueText, column.hasAsciiCollation()));
+                        column.id(),
+                        name,
+                        column.type(),
+                        column.notNull(),
+                        column.defaultSql(),
+                        valueText,
+                        column.hasAsciiCollation()));
     }
 
     boolean hasPrimaryKey() {

@@ -70,7 +70,8 @@ final class TypeChanges {
                 type,
                 column.notNull(),
                 convertDefault(column, type),
-                widens ? widenMissingValue(column, type) : null, action.hasAsciiCollation()));
+                widens ? widenMissingValue(column, type) : null,
+                action.hasAsciiCollation()));
     }
 
     /** Returns the insert of all rows of the table into {@code altered}, or null if the stored rows stay valid. */

@@ -1,7 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.system.SystemCatalog;
-import org.jspecify.annotations.Nullable;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
@@ -10,6 +8,7 @@ import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ties a view to the relations and columns that its names meant when it was created, so that it keeps its meaning when
@@ -28,7 +28,8 @@ final class ViewDependencies {
     private record Scan(String writtenName, RelationDefinition relation, List<Expression> columns) {}
 
     private final List<Scan> scans = new ArrayList<>();
-    private final Set<Expression> usedColumns = new HashSet<>(); private boolean hasUntrackedLiteral;
+    private final Set<Expression> usedColumns = new HashSet<>();
+    private boolean hasUntrackedLiteral;
 
     static String formatName(QualifiedName name) {
         return name.parts().stream().map(Keywords::quoteIdentifier).collect(Collectors.joining("."));
@@ -61,15 +62,25 @@ final class ViewDependencies {
     }
 
     /** Records a {@code regclass} literal. {@code relation} is null for an index or a sequence. */
-void recordLiteral(QualifiedName name, @Nullable RelationDefinition relation) {
-if (relation == null || SystemCatalog.isTemporarySchema(relation.schemaName())) { hasUntrackedLiteral = true; } else { recordScan(name, relation, List.of()); } }
+    void recordLiteral(QualifiedName name, @Nullable RelationDefinition relation) {
+        if (relation == null || SystemCatalog.isTemporarySchema(relation.schemaName())) {
+            hasUntrackedLiteral = true;
+        } else {
+            recordScan(name, relation, List.of());
+        }
+    }
 
-void recordUse(Expression column) {
+    void recordUse(Expression column) {
         usedColumns.add(column);
     }
 
     /** Returns the dependencies of the query that was bound. */
-    List<ViewDefinition.Dependency> listDependencies() { if (hasUntrackedLiteral) { throw WharfException.createUnsupported("in a view, a regclass literal for an index, a sequence or a temporary relation").withHint("Call to_regclass, which resolves the name each time that the view is read."); }
+    List<ViewDefinition.Dependency> listDependencies() {
+        if (hasUntrackedLiteral) {
+            throw WharfException.createUnsupported(
+                            "in a view, a regclass literal for an index, a sequence or a temporary relation")
+                    .withHint("Call to_regclass, which resolves the name each time that the view is read.");
+        }
         Map<String, List<Scan>> scansByName = scans.stream()
                 .collect(Collectors.groupingBy(Scan::writtenName, LinkedHashMap::new, Collectors.toList()));
         return scansByName.values().stream().map(this::createDependency).toList();
@@ -83,8 +94,8 @@ void recordUse(Expression column) {
                         relation.columns().get(index).id(),
                         relation.columns().get(index).name(),
                         sameNameScans.stream()
-                                .anyMatch(scan ->
-                                        !scan.columns().isEmpty() && usedColumns.contains(scan.columns().get(index)))))
+                                .anyMatch(scan -> !scan.columns().isEmpty()
+                                        && usedColumns.contains(scan.columns().get(index)))))
                 .toList();
         return new ViewDefinition.Dependency(sameNameScans.getFirst().writtenName(), relation.id(), columns);
     }

@@ -155,9 +155,12 @@ final class AggregateFunctions {
                 .withJava(call -> selectPercentile(call.getList(1), call.getDouble(0)));
         registry.define("percentile_disc(float8[], anyelement) -> anyarray")
                 .withParts(site -> List.of(new Part("any_value({0})", site.getType(0)), collectValues(site, 1)))
-                .withJava(call -> call.getList(0).stream()
-                        .map(fraction -> fraction == null ? null : selectPercentile(call.getList(1), (Double) fraction))
-                        .toList());
+                .withJava(call -> call.getList(1).stream().allMatch(Objects::isNull)
+                        ? null
+                        : call.getList(0).stream()
+                                .map(fraction ->
+                                        fraction == null ? null : selectPercentile(call.getList(1), (Double) fraction))
+                                .toList());
         registry.define("mode(anyelement) -> anyelement")
                 .withParts(site -> List.of(collectValues(site, 0)))
                 .withJava(call -> selectMode(call.getList(0)));

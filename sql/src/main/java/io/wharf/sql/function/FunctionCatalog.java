@@ -50,7 +50,7 @@ public final class FunctionCatalog {
         StringFunctions.defineAll(SCALARS);
         QuotingFunctions.defineAll(SCALARS);
         AsciiFunctions.defineAll(SCALARS);
-LikeFunctions.defineAll(SCALARS);
+        LikeFunctions.defineAll(SCALARS);
         BinaryFunctions.defineAll(SCALARS);
         DateTimeOperators.defineAll(SCALARS);
         DateTimeFunctions.defineAll(SCALARS);

@@ -7,31 +7,32 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.format.JsonText;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The containment tests and edits that only jsonb has. */
-final class JsonbFunctions {
+public final class JsonbFunctions {
     private JsonbFunctions() {}
 
     static void defineAll(Registry registry) {
         registry.define("@>(jsonb, jsonb) -> bool")
-                .withJava(call -> containsDocument(parseArgument(call, 0), parseArgument(call, 1)));
+                .withJava(call -> containsDocument(call.getText(0), call.getText(1)));
         registry.define("<@(jsonb, jsonb) -> bool")
-                .withJava(call -> containsDocument(parseArgument(call, 1), parseArgument(call, 0)));
+                .withJava(call -> containsDocument(call.getText(1), call.getText(0)));
         registry.define("?, jsonb_exists(jsonb, text) -> bool")
-                .withJava(call -> listKeys(parseArgument(call, 0)).contains(call.getText(1)));
+                .withJava(call -> listKeys(call.getText(0)).contains(call.getText(1)));
         registry.define("?|(jsonb, text[]) -> bool")
-                .withJava(call -> !Collections.disjoint(listKeys(parseArgument(call, 0)), listNames(call.getValue(1))));
+                .withJava(call -> !Collections.disjoint(listKeys(call.getText(0)), listNames(call.getValue(1))));
         registry.define("?&(jsonb, text[]) -> bool")
-                .withJava(call -> listKeys(parseArgument(call, 0)).containsAll(listNames(call.getValue(1))));
+                .withJava(call -> listKeys(call.getText(0)).containsAll(listNames(call.getValue(1))));
         registry.define("||(jsonb, jsonb) -> jsonb")
                 .withJava(call ->
                         JsonText.formatJsonb(concatenateValues(parseArgument(call, 0), parseArgument(call, 1))));
@@ -120,11 +121,20 @@ final class JsonbFunctions {
     }
 
     /** Returns the keys of an object, or else the strings at the top level. */
-    private static Set<String> listKeys(JsonNode node) {
-        Stream<String> keys = node.isObject()
-                ? node.propertyStream().map(Map.Entry::getKey)
-                : wrapInArray(node).valueStream().filter(JsonNode::isTextual).map(JsonNode::textValue);
-        return keys.collect(Collectors.toSet());
+    private static List<String> listKeys(String json) {
+        List<String> keys = new ArrayList<>();
+        for (JsonCursor cursor = new JsonCursor(isScalar(json) ? "[" + json + "]" : json); cursor.advanceChild(); ) {
+            if (cursor.isObject()) {
+                keys.add(cursor.getKey());
+            } else if (cursor.getValue().startsWith("\"")) {
+                keys.add(JsonValues.convertToText(cursor.getValue()));
+            }
+        }
+        return keys;
+    }
+
+    private static boolean isScalar(String json) {
+        return json.charAt(0) != '{' && json.charAt(0) != '[';
     }
 
     private static ArrayNode wrapInArray(JsonNode node) {
@@ -134,25 +144,54 @@ final class JsonbFunctions {
     }
 
     /** Only at the top level does an array also contain a bare scalar. */
-    private static boolean containsDocument(JsonNode container, JsonNode part) {
-        return containsValue(container, container.isArray() && part.isValueNode() ? wrapInArray(part) : part);
+    private static boolean containsDocument(String container, String part) {
+        return containsValue(container, container.charAt(0) == '[' && isScalar(part) ? "[" + part + "]" : part);
     }
 
-    private static boolean containsValue(JsonNode container, JsonNode part) {
-        if (container.getNodeType() != part.getNodeType()) {
+    /** Both arguments are in the normal form. */
+    private static boolean containsValue(String container, String part) {
+        if (container.charAt(0) != part.charAt(0)) {
             return false;
         }
-        return switch (part.getNodeType()) {
-            case OBJECT ->
-                part.propertyStream()
-                        .allMatch(member -> containsValue(container.path(member.getKey()), member.getValue()));
-            case ARRAY ->
-                part.valueStream()
-                        .allMatch(element ->
-                                container.valueStream().anyMatch(candidate -> containsValue(candidate, element)));
-            case NUMBER -> container.decimalValue().compareTo(part.decimalValue()) == 0;
-            default -> container.equals(part);
-        };
+        if (isScalar(part)) {
+            return container.equals(part)
+                    || (part.charAt(0) != '"' && stripTrailingZeros(container).equals(stripTrailingZeros(part)));
+        }
+        for (JsonCursor children = new JsonCursor(part); children.advanceChild(); ) {
+            if (!containsChild(container, children.getKey(), children.getValue())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean containsChild(String container, String key, String value) {
+        for (JsonCursor candidates = new JsonCursor(container); candidates.advanceChild(); ) {
+            if (!candidates.isObject()) {
+                if (containsValue(candidates.getValue(), value)) {
+                    return true;
+                }
+            } else if (candidates.hasKey(key)) {
+                return containsValue(candidates.getValue(), value);
+            }
+        }
+        return false;
+    }
+
+    /** Returns the scalars that {@code json} has under object keys alone, by path. A document that contains {@code json} has equal ones. */
+    public static Map<List<String>, String> listScalarMembers(String json) {
+        Map<List<String>, String> scalars = new LinkedHashMap<>();
+        for (JsonCursor members = new JsonCursor(json); members.isObject() && members.advanceChild(); ) {
+            String key = members.getKey();
+            if (isScalar(members.getValue())) {
+                scalars.put(List.of(key), members.getValue());
+            } else {
+                listScalarMembers(members.getValue())
+                        .forEach((path, value) -> scalars.put(
+                                Stream.concat(Stream.of(key), path.stream()).toList(), value));
+            }
+        }
+        return scalars;
     }
 
     private static JsonNode concatenateValues(JsonNode left, JsonNode right) {

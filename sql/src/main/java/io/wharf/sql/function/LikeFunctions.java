@@ -17,8 +17,10 @@ final class LikeFunctions {
         defineLike(registry, "!~~", "NOT LIKE", false, false);
         defineLike(registry, "~~*", "ILIKE", true, true);
         defineLike(registry, "!~~*", "NOT ILIKE", true, false);
-registry.define(AsciiFunctions.PREFIX + "ilike(T, text) -> bool for T in text, bpchar").withJava(LikeFunctions::matchIgnoringAsciiCase);
-registry.define(AsciiFunctions.PREFIX + "not_ilike(T, text) -> bool for T in text, bpchar").withJava(call -> !matchIgnoringAsciiCase(call));
+        registry.define(AsciiFunctions.PREFIX + "ilike(T, text) -> bool for T in text, bpchar")
+                .withJava(LikeFunctions::matchIgnoringAsciiCase);
+        registry.define(AsciiFunctions.PREFIX + "not_ilike(T, text) -> bool for T in text, bpchar")
+                .withJava(call -> !matchIgnoringAsciiCase(call));
         registry.define("like_escape(text, text) -> text")
                 .withJava(call -> convertEscape(call.getText(0), parseEscape(call.getText(1))));
         registry.define("similar_to_escape(text, text?) -> text")
@@ -49,11 +51,15 @@ registry.define(AsciiFunctions.PREFIX + "not_ilike(T, text) -> bool for T in tex
                 });
     }
 
-    private static String getPaddedText(Arguments call) { return call.getType(0).kind() == TypeKind.CHAR ? call.formatValue(0) : call.getText(0); }
+    private static String getPaddedText(Arguments call) {
+        return call.getType(0).kind() == TypeKind.CHAR ? call.formatValue(0) : call.getText(0);
+    }
 
-private static boolean matchIgnoringAsciiCase(Arguments call) { return matchPattern(Ascii.toLowerCase(getPaddedText(call)), Ascii.toLowerCase(call.getText(1))); }
+    private static boolean matchIgnoringAsciiCase(Arguments call) {
+        return matchPattern(Ascii.toLowerCase(getPaddedText(call)), Ascii.toLowerCase(call.getText(1)));
+    }
 
-/** On a mismatch, only the last {@code %} has to absorb one more character, so the time is at most quadratic. */
+    /** On a mismatch, only the last {@code %} has to absorb one more character, so the time is at most quadratic. */
     private static boolean matchPattern(String text, String pattern) {
         int textIndex = 0;
         int patternIndex = 0;

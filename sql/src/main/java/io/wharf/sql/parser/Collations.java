@@ -28,8 +28,13 @@ public final class Collations {
         }
     }
 
-public static boolean isCollatable(SqlType type) { return COLLATABLE_KINDS.contains(Objects.requireNonNullElse(type.elementType(), type).kind()); }
+    public static boolean isCollatable(SqlType type) {
+        return COLLATABLE_KINDS.contains(
+                Objects.requireNonNullElse(type.elementType(), type).kind());
+    }
 
-/** Returns whether only ASCII characters are letters in the collation {@code collationName}. */
-public static boolean isAscii(String collationName) { return collationName.equals("C") || collationName.equals("POSIX"); }
+    /** Returns whether only ASCII characters are letters in the collation {@code collationName}. */
+    public static boolean isAscii(String collationName) {
+        return collationName.equals("C") || collationName.equals("POSIX");
+    }
 }

@@ -113,7 +113,8 @@ final class TableElementParser {
         List<SchemaSyntax.CheckElement> checks = new ArrayList<>();
         tokens.rejectFeature("a storage option of a column", "storage", "compression");
         boolean notNull = false;
-        boolean nullable = false; boolean hasAsciiCollation = false;
+        boolean nullable = false;
+        boolean hasAsciiCollation = false;
         SchemaSyntax.PrimaryKeyElement primaryKey = null;
         SchemaSyntax.SourceExpression defaultClause = null;
         while (!tokens.isAt(",") && !tokens.isAt(")") && !tokens.isAtStatementEnd()) {
@@ -156,11 +157,21 @@ final class TableElementParser {
                     name.offset());
         }
         return new SchemaSyntax.ColumnElement(
-                name, type, hasAsciiCollation, notNull || identity != null, primaryKey, defaultClause, identity, checks);
+                name,
+                type,
+                hasAsciiCollation,
+                notNull || identity != null,
+                primaryKey,
+                defaultClause,
+                identity,
+                checks);
     }
 
     /** Returns whether only ASCII characters are letters in the collation. */
-private boolean parseCollation(SqlType type) { String name = tokens.parseQualifiedName().getLastPart(); Collations.checkCollation(name, type); return Collations.isAscii(name);
+    private boolean parseCollation(SqlType type) {
+        String name = tokens.parseQualifiedName().getLastPart();
+        Collations.checkCollation(name, type);
+        return Collations.isAscii(name);
     }
 
     private SchemaSyntax.SourceExpression parseDefault() {

@@ -254,7 +254,8 @@ public final class DefinitionEncoding {
                 .setId(column.id())
                 .setName(column.name())
                 .setType(encodeType(column.type()))
-                .setNotNull(column.notNull()).setHasAsciiCollation(column.hasAsciiCollation());
+                .setNotNull(column.notNull())
+                .setHasAsciiCollation(column.hasAsciiCollation());
         if (column.defaultSql() != null) {
             builder.setDefaultSql(column.defaultSql());
         }
@@ -271,6 +272,7 @@ public final class DefinitionEncoding {
                 decodeType(column.getType()),
                 column.getNotNull(),
                 column.hasDefaultSql() ? column.getDefaultSql() : null,
-                column.hasMissingValueText() ? column.getMissingValueText() : null, column.getHasAsciiCollation());
+                column.hasMissingValueText() ? column.getMissingValueText() : null,
+                column.getHasAsciiCollation());
     }
 }

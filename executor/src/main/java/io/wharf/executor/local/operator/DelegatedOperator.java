@@ -65,13 +65,8 @@ public final class DelegatedOperator implements Operator {
                     .mapToObj(index ->
                             inputRows.get(index).getColumns(inputs.get(index).symbols()))
                     .toList();
-            ExecutionContext context = execution.getContext();
-            ExecutionContext nodeContext = new ExecutionContext(
-                    context.snapshot(),
-                    context.parameters(),
-                    name -> List.of(batches.get(Integer.parseInt(name))),
-                    context.session(),
-                    context.cancellation());
+            ExecutionContext nodeContext =
+                    execution.getContext().withInputs(name -> List.of(batches.get(Integer.parseInt(name))));
             return Rows.of(outputs, readRows(query.get().execute(nodeContext), execution));
         } catch (WharfException failure) {
             // The whole query may not fail: it could skip the value, or keep it in another representation.

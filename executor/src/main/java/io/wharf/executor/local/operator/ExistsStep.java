@@ -1,9 +1,14 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.vector.GroupTable;
+import io.wharf.sql.plan.Symbol;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A filter by {@code EXISTS}, or by {@code NOT EXISTS} if {@code negated}.
@@ -25,6 +30,25 @@ public record ExistsStep(Step.Filter filter, JoinStep join, boolean negated) imp
             matched.flip(0, rows.getRowCount());
         }
         return rows.selectRows(matched.stream().toArray(), matched.cardinality());
+    }
+
+    /** Returns the rows of {@code keyQuery}, or null unless computing them costs less than testing the rows of {@code outer}. */
+    public static @Nullable RowBatch findHintKeys(Pipeline outer, BoundedQuery keyQuery, Execution execution) {
+        Optional<?> keys = execution.memoize(keyQuery, Optional.class, () -> {
+            long candidateCount = outer.countCandidates(execution);
+            return Optional.ofNullable(
+                            candidateCount <= MAX_ROW_BY_ROW_COUNT
+                                    ? null
+                                    : keyQuery.tryExecute(new RowBatch(List.of(), 0), candidateCount, execution))
+                    .map(rows -> {
+                        GroupTable distinctKeys = new GroupTable(
+                                keyQuery.outputs().stream().map(Symbol::type).toList());
+                        distinctKeys.addGroups(rows.getColumns(keyQuery.outputs()));
+                        return distinctKeys.getKeys();
+                    })
+                    .filter(batch -> batch.rowCount() <= JoinStep.MAX_LOOKUP_KEY_COUNT);
+        });
+        return (RowBatch) keys.orElse(null);
     }
 
     @Override

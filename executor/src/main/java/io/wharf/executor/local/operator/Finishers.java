@@ -8,6 +8,7 @@ import io.wharf.sql.function.ScalarFunction;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,22 +18,27 @@ final class Finishers {
 
     /** Returns null if {@code function} is not one of them. */
     static CollectedCall.@Nullable Finisher findFinisher(AggregateFunction function) {
-        boolean isFloat = function.resultType().kind() == TypeKind.DOUBLE;
+
         return switch (function.name()) {
             case "array_agg" -> (arguments, _) -> arguments.getFirst();
             case "string_agg" -> (arguments, _) -> joinTexts(arguments.getFirst(), arguments.getLast());
             case "percentile_cont" ->
-                isFloat
-                        ? (arguments, _) ->
-                                interpolatePercentile(arguments.getFirst().getFirst(), listDoubles(arguments.getLast()))
+                function.argumentTypes().getLast().kind() == TypeKind.DOUBLE
+                        ? (arguments, _) -> {
+                            double[] values = listDoubles(arguments.getLast());
+                            return values.length == 0
+                                    ? checkFractions(arguments.getFirst().getFirst())
+                                    : mapFractions(
+                                            arguments.getFirst().getFirst(),
+                                            fraction -> interpolatePercentile(fraction, values));
+                        }
                         : null;
             case "percentile_disc" ->
-                function.argumentTypes().getFirst().kind() == TypeKind.DOUBLE
-                        ? applyForm(
-                                function,
-                                arguments -> Arrays.asList(
-                                        getFraction(arguments.getFirst().getFirst()), arguments.getLast()))
-                        : null;
+                applyForm(
+                        function,
+                        arguments -> Arrays.asList(
+                                mapFractions(arguments.getFirst().getFirst(), fraction -> fraction),
+                                arguments.getLast()));
             case "mode", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg" ->
                 applyForm(function, List::copyOf);
             default -> null;
@@ -60,11 +66,23 @@ final class Finishers {
         return result == null ? null : result.toString();
     }
 
-    private static @Nullable Double interpolatePercentile(@Nullable Object fraction, double[] sortedValues) {
-        double position = getFraction(fraction) * (sortedValues.length - 1);
-        if (sortedValues.length == 0) {
-            return null;
-        }
+    /** Applies {@code percentile} to a fraction, or to each element of an array of fractions that is not NULL. */
+    private static Object mapFractions(@Nullable Object fractions, DoubleUnaryOperator percentile) {
+        return fractions instanceof List<?> elements
+                ? elements.stream()
+                        .map(element -> element == null ? null : percentile.applyAsDouble(getFraction(element)))
+                        .toList()
+                : percentile.applyAsDouble(getFraction(fractions));
+    }
+
+    /** Returns NULL, the percentile of no values, if {@code fractions} are valid. */
+    private static @Nullable Object checkFractions(@Nullable Object fractions) {
+        mapFractions(fractions, fraction -> fraction);
+        return null;
+    }
+
+    private static double interpolatePercentile(double fraction, double[] sortedValues) {
+        double position = fraction * (sortedValues.length - 1);
         int lowerIndex = (int) position;
         double lower = sortedValues[lowerIndex];
         return position == lowerIndex

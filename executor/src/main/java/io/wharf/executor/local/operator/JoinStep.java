@@ -7,6 +7,7 @@ import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.executor.local.scan.KeyFilter;
 import io.wharf.executor.local.vector.Buckets;
 import io.wharf.executor.local.vector.GroupTable;
@@ -19,15 +20,24 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An inner or left join. It hashes the keys of its input rows and, where the right side scans a table, reads only the
  * rows with those keys through an index. The output keeps the order of the input.
  */
 public final class JoinStep implements Step {
+    static final int MAX_LOOKUP_KEY_COUNT = 5000;
+    private static final int MAX_LOOKUP_COUNT = 4;
+
     private final Operator right;
+    private final Supplier<Optional<BoundedQuery>> keyLookup;
+    private final @Nullable LateralStep rangeLookup;
     private final List<Symbol> rightSymbols;
     private final List<Object> definition;
     private final boolean keepsUnmatched;
@@ -38,14 +48,22 @@ public final class JoinStep implements Step {
     private final List<Integer> indexedKeyIndexes = new ArrayList<>();
     private final List<ColumnDefinition> indexedColumns = new ArrayList<>();
 
-    /** {@code rightPlan} is what {@code right} computes. Rows match if their keys are equal and {@code residual} is TRUE. */
+    /** {@code rightPlan} is what {@code right} computes. Rows match if their keys are equal and {@code residual} is TRUE.
+     *
+     * @param keyLookup computes only the right rows with given keys
+     * @param rangeLookup the same join, as a search for the range of each left row
+     */
     public JoinStep(
             Operator right,
             Plan rightPlan,
             boolean keepsUnmatched,
             List<Expression> leftKeys,
             List<Expression> rightKeys,
-            Expression residual) {
+            Expression residual,
+            Supplier<Optional<BoundedQuery>> keyLookup,
+            @Nullable LateralStep rangeLookup) {
+        this.keyLookup = keyLookup;
+        this.rangeLookup = rangeLookup;
         this.right = right;
         this.rightSymbols = rightPlan.outputs();
         this.keepsUnmatched = keepsUnmatched;
@@ -90,6 +108,9 @@ public final class JoinStep implements Step {
 
     @Override
     public Rows transformRows(Rows left, Execution execution) {
+        if (rangeLookup != null && ((Pipeline) right).countCandidates(execution) > Subquery.RUN_COST) {
+            return rangeLookup.transformRows(left, execution);
+        }
         return findPairs(left, execution).joinRows(residual, keepsUnmatched, execution);
     }
 
@@ -126,7 +147,20 @@ public final class JoinStep implements Step {
 
     private Rows readRight(GroupTable keys, Execution execution) {
         if (indexedColumns.isEmpty()) {
-            return execution.memoize(this, Rows.class, () -> right.execute(execution));
+            // An input that arrives in many chunks would look up the same keys repeatedly.
+            long lookupNumber = execution
+                    .memoize(keyLookup, AtomicLong.class, AtomicLong::new)
+                    .incrementAndGet();
+            Rows found = execution.isMemoized(this)
+                            || lookupNumber > MAX_LOOKUP_COUNT
+                            || leftKeys.isEmpty()
+                            || keys.getGroupCount() > MAX_LOOKUP_KEY_COUNT
+                    ? null
+                    : keyLookup
+                            .get()
+                            .map(query -> query.tryExecute(keys.getKeys(), BoundedQuery.MAX_ROW_COUNT, execution))
+                            .orElse(null);
+            return found != null ? found : execution.memoize(this, Rows.class, () -> right.execute(execution));
         }
         return ((Pipeline) right)
                 .executeFiltered(

@@ -64,6 +64,13 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
         return keys.getKeys();
     }
 
+    /** Returns an upper bound of the number of rows that the scan yields. */
+    long countCandidates(Execution execution) {
+        return access.hasEqualityCondition() || access.hasRangeCondition()
+                ? ZoneScan.countCandidates(access.bindScan(execution, null).listZones())
+                : access.getTable(execution).getRowCount();
+    }
+
     private Rows readZones(List<ZoneScan> zones, Execution execution) {
         TableRows.Builder rows = access.createBuilder();
         access.readChunks(zones, execution, rows::addRows);

@@ -1,6 +1,7 @@
 package io.wharf.executor.local.runtime;
 
 import io.wharf.common.Cancellation;
+import io.wharf.common.WharfException;
 import io.wharf.data.SessionContext;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.ExecutionContext;
@@ -10,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ public final class Execution {
         long remainingRowCount = BASE_ROW_BUDGET;
         long chargedRowCount;
         long rowsSinceYield;
+        boolean isFixed;
     }
 
     private final ExecutionContext context;
@@ -34,19 +37,20 @@ public final class Execution {
     private @Nullable IdentityHashMap<Object, Object> memo;
 
     public Execution(ExecutionContext context, IdentityHashMap<Plan, Subquery> subqueries) {
-        this(context, subqueries, Map.of(), null);
+        this(context, subqueries, Map.of(), null, new Budget());
     }
 
     private Execution(
             ExecutionContext context,
             IdentityHashMap<Plan, Subquery> subqueries,
             Map<Symbol, ColumnVector> outerValues,
-            @Nullable Execution parent) {
+            @Nullable Execution parent,
+            Budget budget) {
         this.context = context;
         this.subqueries = subqueries;
         this.outerValues = outerValues;
         this.parent = parent;
-        this.budget = parent == null ? new Budget() : parent.budget;
+        this.budget = budget;
     }
 
     /** Returns an execution for expressions that read no table and no parameter. */
@@ -63,12 +67,35 @@ public final class Execution {
 
     /** Returns an execution on {@code forkContext} with the same outer values and its own budget, for any thread. */
     public Execution forkExecution(ExecutionContext forkContext) {
-        return new Execution(forkContext, subqueries, outerValues, null);
+        return new Execution(forkContext, subqueries, outerValues, null, new Budget());
     }
 
     /** Returns an execution that shares this one's budget and sees {@code values} as its outer columns. */
     Execution bindOuterValues(Map<Symbol, ColumnVector> values) {
-        return new Execution(context, subqueries, values, this);
+        return new Execution(context, subqueries, values, this, budget);
+    }
+
+    /**
+     * Runs optional work with a budget of {@code maxRowCount} that cannot be extended. Returns null if {@code work} exceeds it
+     * or fails, since it may read rows that the query does not need. {@code work} reads no outer column and no common table.
+     */
+    public <T> @Nullable T tryWithinBudget(
+            long maxRowCount,
+            ExecutionContext workContext,
+            IdentityHashMap<Plan, Subquery> workSubqueries,
+            Function<Execution, T> work) {
+        Execution attempt = new Execution(workContext, workSubqueries);
+        attempt.budget.remainingRowCount = Math.min(maxRowCount, budget.remainingRowCount);
+        attempt.budget.isFixed = true;
+        T result;
+        try {
+            result = work.apply(attempt);
+        } catch (FallbackException | WharfException failure) {
+            context.cancellation().throwIfCancelled();
+            return null;
+        }
+        chargeRows(attempt.getChargedRowCount());
+        return result;
     }
 
     ColumnVector getOuterValue(Symbol symbol) {
@@ -96,12 +123,16 @@ public final class Execution {
         return type.cast(value);
     }
 
+    public boolean isMemoized(Object key) {
+        return memo != null && memo.containsKey(key);
+    }
+
     public long getChargedRowCount() {
         return budget.chargedRowCount;
     }
 
     public void extendBudget(long rowCount) {
-        budget.remainingRowCount += rowCount;
+        budget.remainingRowCount += budget.isFixed ? 0 : rowCount;
     }
 
     /** Falls back at once if work on {@code rowCount} rows would exceed the budget. */

@@ -98,6 +98,29 @@ public sealed interface IndexProbe {
         }
     }
 
+    /** Yields the fewest candidates that any of {@code probes} yields. */
+    record Conjunction(List<IndexProbe> probes) implements IndexProbe {
+        @Override
+        public void addUses(List<ColumnUse> uses) {
+            probes.forEach(probe -> probe.addUses(uses));
+        }
+
+        @Override
+        public int getLookupCount() {
+            return probes.stream().mapToInt(IndexProbe::getLookupCount).sum();
+        }
+
+        @Override
+        public @Nullable Positions findCandidates(SegmentReader reader, int maxCount) {
+            Positions best = null;
+            for (IndexProbe probe : probes) {
+                Positions candidates = probe.findCandidates(reader, best == null ? maxCount : best.size());
+                best = candidates != null && (best == null || candidates.size() < best.size()) ? candidates : best;
+            }
+            return best;
+        }
+    }
+
     record Union(List<IndexProbe> probes) implements IndexProbe {
         /** Returns a single range for a range and the keys at its bounds, which is how a row comparison is bound. */
         static IndexProbe combineProbes(List<IndexProbe> probes) {

@@ -1,6 +1,8 @@
 package io.wharf.executor.local.scan;
 
+import com.google.common.collect.Iterables;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
@@ -12,13 +14,18 @@ import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.executor.pruning.ColumnComparison;
+import io.wharf.executor.rewrite.JsonbEquality;
 import io.wharf.executor.rewrite.LenientConditions;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.JsonbFunctions;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -28,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 record ProbeFinder(Plan.TableScan scan) {
     private static final Set<String> PREFIX_FUNCTIONS = Set.of("starts_with", "^@");
     private static final String LIKE_OPERATOR = "~~";
+
+    /** Each member needs its own function index. */
+    private static final int MAX_PROBED_MEMBER_COUNT = 3;
 
     /** Returns null if no index applies. */
     IndexProbe.@Nullable Source findSource(Expression condition) {
@@ -54,6 +64,10 @@ record ProbeFinder(Plan.TableScan scan) {
                         .orElse(null);
             case Expression.Call call
             when LenientConditions.isLenient(call) -> findUnionSource(new Expression.Or(call.arguments()));
+            case Expression.Call(var function, var arguments)
+            when function.name().equals("@>") -> findContainmentSource(arguments.getFirst(), arguments.getLast());
+            case Expression.Call(var function, var arguments)
+            when function.name().equals("<@") -> findContainmentSource(arguments.getLast(), arguments.getFirst());
             case Expression.Call call -> findPrefixSource(call);
             default -> null;
         };
@@ -130,6 +144,31 @@ record ProbeFinder(Plan.TableScan scan) {
             List<IndexProbe> probes =
                     disjunction.bindOperands(sources, source -> source.bindProbe(execution), execution);
             return probes == null ? null : IndexProbe.Union.combineProbes(probes);
+        };
+    }
+
+    /** Searches for the scalar members of {@code part} in the indexes that also serve {@code container -> key = value}. */
+    private IndexProbe.@Nullable Source findContainmentSource(Expression container, Expression part) {
+        if (!container.type().equals(SqlType.JSONB)
+                || IndexedExpression.findColumn(scan, container) == null
+                || !ColumnComparison.isRowIndependent(scan, part)) {
+            return null;
+        }
+        ScalarFunction accessor = FunctionCatalog.resolveOperator("->", List.of(SqlType.JSONB, SqlType.TEXT));
+        return execution -> {
+            List<IndexProbe> probes = new ArrayList<>();
+            String json = Evaluator.evaluateScalar(part, execution) instanceof String value ? value : "{}";
+            for (Map.Entry<List<String>, String> scalar :
+                    Iterables.limit(JsonbFunctions.listScalarMembers(json).entrySet(), MAX_PROBED_MEMBER_COUNT)) {
+                Expression member = container;
+                for (String key : scalar.getKey()) {
+                    member = new Expression.Call(accessor, List.of(member, new Expression.Constant(SqlType.TEXT, key)));
+                }
+                IndexProbe.Source source = findSource(JsonbEquality.rewriteComparison(new Expression.Comparison(
+                        ComparisonOperator.EQUAL, member, new Expression.Constant(SqlType.JSONB, scalar.getValue()))));
+                probes.add(Objects.requireNonNull(Objects.requireNonNull(source).bindProbe(execution)));
+            }
+            return probes.isEmpty() ? null : new IndexProbe.Conjunction(probes);
         };
     }
 

@@ -70,11 +70,11 @@ public final class TableAccess {
         return new TableAccess(scan, cache, valueUses, List.copyOf(conditions), List.of());
     }
 
-    /** Returns an access that may skip the rows whose {@code column} is not among {@code keys}, unless those are null. */
-    public TableAccess addKeyHint(ColumnDefinition column, Function<Execution, @Nullable RowBatch> keys) {
+    /** Returns an access that may skip the rows whose {@code columns} are not among {@code keys}, unless those are null. */
+    public TableAccess addKeyHint(List<ColumnDefinition> columns, Function<Execution, @Nullable RowBatch> keys) {
         IndexProbe.Source hint = execution -> {
             RowBatch values = keys.apply(execution);
-            return values == null ? null : new IndexProbe.Keys(KeyFilter.createFilter(List.of(column), values));
+            return values == null ? null : new IndexProbe.Keys(KeyFilter.createFilter(columns, values));
         };
         return new TableAccess(
                 scan,

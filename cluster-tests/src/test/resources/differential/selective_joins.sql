@@ -1,0 +1,72 @@
+-- Joins and filters that the local executor drives from their selective side. The tables have NULL, duplicate and unmatched keys.
+CREATE TABLE parents (id int PRIMARY KEY, owner bigint, name text, doc jsonb);
+CREATE TABLE children (parent bigint, line int, item int, price numeric, raw text);
+CREATE TABLE no_rows (id int, v int);
+INSERT INTO parents SELECT i, nullif(i % 40, 7), 'P' || i % 300, CASE WHEN i % 31 > 0 THEN jsonb_build_object('code', 'C' || i % 50, 'n', round(i % 5, i % 3), 'a', jsonb_build_object('b', nullif(i % 4, 0), 'c', i % 2 = 0), 'tags', jsonb_build_array(i % 3, 'x' || i % 7)) END FROM generate_series(1, 600) i;
+INSERT INTO parents VALUES (701, 1, NULL, '[{"code": "C1"}, 1.50, "s"]'), (702, 1, NULL, '"s"'), (703, 1, NULL, 'null'), (704, 1, NULL, '{"code": ["C1"], "n": "1", "q\"": "é\n"}'), (705, 1, NULL, '{}'), (706, 1, NULL, '{"n": -0.0, "m": 1e2}');
+INSERT INTO children SELECT nullif(i % 650, 3), i % 3, nullif(i % 90, 5), round(i % 4, i % 3), CASE WHEN i % 90 = 2 THEN 'x' ELSE '1' END FROM generate_series(1, 1500) i WHERE i % 650 <> 42;
+CREATE VIEW totals AS SELECT p.id, p.owner, sum(c.price) AS total FROM parents p JOIN children c ON c.parent = p.id GROUP BY 1, 2;
+-- Semi joins and anti joins.
+SELECT id FROM parents p WHERE EXISTS (SELECT 1 FROM children WHERE parent = p.id AND item = 3);
+SELECT id FROM parents p WHERE EXISTS (SELECT * FROM children WHERE parent = p.id AND item = -1 LIMIT 1);
+SELECT id FROM parents p WHERE EXISTS (SELECT FROM children WHERE parent = p.id AND item = 3 LIMIT 0);
+SELECT id FROM parents p WHERE EXISTS (SELECT FROM children WHERE parent = p.id AND item < 30 LIMIT 1 OFFSET 1);
+SELECT id FROM parents p WHERE NOT EXISTS (SELECT 1 FROM children WHERE parent = p.owner AND item = 4);
+SELECT parent, line FROM children a WHERE EXISTS (SELECT 1 FROM children b WHERE b.parent = a.parent AND b.line = a.line AND b.item = 3 AND b.price >= a.price);
+SELECT parent FROM children a WHERE EXISTS (SELECT 1 FROM children b JOIN parents p ON p.id = b.parent WHERE b.item = a.item AND p.name = 'P5');
+SELECT parent FROM children a WHERE NOT EXISTS (SELECT 1 FROM totals WHERE id = a.parent AND total > 0);
+SELECT id FROM parents p WHERE EXISTS (SELECT 1 FROM no_rows WHERE id = p.id AND v = 1);
+SELECT id FROM parents WHERE owner = 2 AND id IN (SELECT parent FROM children);
+SELECT id FROM parents WHERE name = 'P7' AND (id, owner) = ANY (SELECT parent, item FROM children WHERE price > 0);
+SELECT id FROM parents WHERE owner = 2 AND id NOT IN (SELECT parent FROM children);
+-- Join keys below grouping, windows, unions and outer joins.
+SELECT id, s FROM parents p LEFT JOIN (SELECT parent, sum(price) s FROM children GROUP BY 1) c ON parent = id WHERE owner IN (2, 3);
+SELECT id, s FROM parents p JOIN (SELECT item, count(*) s FROM children GROUP BY 1) c ON item = owner WHERE name IN ('P7', 'P5', 'P6');
+SELECT id, s FROM parents p LEFT JOIN (SELECT parent, count(*) s FROM children GROUP BY ROLLUP (1)) c ON coalesce(parent, 2) = id WHERE owner = 2;
+SELECT id, s FROM parents p LEFT JOIN (SELECT parent, sum(raw::int) s FROM children WHERE raw <> 'x' GROUP BY 1) c ON parent = id AND s = owner WHERE owner = 2;
+SELECT id, s FROM parents p LEFT JOIN (SELECT parent, sum(price) s FROM children GROUP BY 1) c ON parent = id WHERE owner = -1;
+SELECT p.id, t.* FROM parents p LEFT JOIN totals t USING (owner) WHERE p.id IN (6, 7);
+SELECT id, r, n FROM parents p LEFT JOIN (SELECT parent, rank() OVER (PARTITION BY parent ORDER BY line) r, count(*) OVER (PARTITION BY parent, item) n FROM children) c ON parent = id WHERE owner = 2;
+SELECT id, n FROM parents p LEFT JOIN (SELECT parent, count(*) OVER (PARTITION BY item) n FROM children) c ON parent = id WHERE owner = 2;
+SELECT id, k FROM parents p LEFT JOIN (SELECT parent k FROM children UNION ALL SELECT owner FROM parents UNION ALL SELECT v FROM no_rows) u ON k = id WHERE owner = 2;
+SELECT id, k FROM parents p LEFT JOIN (SELECT parent k FROM children ORDER BY 1 LIMIT 9) u ON k = id WHERE owner = 2;
+SELECT p.id, c.line FROM parents p LEFT JOIN (children c LEFT JOIN parents q ON q.id = c.parent) ON q.owner = p.owner WHERE p.id IN (6, 7);
+SELECT p.id, q.id FROM parents p LEFT JOIN parents q ON lower(q.name) = lower(p.name) WHERE p.id IN (6, 701);
+-- Single rows and ranges.
+WITH b AS (SELECT 590 AS low, NULL::int AS high) SELECT id, low FROM parents, b WHERE id > low AND owner IS DISTINCT FROM high;
+WITH b AS (SELECT 590 AS low) SELECT id FROM b, parents, b c WHERE id > b.low AND id < c.low + 5;
+WITH b AS (SELECT 590 AS low WHERE false) SELECT id FROM parents, b WHERE id > low;
+SELECT id, low FROM parents, (SELECT max(parent) - 55 AS low FROM children) b WHERE id >= low;
+SELECT id FROM parents, (SELECT max(v) AS low FROM no_rows) b WHERE id >= low;
+SELECT * FROM (SELECT 1 AS a) x, (SELECT 2 AS b) y WHERE a < b;
+SELECT g, count(parent), sum(line) FROM unnest(ARRAY[0, 0, 10, 645, 900, NULL]) g LEFT JOIN children ON parent >= g AND parent < g + 10 AND line > 0 GROUP BY g;
+SELECT id, item FROM parents p JOIN children c ON c.parent BETWEEN p.owner AND p.owner + 1 WHERE p.id IN (6, 7);
+SELECT g, v FROM unnest(ARRAY[1]) g LEFT JOIN no_rows ON id > g;
+-- jsonb.
+SELECT count(*), sum(id) FROM parents WHERE doc @> '{"code": "C1"}';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '{"n": 1.000}';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '{"n": 0, "m": 100}';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '{"a": {"b": null, "c": true}, "code": "C4", "n": 4}';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '{"a": {}}';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '{"tags": ["x1", 1.0]}';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '{"tags": "x1"}';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '{}';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '[]';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '"s"';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '1.5';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '[{}]';
+SELECT count(*), sum(id) FROM parents WHERE doc @> 'null';
+SELECT count(*), sum(id) FROM parents WHERE doc @> '{"q\"": "\u00e9\n"}';
+SELECT count(*), sum(id) FROM parents WHERE doc @> NULL;
+SELECT count(*), sum(id) FROM parents WHERE '{"b": 1}' <@ doc -> 'a';
+SELECT count(*), sum(id) FROM parents WHERE doc -> 'n' = '1.0';
+SELECT count(*), sum(id) FROM parents WHERE doc -> 'code' = to_jsonb('C1'::text);
+SELECT count(*), sum(id) FROM parents WHERE doc -> 'a' -> 'b' IN ('null', '2', NULL);
+SELECT count(*), sum(id) FROM parents WHERE doc -> 'n' <> '1';
+SELECT count(*), sum(id) FROM parents WHERE doc -> 'n' IS DISTINCT FROM '1';
+SELECT count(*), sum(id) FROM parents WHERE doc = '{}';
+SELECT count(*), sum(id) FROM parents WHERE doc ? 's' OR doc -> 'tags' ?& ARRAY['x1'] OR doc ?| ARRAY['m'];
+-- Arrays of percentiles.
+SELECT owner, percentile_cont(ARRAY[0.5, NULL, 0.25]) WITHIN GROUP (ORDER BY id + owner DESC), percentile_disc(ARRAY[0, NULL, 0.9]) WITHIN GROUP (ORDER BY id + owner) FROM parents WHERE id < 130 GROUP BY 1;
+SELECT percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY v), percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY v) FROM no_rows;
+SELECT percentile_cont(ARRAY[1.5]) WITHIN GROUP (ORDER BY id) FROM parents;
