@@ -39,10 +39,12 @@ public record ColumnDefinition(
      * Returns whether this column and {@code other} read the same values from any one segment. Equal ids do not imply it:
      * a column's type can change, and transactions that do not both commit can assign one id to different columns.
      */
+    @SuppressWarnings("ReferenceEquality") // Scans call this for each file, nearly always with one instance.
     public boolean hasSameValues(ColumnDefinition other) {
-        return id == other.id
-                && Objects.equals(type, other.type)
-                && Objects.equals(missingValueText, other.missingValueText);
+        return this == other
+                || (id == other.id
+                        && type.equals(other.type)
+                        && Objects.equals(missingValueText, other.missingValueText));
     }
 
     /** Returns the boxed value of rows written before the column was added. */

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.data.ColumnDefinition;
 import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.executor.local.column.ColumnPacker;
 import io.wharf.executor.local.column.EqualityIndex;
@@ -12,12 +13,20 @@ import io.wharf.table.SegmentData;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The structures of one column of a data file, which are evicted together. */
 final class FileColumn implements ColumnStructures {
+    /** A linked list with an entry for each index through which this column was read. */
+    private record CopyEntry(
+            ColumnDefinition indexedColumn,
+            IndexOrderCopy copy,
+            @Nullable CopyEntry next) {}
+
     private final LazyStructure<ColumnPacker.Result> decoded;
     private final LazyStructure<EqualityIndex> index;
     private final LazyStructure<RangeIndex> rangeIndex;
@@ -25,11 +34,18 @@ final class FileColumn implements ColumnStructures {
     private final Map<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexes = new ConcurrentHashMap<>();
     private final Function<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexFactory;
     private final ColumnStorage.Allocation allocation;
+    private final Executor copyBuilders;
+    private final AtomicReference<@Nullable CopyEntry> copies = new AtomicReference<>();
     private volatile long lastUseSeconds = ColumnCache.getClockSeconds();
     private volatile long lastScanSeconds;
 
-    FileColumn(Supplier<ColumnPacker.Result> reader, ColumnStorage.Allocation allocation, LoaderPools loaders) {
+    FileColumn(
+            Supplier<ColumnPacker.Result> reader,
+            ColumnStorage.Allocation allocation,
+            LoaderPools loaders,
+            Executor copyBuilders) {
         this.allocation = allocation;
+        this.copyBuilders = copyBuilders;
         decoded = new LazyStructure<>(reader, loaders);
         index = new LazyStructure<>(
                 () -> EqualityIndex.buildIndex(
@@ -92,6 +108,19 @@ final class FileColumn implements ColumnStructures {
     @Override
     public StoredColumn getValues(SegmentData data) {
         return decoded.getStructure().values();
+    }
+
+    IndexOrderCopy getCopy(ColumnDefinition indexedColumn) {
+        while (true) {
+            CopyEntry first = copies.get();
+            for (CopyEntry entry = first; entry != null; entry = entry.next()) {
+                if (entry.indexedColumn().hasSameValues(indexedColumn)) {
+                    return entry.copy();
+                }
+            }
+            IndexOrderCopy copy = new IndexOrderCopy(decoded.getStructure().values(), allocation, copyBuilders);
+            copies.compareAndSet(first, new CopyEntry(indexedColumn, copy, first));
+        }
     }
 
     @Override

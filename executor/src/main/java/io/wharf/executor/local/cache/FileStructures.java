@@ -55,7 +55,16 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         return new FileColumn(
                 () -> LOAD_MEMORY.runTask(memoryBytes, () -> loadColumn(column, allocation)),
                 allocation,
-                cache.getPools());
+                cache.getPools(),
+                this::queueCopy);
+    }
+
+    private void queueCopy(Runnable build) {
+        cache.getPools().getBackgroundLoaders().execute(() -> {
+            if (cache.hasSpareRoom(this, (long) Long.BYTES * file.getRowCount())) {
+                build.run();
+            }
+        });
     }
 
     private ColumnPacker.Result loadColumn(ColumnDefinition column, ColumnStorage.Allocation allocation) {

@@ -8,6 +8,7 @@ import io.wharf.executor.local.column.EqualityIndex;
 import io.wharf.executor.local.column.FunctionIndex;
 import io.wharf.executor.local.column.KeySet;
 import io.wharf.executor.local.column.OrderedIndex;
+import io.wharf.executor.local.column.Outliers;
 import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.executor.local.column.RangeIndex;
@@ -31,19 +32,48 @@ public final class SegmentReader {
     private final DeletionMask deletions;
     private final SegmentStructures<?> structures;
     private final int rowCount;
+    private final @Nullable IndexOrder order;
+
+    private record IndexOrder(ColumnDefinition column, Positions bucket) {}
 
     SegmentReader(Segment segment, SegmentStructures<?> structures) {
-        this.data = segment.data();
-        this.deletions = segment.deletions();
+        this(segment.data(), segment.deletions(), structures, null);
+    }
+
+    private SegmentReader(
+            SegmentData data, DeletionMask deletions, SegmentStructures<?> structures, @Nullable IndexOrder order) {
+        this.data = data;
+        this.deletions = deletions;
         this.structures = structures;
         this.rowCount = data.getRowCount();
+        this.order = order;
+    }
+
+    /**
+     * Returns the reader for {@code bucket}, the candidates for one key of {@code column}. That of a file is in index order: {@link #getValues}
+     * and {@link #getRowAddress} then take the numbers of the index's entries instead of positions.
+     */
+    public SegmentReader openBucket(ColumnDefinition column, Positions bucket) {
+        return structures instanceof FileStructures && bucket.size() > 0
+                ? new SegmentReader(data, deletions, structures, new IndexOrder(column, bucket))
+                : this;
+    }
+
+    public boolean isInIndexOrder() {
+        return order != null;
+    }
+
+    /** Returns an array that starts with the positions of {@code rows}, which are numbered as for {@link #getValues}. It may be their own. */
+    public int[] resolvePositions(IntArrayList rows) {
+        return order == null ? rows.elements() : order.bucket.resolveEntries(rows.elements(), 0, rows.size());
     }
 
     static SegmentReader wrapGatheredRows(GatheredRows rows) {
         return new SegmentReader(new Segment(rows, rows), SegmentStructures.createForBuffer());
     }
 
-    public long getRowAddress(int position) {
+    public long getRowAddress(int row) {
+        int position = order == null ? row : order.bucket.getEntry(row);
         return data.getFirstRowId() + (data instanceof GatheredRows rows ? rows.getFilePosition(position) : position);
     }
 
@@ -56,7 +86,18 @@ public final class SegmentReader {
     }
 
     public StoredColumn getValues(ColumnDefinition column) {
-        return structures.getColumn(column).getValues(data);
+        return order == null
+                ? structures.getColumn(column).getValues(data)
+                : ((FileStructures) structures)
+                        .getColumn(column)
+                        .getCopy(order.column)
+                        .getValues(order.bucket);
+    }
+
+    /** As {@link ZoneMap#findOutliers}. */
+    public @Nullable Outliers findOutliers(ColumnDefinition column, int testCount) {
+        ColumnStructures columnStructures = structures.getColumn(column);
+        return columnStructures.getZoneMap(data).findOutliers(columnStructures.getValues(data), testCount);
     }
 
     /** {@code column} is LONG. */

@@ -2,6 +2,7 @@ package io.wharf.executor.local.column;
 
 import com.google.common.math.LongMath;
 import io.wharf.executor.local.vector.Vectors;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -80,10 +81,11 @@ public final class Outliers {
 
     /**
      * Like {@link StoredColumn#retainInRange} for a range that has all inliers if {@code inliersMatch}, and otherwise none. It
-     * reads {@code column} only in the blocks with outliers.
+     * reads {@code column} only at those of {@code rows} whose {@code positions} are in blocks with outliers.
      */
     public int retainInRange(
-            StoredColumn column, int[] positions, int count, long minimum, long maximum, boolean inliersMatch) {
+            StoredColumn column, IntArrayList rows, int[] positions, long minimum, long maximum, boolean inliersMatch) {
+        int count = rows.size();
         int[] suspects = new int[Math.min(count, Long.SIZE)];
         int matchCount = 0;
         for (int start = 0; start < count; start += Long.SIZE) {
@@ -92,12 +94,12 @@ public final class Outliers {
             long flags = inliersMatch ? ~suspectFlags & -1L >>> (start - end) : 0;
             int suspectCount = 0;
             for (long remaining = suspectFlags; remaining != 0; remaining &= remaining - 1) {
-                suspects[suspectCount++] = positions[start + Long.numberOfTrailingZeros(remaining)];
+                suspects[suspectCount++] = rows.getInt(start + Long.numberOfTrailingZeros(remaining));
             }
             if (suspectCount > 0) {
                 flags |= Long.expand(column.matchRange(suspects, 0, suspectCount, minimum, maximum), suspectFlags);
             }
-            matchCount = Positions.moveFlagged(positions, start, flags, matchCount);
+            matchCount = Positions.moveFlagged(rows.elements(), start, flags, matchCount);
         }
         return matchCount;
     }

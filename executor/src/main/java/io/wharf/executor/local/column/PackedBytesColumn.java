@@ -28,6 +28,15 @@ final class PackedBytesColumn extends PackedColumn {
         this.codes = buffers.size() > 3 ? new PackedLongs(buffers.get(3)) : null;
     }
 
+    private PackedBytesColumn(PackedBytesColumn original, List<ByteBuffer> buffers) {
+        super(original, buffers);
+        this.boxed = original.boxed;
+        this.entryCount = original.entryCount;
+        this.offsets = original.offsets;
+        this.bytes = original.bytes;
+        this.codes = new PackedLongs(buffers.get(0));
+    }
+
     @Override
     public void appendValues(VectorBuilder builder, int[] positions, int start, int end) {
         int[] entries = Arrays.copyOfRange(positions, start, end);
@@ -55,8 +64,13 @@ final class PackedBytesColumn extends PackedColumn {
     }
 
     @Override
-    public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {
-        (codes == null ? offsets : codes).prefetchLongs(positions, start, end, prefetcher);
+    public @Nullable StoredColumn copyInIndexOrder(Positions bucket, BufferStore store) {
+        return codes == null ? null : new PackedBytesColumn(this, storeInIndexOrder(codes, bucket, store));
+    }
+
+    @Override
+    public void prefetchValue(int position, Prefetcher prefetcher) {
+        (codes == null ? offsets : codes).prefetchLong(position, prefetcher);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.wharf.executor.local.column;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A column in the buffers of a {@link BufferStore}. */
@@ -11,6 +13,19 @@ abstract sealed class PackedColumn extends StoredColumn permits PackedNumberColu
     PackedColumn(ColumnPacker packer, ByteBuffer nullFlags) {
         super(packer.getType(), packer.getSize());
         this.nullFlags = packer.hasNulls() ? new PackedLongs(nullFlags) : null;
+    }
+
+    /** {@code buffers} are the result of {@link #storeInIndexOrder} on {@code original}. */
+    PackedColumn(PackedColumn original, List<ByteBuffer> buffers) {
+        super(original.getType(), original.size());
+        this.nullFlags = original.hasNulls() ? new PackedLongs(buffers.get(1)) : null;
+    }
+
+    /** Stores {@code fields}, and then any NULL flags, in the order of the index that has {@code bucket}. */
+    final List<ByteBuffer> storeInIndexOrder(PackedLongs fields, Positions bucket, BufferStore store) {
+        return store.storeBuffers(Stream.concat(Stream.of(fields), Stream.ofNullable(nullFlags))
+                .map(part -> part.packSelected(bucket.getIndexEntries()))
+                .toList());
     }
 
     @Override

@@ -15,7 +15,7 @@ final class PackedLongs {
     /** A wider field could span more than the eight bytes that one load reads. */
     private static final int MAX_UNALIGNED_WIDTH = 56;
 
-    /** The minimum and the bit width. */
+    /** The minimum, the bit width and the size. */
     private static final int HEADER_BYTES = 2 * Long.BYTES;
 
     private static final long MAX_DENSE_STRIDE = 8;
@@ -33,6 +33,7 @@ final class PackedLongs {
 
     private final long minimum;
     private final int bitWidth;
+    private final int size;
     private final long mask;
 
     /** The lowest bit of each field that one load reads whole. */
@@ -51,7 +52,8 @@ final class PackedLongs {
         this.mapped = buffer.isDirect() ? (MappedByteBuffer) buffer : null;
         this.array = buffer.isDirect() ? new byte[0] : buffer.array();
         this.minimum = buffer.getLong(0);
-        this.bitWidth = (int) buffer.getLong(Long.BYTES);
+        this.bitWidth = buffer.getInt(Long.BYTES);
+        this.size = buffer.getInt(Long.BYTES + Integer.BYTES);
         this.mask = -1L >>> (Long.SIZE - bitWidth);
         this.lowBits = bitWidth == Long.SIZE ? 1 : ((1L << (MAX_UNALIGNED_WIDTH / bitWidth * bitWidth)) - 1) / mask;
     }
@@ -71,7 +73,7 @@ final class PackedLongs {
         int width = requiredWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : requiredWidth;
         byte[] bytes = new byte[Math.toIntExact(HEADER_BYTES + (long) count * width / Byte.SIZE + Long.BYTES)];
         LONGS.set(bytes, 0, minimum);
-        LONGS.set(bytes, Long.BYTES, (long) width);
+        LONGS.set(bytes, Long.BYTES, (long) count << Integer.SIZE | width);
         long[] block = new long[Math.min(count, BLOCK_SIZE)];
         LongBuffer words = ByteBuffer.wrap(bytes)
                 .position(HEADER_BYTES)
@@ -112,16 +114,18 @@ final class PackedLongs {
         return minimum + (readBits(array, mapped, bitOffset) & mask);
     }
 
+    /** Packs the value at each of {@code indexes}. */
+    ByteBuffer packSelected(PackedLongs indexes) {
+        int[] blockIndexes = new int[BLOCK_SIZE];
+        return packValues(indexes.size, minimum, minimum + mask, (start, length, block) -> {
+            indexes.unpackInts(start, start + length, blockIndexes, 0);
+            gatherLongs(blockIndexes, 0, length, 0, block);
+        });
+    }
+
     void prefetchLong(int index, Prefetcher prefetcher) {
         if (mapped != null) {
             prefetcher.addAddress(mapped, HEADER_BYTES + (int) (((long) index * bitWidth) >>> 3));
-        }
-    }
-
-    /** Prefetches what {@link #gatherLongs} reads. */
-    void prefetchLongs(int[] indexes, int start, int end, Prefetcher prefetcher) {
-        for (int index = start; index < end && end - start <= Prefetcher.MAX_RUN_LENGTH; index++) {
-            prefetchLong(indexes[index], prefetcher);
         }
     }
 
@@ -136,6 +140,21 @@ final class PackedLongs {
             target[targetIndex - start + index] =
                     (int) (base + (readBits(heapBytes, mappedBytes, index * width) & fieldMask));
         }
+    }
+
+    /** Returns the values at {@code indexes[start]} up to {@code indexes[end]}. */
+    int[] gatherInts(int[] indexes, int start, int end) {
+        byte[] heapBytes = array;
+        MappedByteBuffer mappedBytes = mapped;
+        long width = bitWidth;
+        long fieldMask = mask;
+        long base = minimum;
+        int[] values = new int[end - start];
+        for (int index = 0; index < values.length; index++) {
+            values[index] =
+                    (int) (base + (readBits(heapBytes, mappedBytes, indexes[start + index] * width) & fieldMask));
+        }
+        return values;
     }
 
     /** Stores in {@code target[i]} {@code addend} plus the value at {@code indexes[i]}, for {@code i} from {@code start} up to {@code end}. The loop is short, so its cache misses overlap. */

@@ -17,6 +17,12 @@ final class PackedNumberColumn extends PackedColumn {
         this.vectorKind = packer.getType().getVectorKind();
     }
 
+    private PackedNumberColumn(PackedNumberColumn original, List<ByteBuffer> buffers) {
+        super(original, buffers);
+        this.slots = new PackedLongs(buffers.get(0));
+        this.vectorKind = original.vectorKind;
+    }
+
     @Override
     public void appendValues(VectorBuilder builder, int[] positions, int start, int end) {
         long[] values = new long[end - start];
@@ -35,8 +41,13 @@ final class PackedNumberColumn extends PackedColumn {
     }
 
     @Override
-    public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {
-        slots.prefetchLongs(positions, start, end, prefetcher);
+    public StoredColumn copyInIndexOrder(Positions bucket, BufferStore store) {
+        return new PackedNumberColumn(this, storeInIndexOrder(slots, bucket, store));
+    }
+
+    @Override
+    public void prefetchValue(int position, Prefetcher prefetcher) {
+        slots.prefetchLong(position, prefetcher);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.data.vector.Indexes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Ascending positions in a segment: a slice of an array or of an index, which is never modified. */
@@ -108,6 +110,26 @@ public final class Positions {
         return new Positions(array, packed, findFirstAtLeast(startPosition), findFirstAtLeast(endPosition));
     }
 
+    /** Returns the numbers of these positions' entries in their index. */
+    public IntArrayList listEntries() {
+        return IntArrayList.wrap(Indexes.createRange(start, end));
+    }
+
+    /** Returns the positions in the index's entries {@code entries[fromIndex]} up to {@code entries[toIndex]}. */
+    public int[] resolveEntries(int[] entries, int fromIndex, int toIndex) {
+        return getIndexEntries().gatherInts(entries, fromIndex, toIndex);
+    }
+
+    PackedLongs getIndexEntries() {
+        return Objects.requireNonNull(packed);
+    }
+
+    public IntArrayList listPositions() {
+        IntArrayList positions = new IntArrayList(size());
+        appendTo(positions);
+        return positions;
+    }
+
     public void prefetchPositions(Prefetcher prefetcher) {
         if (packed != null && start < end) {
             packed.prefetchLong(start, prefetcher);
@@ -126,7 +148,8 @@ public final class Positions {
         }
     }
 
-    private int getEntry(int index) {
+    /** Returns the position in entry {@code index} of the whole array or index. */
+    public int getEntry(int index) {
         return packed == null ? array[index] : packed.getInt(index);
     }
 

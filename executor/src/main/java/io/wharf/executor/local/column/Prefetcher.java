@@ -10,9 +10,6 @@ public final class Prefetcher {
     /** With fewer segments, there are too few cache misses to overlap. */
     public static final int MIN_SEGMENT_COUNT = 4;
 
-    /** The loop that reads this many values of one segment overlaps its own cache misses. */
-    static final int MAX_RUN_LENGTH = 48;
-
     private static final int CAPACITY = 64;
 
     private final MappedByteBuffer[] buffers = new MappedByteBuffer[CAPACITY];

@@ -8,9 +8,10 @@ import io.wharf.executor.local.vector.BufferValueIds;
 import io.wharf.executor.local.vector.ValueIds;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The values of one column of one segment, with random access by position. */
-public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
+public abstract sealed class StoredColumn permits VectorColumn, PackedColumn, IndexOrderView {
     private final SqlType type;
     private final int size;
 
@@ -28,6 +29,10 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
     public static StoredColumn compressVector(ColumnVector vector, BufferStore store) {
         return ColumnPacker.packColumn(vector.getType(), vector.size(), packer -> packer.addValues(vector), store)
                 .values();
+    }
+
+    final SqlType getType() {
+        return type;
     }
 
     public final int size() {
@@ -98,8 +103,13 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn {
         throw createNoSlotsError();
     }
 
-    /** Prefetches the first load of each value at {@code positions[start]} up to {@code positions[end]}. */
-    public void prefetchValues(int[] positions, int start, int end, Prefetcher prefetcher) {}
+    /** Returns a copy that reads like an {@link IndexOrderView} of {@code bucket}, or null if the values have no fixed width. */
+    public @Nullable StoredColumn copyInIndexOrder(Positions bucket, BufferStore store) {
+        return null;
+    }
+
+    /** Prefetches the first load of the value at {@code position}. */
+    public void prefetchValue(int position, Prefetcher prefetcher) {}
 
     /** As {@link ValueIds#gatherIds}. */
     public long gatherValueIds(int[] positions, int start, int end, long firstId, long[] ids) {

@@ -64,9 +64,11 @@ final class VectorColumn extends StoredColumn {
         long offset = Long.MIN_VALUE - minimum;
         long limit = maximum + offset;
         long flags = 0;
-        for (int position = end - 1; position >= start; position--) {
-            flags = flags << 1
-                    | (nulls != null && nulls[position] ? 0 : Vectors.flagAtMost(values[position] + offset, limit));
+        for (int position = start; position < end; position++) {
+            flags |= (long) Vectors.flagAtMost(values[position] + offset, limit) << position;
+        }
+        for (int position = start; nulls != null && position < end; position++) {
+            flags &= ~((nulls[position] ? 1L : 0) << position);
         }
         return flags;
     }

@@ -114,17 +114,17 @@ public record ColumnRange(ColumnDefinition column, long minimum, long maximum) {
         return !bounds.hasNull() && bounds.minimum() >= minimum && bounds.maximum() <= maximum;
     }
 
-    /** Removes from {@code positions} those at which the column of {@code reader} is outside the range. */
-    void retainMatches(SegmentReader reader, IntArrayList positions) {
+    /** Removes those of {@code rows}, numbered as for {@link SegmentReader#getValues}, that are outside the range. */
+    void retainMatches(SegmentReader reader, IntArrayList rows) {
         StoredColumn values = reader.getValues(column);
-        Outliers outliers = findOutliers(reader, values, positions.size());
-        positions.size(
+        Outliers outliers = findOutliers(reader, rows.size());
+        rows.size(
                 outliers == null
-                        ? values.retainInRange(positions.elements(), positions.size(), minimum, maximum)
+                        ? values.retainInRange(rows.elements(), rows.size(), minimum, maximum)
                         : outliers.retainInRange(
                                 values,
-                                positions.elements(),
-                                positions.size(),
+                                rows,
+                                reader.resolvePositions(rows),
                                 minimum,
                                 maximum,
                                 includesAll(outliers.getInlierBounds())));
@@ -133,7 +133,7 @@ public record ColumnRange(ColumnDefinition column, long minimum, long maximum) {
     /** The same for the bitmap {@code words} of the positions from {@code start}, a multiple of 64, up to {@code end}. */
     void retainMatches(SegmentReader reader, long[] words, int start, int end) {
         StoredColumn values = reader.getValues(column);
-        Outliers outliers = findOutliers(reader, values, words.length);
+        Outliers outliers = findOutliers(reader, words.length);
         long inlierFlags = outliers != null && includesAll(outliers.getInlierBounds()) ? -1 : 0;
         for (int index = 0; index < words.length; index++) {
             int wordStart = start + index * Long.SIZE;
@@ -144,8 +144,8 @@ public record ColumnRange(ColumnDefinition column, long minimum, long maximum) {
     }
 
     /** Returns null unless the range has all inliers or none. */
-    private @Nullable Outliers findOutliers(SegmentReader reader, StoredColumn values, int testCount) {
-        Outliers outliers = isSingleValue() ? null : reader.getZoneMap(column).findOutliers(values, testCount);
+    private @Nullable Outliers findOutliers(SegmentReader reader, int testCount) {
+        Outliers outliers = isSingleValue() ? null : reader.findOutliers(column, testCount);
         return outliers != null && (includesAll(outliers.getInlierBounds()) || excludesAll(outliers.getInlierBounds()))
                 ? outliers
                 : null;

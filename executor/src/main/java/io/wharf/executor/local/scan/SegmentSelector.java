@@ -167,14 +167,14 @@ record SegmentSelector(
                 || probes.isEmpty()
                 || !(probes.getFirst() instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys))
                 || keys.size() == 0) {
-            return findCandidates(readers, probes);
+            return searchIndexes(readers, probes);
         }
         Prefetcher prefetcher = new Prefetcher();
         for (SegmentReader reader : readers) {
             reader.prefetchIndex(filter.columns().getFirst(), keys, prefetcher);
         }
         prefetcher.loadAddresses();
-        List<SegmentScan> segments = findCandidates(readers, probes);
+        List<SegmentScan> segments = searchIndexes(readers, probes);
         for (SegmentScan segment : segments) {
             segment.prefetchCandidates(prefetcher);
         }
@@ -182,7 +182,7 @@ record SegmentSelector(
         return segments;
     }
 
-    private List<SegmentScan> findCandidates(List<SegmentReader> readers, List<IndexProbe> probes) {
+    private List<SegmentScan> searchIndexes(List<SegmentReader> readers, List<IndexProbe> probes) {
         List<SegmentScan> segments = new ArrayList<>(readers.size());
         for (SegmentReader reader : readers) {
             ProbeResult probed = findCandidates(reader, probes);
@@ -191,12 +191,10 @@ record SegmentSelector(
                 candidates = findRangeCandidates(reader, candidates);
             }
             if (candidates == null || candidates.size() > 0) {
-                segments.add(new SegmentScan(
-                        reader,
+                segments.add(
                         probed != null && probed.positions().equals(candidates)
-                                ? listUndecidedRanges(reader, probed.probe())
-                                : ranges,
-                        candidates));
+                                ? createProbedScan(reader, probed)
+                                : new SegmentScan(reader, ranges, candidates));
             }
         }
         return segments;
@@ -249,11 +247,18 @@ record SegmentSelector(
         return false;
     }
 
+    private SegmentScan createProbedScan(SegmentReader reader, ProbeResult probed) {
+        return probed.probe() instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys) && keys.size() == 1
+                ? new SegmentScan(
+                        reader.openBucket(filter.columns().getFirst(), probed.positions()),
+                        listUndecidedRanges(reader, filter),
+                        probed.positions())
+                : new SegmentScan(reader, ranges, probed.positions());
+    }
+
     /** Omits the range that an exact index has answered, which saves a cache miss for each candidate. */
-    private List<ColumnRange> listUndecidedRanges(SegmentReader reader, IndexProbe probe) {
-        if (!(probe instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys))
-                || keys.size() != 1
-                || filter.keys().rowCount() != 1
+    private List<ColumnRange> listUndecidedRanges(SegmentReader reader, KeyFilter filter) {
+        if (filter.keys().rowCount() != 1
                 || !reader.hasExactIndex(filter.columns().getFirst())) {
             return ranges;
         }

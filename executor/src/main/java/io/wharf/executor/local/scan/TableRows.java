@@ -160,7 +160,7 @@ public final class TableRows extends Rows {
         return new LongVector(column.type(), slots.length, nulls, slots);
     }
 
-    /** Returns {@code column} in the segment of each run, and prefetches its values. */
+    /** Returns {@code column} in the segment of each run, and prefetches the first value of each. */
     private StoredColumn[] openColumn(ColumnDefinition column) {
         StoredColumn[] values = new StoredColumn[readers.size()];
         for (int run = 0; run < values.length; run++) {
@@ -169,7 +169,7 @@ public final class TableRows extends Rows {
         if (values.length >= Prefetcher.MIN_SEGMENT_COUNT) {
             Prefetcher prefetcher = new Prefetcher();
             for (int run = 0; run < values.length; run++) {
-                values[run].prefetchValues(positions, getRunStart(run), runEnds[run], prefetcher);
+                values[run].prefetchValue(positions[getRunStart(run)], prefetcher);
             }
             prefetcher.loadAddresses();
         }

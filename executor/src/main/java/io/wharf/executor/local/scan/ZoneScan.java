@@ -98,14 +98,13 @@ public record ZoneScan(
         return false;
     }
 
-    /** Returns the live candidates from {@code start} up to {@code end}, both within the zone, that are in all ranges. */
+    /** Returns the live candidates from {@code start} up to {@code end}, both within the zone, that are in all ranges, numbered as for {@link SegmentReader#getValues}. */
     public IntArrayList findMatches(int start, int end) {
         if (candidates == null) {
             return scanPositions(start, end);
         }
         Positions selected = candidates.selectRange(start, end);
-        IntArrayList positions = new IntArrayList(selected.size());
-        selected.appendTo(positions);
+        IntArrayList positions = getReader().isInIndexOrder() ? selected.listEntries() : selected.listPositions();
         retainInRanges(positions);
         retainLive(positions);
         return positions;
@@ -141,21 +140,21 @@ public record ZoneScan(
         if (deletions.getDeletedCount() == 0) {
             return;
         }
-        int[] array = positions.elements();
+        int[] resolved = getReader().resolvePositions(positions);
         int liveCount = 0;
         int wordIndex = -1;
         long liveBits = 0;
         for (int start = 0; start < positions.size(); start += Long.SIZE) {
             long flags = 0;
             for (int index = Math.min(positions.size(), start + Long.SIZE) - 1; index >= start; index--) {
-                int position = array[index];
+                int position = resolved[index];
                 if (position / Long.SIZE != wordIndex) {
                     wordIndex = position / Long.SIZE;
                     liveBits = ~deletions.getWord(wordIndex);
                 }
                 flags = flags << 1 | (liveBits >>> position & 1);
             }
-            liveCount = Positions.moveFlagged(array, start, flags, liveCount);
+            liveCount = Positions.moveFlagged(positions.elements(), start, flags, liveCount);
         }
         positions.size(liveCount);
     }

@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -133,6 +134,42 @@ class StoredColumnTest {
                     assertThat(valuesById.computeIfAbsent(ids[index], _ -> value))
                             .isEqualTo(value);
                 }
+            }
+        }
+    }
+
+    @Test
+    void readsTheSameValuesInIndexOrder() {
+        Random random = new Random(4);
+        List<@Nullable Long> keys = random.longs(ROW_COUNT, -1, 9)
+                .<@Nullable Long>mapToObj(key -> key < 0 ? null : key)
+                .toList();
+        Positions bucket = EqualityIndex.buildIndex(
+                        StoredColumn.compressVector(ColumnVector.of(SqlType.BIGINT, keys), DIRECT),
+                        ZoneMap.EMPTY,
+                        DIRECT)
+                .findPositions(new KeySet(ColumnVector.of(SqlType.BIGINT, List.of(5L))), 0);
+        int[] entries = bucket.listEntries().toIntArray();
+        assertThat(entries).hasSizeGreaterThan(Long.SIZE);
+        for (int shift = 0; shift < Long.SIZE; shift++) {
+            List<@Nullable Object> values = new ArrayList<>();
+            boolean isText = shift >= 60;
+            for (int index = 0; index < ROW_COUNT; index++) {
+                Object value = random.nextLong() >> shift;
+                values.add(shift % 2 == 0 && random.nextInt(9) == 0 ? null : isText ? value.toString() : value);
+            }
+            StoredColumn original = StoredColumn.compressVector(
+                    ColumnVector.of(isText ? SqlType.TEXT : SqlType.BIGINT, values), DIRECT);
+            for (StoredColumn column : List.of(
+                    new IndexOrderView(original, bucket, (_, _) -> {}),
+                    Objects.requireNonNull(original.copyInIndexOrder(bucket, DIRECT)))) {
+                assertThat(IntStream.range(0, entries.length)
+                                .mapToObj(column.readValues(entries, entries.length)::getValue)
+                                .toList())
+                        .isEqualTo(bucket.listPositions()
+                                .intStream()
+                                .mapToObj(values::get)
+                                .toList());
             }
         }
     }
