@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches segments for the keys of one lookup. A file whose key index is not cached is deferred: it is read only if
@@ -21,6 +22,9 @@ final class SegmentKeySearch {
     private final KeyLookup lookup;
     private final List<UnfilteredSearch> unfilteredSearches = new ArrayList<>();
     private final List<DeferredFile> deferredFiles = new ArrayList<>();
+
+    /** Null until the search meets a file. A tail alone needs no shared filter. */
+    private @Nullable TableStorage storage;
 
     SegmentKeySearch(KeyLookup lookup) {
         this.lookup = lookup;
@@ -37,6 +41,9 @@ final class SegmentKeySearch {
         int endRank = lookup.findEndRank(rows.getKeyRange(), firstRank, toRank);
         if (!lookup.hasPendingKey(firstRank, endRank) || segment.getLiveRowCount() == 0) {
             return;
+        }
+        if (rows instanceof StoredFile file) {
+            storage = file.getStorage();
         }
         boolean isFiltered = lookup.restrictKeys(segment.getFilterMembership());
         if (!isFiltered || lookup.hasPendingKey(firstRank, endRank)) {
@@ -59,10 +66,10 @@ final class SegmentKeySearch {
         // A shared filter would not have excluded the keys that another segment has.
         for (UnfilteredSearch search : unfilteredSearches) {
             int missCount = lookup.countPendingKeys(search.firstRank, search.endRank);
-            if (missCount > 0) {
-                search.segment
-                        .getFilterMembership()
-                        .recordMisses(missCount, search.segment.getRowCount(), search.segment.getRows()::loadKeyIndex);
+            if (missCount > 0
+                    && storage != null
+                    && search.segment.getFilterMembership().addMisses(missCount, search.segment.getRowCount())) {
+                storage.addToKeyFilter(search.segment);
             }
         }
     }

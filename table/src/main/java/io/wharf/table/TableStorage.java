@@ -7,6 +7,7 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.SharedKeyFilters;
 import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,6 +67,9 @@ public final class TableStorage implements AutoCloseable {
     private final WorkerPool indexReaders = new WorkerPool("index-reader", 2 * MAX_CONCURRENT_INDEX_READS);
     private final DataFileCache fileCache = new ParquetFileCache(this);
     private final WorkerPool computeWorkers;
+    private final WorkerPool keyFilterWorker = new WorkerPool("key-filter", 1);
+    private final SharedKeyFilters keyFilters =
+            new SharedKeyFilters(Runtime.getRuntime().maxMemory() / 8);
     private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
     private final Semaphore writeBufferMebibytes;
     private final AtomicLong unendedFileBytes = new AtomicLong();
@@ -131,6 +135,7 @@ public final class TableStorage implements AutoCloseable {
         computeWorkers.close();
         transferWorkers.close();
         indexReaders.close();
+        keyFilterWorker.close();
     }
 
     public Options getOptions() {
@@ -159,6 +164,14 @@ public final class TableStorage implements AutoCloseable {
 
     WorkerPool getIndexReaders() {
         return indexReaders;
+    }
+
+    /** Runs in the background. After a failure, the segment is searched without a shared filter until the next attempt. */
+    void addToKeyFilter(TableSegment segment) {
+        var _ = keyFilterWorker.submitTask(() -> {
+            keyFilters.addSegment(segment.getFilterMembership(), segment.getRows()::loadKeyIndex);
+            return segment;
+        });
     }
 
     RangeCache getRangeCache() {
