@@ -1,5 +1,12 @@
 package io.wharf.bench.harness;
 
+import org.postgresql.core.BaseStatement;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.Query;
+import org.postgresql.core.NativeQuery;
+import org.postgresql.core.SqlCommand;
+import org.postgresql.core.CachedQuery;
+import org.postgresql.core.QueryExecutor;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -118,18 +125,24 @@ public final class Client implements AutoCloseable {
     public long executeUpdate(String sql, List<?> parameters) throws SQLException {
         return sendRequest(connection -> {
             if (parameters.isEmpty()) {
-                try (Statement statement = connection.createStatement()) {
-                    // A text that is sent once must not stay on the server as a named statement.
-                    statement.unwrap(PGStatement.class).setPrepareThreshold(0);
-                    statement.setEscapeProcessing(false);
-                    return statement.executeLargeUpdate(sql);
-                }
+return executeUnparsed(connection, sql);
             }
             try (PreparedStatement statement = prepareStatement(connection, sql, parameters)) {
                 return statement.executeLargeUpdate();
             }
         });
     }
+
+/** Skips pgjdbc's parser, which costs more CPU than the generation of a large INSERT. */
+private static long executeUnparsed(Connection connection, String sql) throws SQLException {
+try (BaseStatement statement = connection.createStatement().unwrap(BaseStatement.class)) {
+// A text that is sent once must not stay on the server as a named statement.
+statement.setPrepareThreshold(0);
+Query query = connection.unwrap(BaseConnection.class).getQueryExecutor().wrap(List.of(new NativeQuery(sql, SqlCommand.BLANK)));
+statement.executeWithFlags(new CachedQuery(sql, query, false), QueryExecutor.QUERY_NO_RESULTS);
+return statement.getLargeUpdateCount();
+}
+}
 
     public void executeStatements(String... statements) throws SQLException {
         for (String sql : statements) {

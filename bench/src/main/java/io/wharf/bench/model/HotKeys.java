@@ -1,5 +1,7 @@
 package io.wharf.bench.model;
 
+import java.util.BitSet;
+import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Zipf;
@@ -66,15 +68,21 @@ public final class HotKeys {
 
     /** Returns distinct keys in key order, in which concurrent upserts cannot deadlock. */
     public List<HotKey> drawKeys(SplittableRandom random, int count) {
-        TreeMap<Long, HotKey> drawn = new TreeMap<>();
-        while (drawn.size() < count) {
-            HotKey key = !coldKeys.isEmpty() && drawn.size() < count / UPSERTED_ROWS_PER_COLD_KEY
-                    ? coldKeys.get(random.nextInt(coldKeys.size()))
-                    : drawKey(random);
-            drawn.put(key.shipmentId(), key);
-        }
-        return List.copyOf(drawn.values());
-    }
+List<HotKey> drawn = new ArrayList<>(count);
+if (!coldKeys.isEmpty()) {
+random.ints(0, coldKeys.size()).distinct().limit(count / UPSERTED_ROWS_PER_COLD_KEY).forEach(index -> drawn.add(coldKeys.get(index)));
+}
+BitSet ranks = new BitSet(keys.size());
+while (drawn.size() < count) {
+int rank = distribution.getRank(random.nextLong());
+if (!ranks.get(rank)) {
+ranks.set(rank);
+drawn.add(keys.get(rank));
+}
+}
+drawn.sort(Comparator.comparingLong(HotKey::shipmentId));
+return drawn;
+}
 
     /** Checks the rows of {@code SELECT shipment_id, scan_count FROM shipments WHERE scan_count <> 0}. */
     public Verdict checkScanCounts(Answer answer, Observation observation) {

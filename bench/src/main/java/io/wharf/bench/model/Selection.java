@@ -39,15 +39,15 @@ public interface Selection {
         return visitor -> parts.forEach(part -> part.visitRows(visitor));
     }
 
-    default Selection filterRows(Dataset dataset, Predicate<Shipment> predicate) {
+    static Selection filterRange(Dataset dataset, int start, int end, Predicate<Shipment> predicate) {
         return visitor -> {
-            Shipment row = new Shipment(dataset);
-            visitRows(position -> {
-                row.moveToRow(position, Dataset.Stage.LOADED);
-                if (predicate.test(row)) {
-                    visitor.visitRow(position);
-                }
-            });
+Shipment row = new Shipment(dataset);
+for (int position = Math.max(0, start); position < end; position++) {
+row.moveToRow(position, Dataset.Stage.LOADED);
+if (predicate.test(row)) {
+visitor.visitRow(position);
+}
+}
         };
     }
 

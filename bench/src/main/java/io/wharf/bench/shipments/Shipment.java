@@ -13,6 +13,8 @@ public final class Shipment {
 
     public static final Zipf CUSTOMER_DISTRIBUTION = new Zipf(Dimensions.CUSTOMER_COUNT);
 
+static final String TRACKING_PREFIX = "VF";
+
     private static final String[] STATUSES = {
         "booked", "picked_up", "in_transit", "in_transit", "customs", "delivered", "delivered", "exception"
     };
@@ -102,7 +104,7 @@ public final class Shipment {
     }
 
     public String getTrackingCode() {
-        return "VF" + getTrackingNumber();
+        return TRACKING_PREFIX + getTrackingNumber();
     }
 
     public long getTrackingNumber() {
