@@ -1,5 +1,6 @@
 package io.wharf.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.Map;
 
 /**
@@ -9,13 +10,12 @@ import java.util.Map;
  * @param writtenAtEpochMillis the node's wall clock, for status displays only
  * @param commitRequestBytes the size of all commit requests that the process has received as an owner
  * @param ownedVersions the last durable version of each database that the node accepts writes for, by database id
- * @param slowWriteMillis the duration of the node's last write probe if it was slow, and otherwise 0
  */
+@JsonIgnoreProperties(ignoreUnknown = true)
 public record Heartbeat(
         long incarnation,
         long sequence,
         long writtenAtEpochMillis,
         long processId,
         long commitRequestBytes,
-        Map<String, Long> ownedVersions,
-        long slowWriteMillis) {}
+        Map<String, Long> ownedVersions) {}

@@ -95,7 +95,7 @@ public final class CommitService implements AutoCloseable {
         membership.addListener(() -> databases
                 .keySet()
                 .retainAll(membership.getTopology().databases().keySet()));
-        PeerHandlers.registerHandlers(server, node, failureDetector, leaseTransfers, executor);
+        PeerHandlers.registerHandlers(server, node, failureDetector, leaseTransfers, this::getDatabase, executor);
         owners.reconcileOwners();
         environment
                 .tableStorage()

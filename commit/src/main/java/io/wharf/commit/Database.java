@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import io.wharf.commit.proto.ResolutionResponse;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.commit.log.ManifestLog;
@@ -34,7 +35,7 @@ public final class Database {
         this.databasePrefix = log.getDatabasePrefix();
         this.counters = new Counters(node.environment().store(), log.getCounterPrefix());
         this.ownerClient = new OwnerClient(record, node);
-        this.resolver = new OutcomeResolver(ownerClient, node.membership());
+        this.resolver = new OutcomeResolver(ownerClient, node);
         this.archive = new OutcomeArchive(record.id(), ownerClient, resolver, node);
         this.history = new DatabaseHistory(this, node.environment());
     }
@@ -150,6 +151,11 @@ public final class Database {
     public long takeCounterNumber(long counterId) {
         return counters.takeNumber(counterId);
     }
+
+ResolutionResponse resolveForPeer(TransactionId id) {
+OutcomeResolver.Resolution resolution = resolver.tryResolveOutcome(openReplica(), id).orElse(OutcomeResolver.Resolution.UNKNOWN);
+return ResolutionResponse.newBuilder().setDecided(resolution.outcome() != TransactionOutcome.UNKNOWN).setCommitVersion(resolution.version()).build();
+}
 
     private Committer createCommitter() {
         return new Committer(openReplica(), ownerClient, resolver, archive, node);

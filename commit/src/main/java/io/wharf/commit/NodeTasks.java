@@ -66,8 +66,7 @@ final class NodeTasks implements AutoCloseable {
                         System.currentTimeMillis(),
                         ProcessHandle.current().pid(),
                         node.owners().getCommitRequestBytes(),
-                        node.owners().getOwnedVersions(),
-                        probe.getSlowWriteMillis())));
+                        node.owners().getOwnedVersions())));
     }
 
     /** Stops the tasks, and waits briefly so that none registers the node again after its shutdown. */

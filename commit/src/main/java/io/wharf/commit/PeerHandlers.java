@@ -1,5 +1,10 @@
 package io.wharf.commit;
 
+import io.wharf.commit.proto.PingResponse;
+import io.wharf.commit.proto.ResolutionRequest;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.commit.log.TransactionId;
+import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import io.wharf.commit.log.Messages;
@@ -29,13 +34,13 @@ final class PeerHandlers {
             RpcServer server,
             NodeServices node,
             FailureDetector failureDetector,
-            LeaseTransfers leaseTransfers,
+            LeaseTransfers leaseTransfers, Function<DatabaseRecord, Database> getDatabase,
             Executor executor) {
         Owners owners = node.owners();
         server.registerHandler(
                 PeerMethod.PING.getId(),
                 (connection, request) -> CompletableFuture.completedFuture(
-                        Int64Value.of(node.environment().clock().readLocalMicros())
+                        PingResponse.newBuilder().setEpochMicros(node.environment().clock().readLocalMicros()).setSlowWriteNanos(node.membership().getWriteProbe().getSlowWriteNanos()).build()
                                 .toByteString()));
         server.registerHandler(
                 PeerMethod.PROBE_NODE.getId(),
@@ -52,6 +57,11 @@ final class PeerHandlers {
                 PeerMethod.OWNER_REQUEST.getId(),
                 (connection, request) -> owners.handleRequest(Messages.parseMessage(OwnerRequest.parser(), request))
                         .thenApply(OwnerResponse::toByteString));
+server.registerHandler(PeerMethod.RESOLVE_TRANSACTION.getId(), (connection, payload) -> {
+ResolutionRequest request = ResolutionRequest.parseFrom(payload);
+DatabaseRecord database = node.membership().getTopology().databases().get(request.getDatabaseId());
+return database == null ? EMPTY_RESPONSE : CompletableFuture.supplyAsync(() -> getDatabase.apply(database).resolveForPeer(TransactionId.parseId(request.getTransactionId())).toByteString(), executor);
+});
         server.registerHandler(
                 PeerMethod.SUBSCRIBE.getId(),
                 (connection, request) -> CompletableFuture.completedFuture(

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  * differs from it. Of two middle clocks, the nearer counts, so one wrong peer cannot outvote this node. Thread-safe.
  */
 public final class ClusterClock {
-    /** Clocks that differ by at most this much agree. It exceeds the delay of a ping that does not time out. */
+    /** Clocks that differ by at most this much agree. It exceeds the delay of a ping whose time is recorded. */
     public static final long TOLERANCE_MICROS = 1_000_000;
 
     private static final long MAX_SAMPLE_AGE_NANOS = Duration.ofSeconds(30).toNanos();

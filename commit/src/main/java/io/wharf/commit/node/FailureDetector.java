@@ -1,5 +1,9 @@
 package io.wharf.commit.node;
 
+import io.wharf.commit.proto.PingResponse;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
@@ -9,6 +13,7 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.Messages;
 import io.wharf.common.rpc.RpcException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +32,10 @@ public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final ByteString UNREACHABLE = ByteString.copyFromUtf8("unreachable");
 
-    /** One report may be older than the end of a slow period of storage itself. */
-    private static final int MIN_SLOW_HEARTBEAT_COUNT = 2;
+/** A pause of the owner, or the end of a slow period of storage itself, causes fewer slow reports than this. */
+private static final int MIN_SLOW_REPORT_COUNT = 6;
+
+private static final int SLOW_REPORTS_PER_RANK = 2;
 
     private enum Failure {
         CONNECTION_REFUSED("it refuses connections"),
@@ -47,8 +54,10 @@ public final class FailureDetector {
     private static final class Watch {
         long heartbeatSequence;
 
-        /** The consecutive heartbeats that reported a write probe far slower than this node's. */
-        int slowHeartbeatCount;
+        /** The consecutive ping responses that reported a write probe far slower than this node's. */
+        int slowReportCount;
+
+final AtomicReference<@Nullable PingResponse> unreadResponse = new AtomicReference<>();
 
         long renewedAtNanos;
         long readAtNanos;
@@ -91,7 +100,7 @@ public final class FailureDetector {
         NodeRecord node = membership.getTopology().nodes().get(nodeId);
         return node == null
                 ? CompletableFuture.completedFuture(ByteString.EMPTY)
-                : pingNode(node).exceptionally(failure -> UNREACHABLE);
+                : pingNode(node, options.heartbeatInterval().multipliedBy(2)).handle((_, failure) -> failure == null ? ByteString.EMPTY : UNREACHABLE);
     }
 
     /** Examines each watched node once. One thread calls this, twice per heartbeat interval. */
@@ -126,15 +135,17 @@ public final class FailureDetector {
         if (ticker.read() - watch.readAtNanos >= options.heartbeatInterval().toNanos()) {
             readHeartbeat(node, watch);
         }
-        if (watch.slowHeartbeatCount >= MIN_SLOW_HEARTBEAT_COUNT + rank) {
+        compareWriteSpeed(node, watch);
+if (watch.slowReportCount >= MIN_SLOW_REPORT_COUNT + SLOW_REPORTS_PER_RANK * rank) {
             return Optional.of(Failure.SLOW_WRITES);
         }
         long timeoutNanos = options.failureTimeout().toNanos() + rankDelayNanos;
         if (watch.readAtNanos - watch.renewedAtNanos >= timeoutNanos) {
             return Optional.of(Failure.RENEWAL_TIMEOUT);
         }
-        if (watch.readAtNanos - watch.reachedAtNanos >= timeoutNanos) {
-            if (watch.confirmedUnreachable) {
+        long silenceNanos = watch.readAtNanos - watch.reachedAtNanos;
+if (silenceNanos >= timeoutNanos - options.heartbeatInterval().toNanos()) {
+            if (watch.confirmedUnreachable && silenceNanos >= timeoutNanos) {
                 return Optional.of(Failure.UNREACHABLE_FROM_PEERS);
             }
             askWitness(node, watch);
@@ -146,10 +157,6 @@ public final class FailureDetector {
         Optional<Heartbeat> heartbeat =
                 catalog.findHeartbeat(node.getNodeId()).filter(found -> found.incarnation() == node.incarnation());
         long sequence = heartbeat.map(Heartbeat::sequence).orElse(0L);
-        if (sequence != watch.heartbeatSequence) {
-            watch.slowHeartbeatCount =
-                    heartbeat.filter(this::isSlowOwner).isPresent() ? watch.slowHeartbeatCount + 1 : 0;
-        }
         long nowNanos = ticker.read();
         // After a storage outage or a pause of this node, the silence says nothing about the watched node.
         boolean interrupted =
@@ -164,23 +171,29 @@ public final class FailureDetector {
         watch.readAtNanos = nowNanos;
     }
 
-    private boolean isSlowOwner(Heartbeat heartbeat) {
-        return heartbeat.slowWriteMillis() > 0
-                && !heartbeat.ownedVersions().isEmpty()
-                && membership.getWriteProbe().isFasterThan(heartbeat.slowWriteMillis());
-    }
+private void compareWriteSpeed(NodeRecord node, Watch watch) {
+PingResponse response = watch.unreadResponse.getAndSet(null);
+if (response != null) {
+boolean slow = response.getSlowWriteNanos() > 0
+&& membership.getTopology().getLiveDatabases().stream().anyMatch(database -> database.lease().isHeldBy(node))
+&& membership.getWriteProbe().isFasterThan(response.getSlowWriteNanos());
+watch.slowReportCount = slow ? watch.slowReportCount + 1 : 0;
+}
+}
 
-    private void sendPing(NodeRecord node, Watch watch) {
-        var _ = pingNode(node).whenComplete((response, failure) -> {
+/** A late response still proves that an overloaded node is reachable, so the ping waits for the failure timeout. */
+private void sendPing(NodeRecord node, Watch watch) {
+var _ = pingNode(node, options.failureTimeout()).whenComplete((response, failure) -> {
             long nowNanos = ticker.read();
             watch.refused =
-                    failure instanceof RpcException e && e.getReason() == RpcException.Reason.CONNECTION_REFUSED;
+                    failure != null && failure.getCause() instanceof RpcException e && e.getReason() == RpcException.Reason.CONNECTION_REFUSED;
             if (!watch.refused) {
                 watch.notRefusedAtNanos = nowNanos;
             }
             if (failure == null) {
                 watch.reachedAtNanos = nowNanos;
                 watch.confirmedUnreachable = false;
+watch.unreadResponse.set(response);
             }
         });
     }
@@ -200,12 +213,14 @@ public final class FailureDetector {
         }
     }
 
-    private CompletableFuture<ByteString> pingNode(NodeRecord node) {
-        CompletableFuture<ByteString> response =
-                peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, options.heartbeatInterval());
-        var _ = response.thenAccept(time -> clock.recordPeerTime(
-                node.getNodeId(),
-                Messages.parseMessage(Int64Value.parser(), time).getValue()));
-        return response;
-    }
+private CompletableFuture<PingResponse> pingNode(NodeRecord node, Duration timeout) {
+long startNanos = ticker.read();
+return peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, timeout).thenApply(payload -> {
+PingResponse response = Messages.parseMessage(PingResponse.parser(), payload);
+if (TimeUnit.NANOSECONDS.toMicros(ticker.read() - startNanos) < ClusterClock.TOLERANCE_MICROS / 2) {
+clock.recordPeerTime(node.getNodeId(), response.getEpochMicros());
+}
+return response;
+});
+}
 }

@@ -36,7 +36,7 @@ public final class Membership {
         this.catalog = catalog;
         this.environment = environment;
         this.address = address;
-        this.writeProbe = new WriteProbe(environment);
+        this.writeProbe = new WriteProbe(environment.store(), environment.ticker());
         this.topologyRefresh = new SharedRefresh(
                 () -> installTopology(catalog.refreshTopology(getTopology())), executor, environment.ticker());
         this.topology = catalog.updateTopology(current -> current.registerNode(address));
@@ -66,7 +66,7 @@ public final class Membership {
     /** Returns whether the node is fast enough, and has been up long enough, to take back its group's databases. */
     public boolean isStable() {
         return topology.isUp(node)
-                && writeProbe.getSlowWriteMillis() == 0
+                && writeProbe.getSlowWriteNanos() == 0
                 && environment.ticker().read() - stableAtNanos >= 0;
     }
 

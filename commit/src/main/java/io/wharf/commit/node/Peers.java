@@ -1,5 +1,6 @@
 package io.wharf.commit.node;
 
+import io.wharf.commit.node.PeerMethod.TrafficClass;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.NodeAddress;
@@ -13,17 +14,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** A node's connections to other compute nodes: one for each peer that it has called. */
+/** A node's connections to other compute nodes: one for each peer and traffic class that it has used. */
 public final class Peers implements AutoCloseable {
     /** Receives events on an event loop thread, and must not block. */
     public interface Listener {
         void handlePush(String nodeId, int methodId, ByteString payload);
 
+/** Reports that the subscriptions at {@code nodeId} have ended with their connection. */
         void handleDisconnect(String nodeId);
     }
 
+private record ClientKey(NodeAddress address, TrafficClass trafficClass) {}
+
     private final CommitEnvironment environment;
-    private final Map<NodeAddress, RpcClient> clients = new ConcurrentHashMap<>();
+    private final Map<ClientKey, RpcClient> clients = new ConcurrentHashMap<>();
     private final Map<NodeAddress, PeerLiveness> livenesses = new ConcurrentHashMap<>();
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
@@ -39,7 +43,7 @@ public final class Peers implements AutoCloseable {
     @CanIgnoreReturnValue
     public CompletableFuture<ByteString> callPeer(
             NodeRecord node, PeerMethod method, ByteString request, Duration timeout) {
-        RpcClient client = clients.computeIfAbsent(node.address(), this::createClient);
+        RpcClient client = clients.computeIfAbsent(new ClientKey(node.address(), method.getTrafficClass()), this::createClient);
         PeerLiveness liveness = getLiveness(node);
         CompletableFuture<ByteString> response = environment
                 .interceptor()
@@ -76,7 +80,8 @@ public final class Peers implements AutoCloseable {
                 _ -> new PeerLiveness(() -> callPeer(node, PeerMethod.PING, ByteString.EMPTY, timeout), timeout));
     }
 
-    private RpcClient createClient(NodeAddress address) {
+    private RpcClient createClient(ClientKey key) {
+NodeAddress address = key.address();
         String nodeId = address.nodeId();
         return environment
                 .transport()
@@ -90,7 +95,9 @@ public final class Peers implements AutoCloseable {
 
                     @Override
                     public void handleDisconnect() {
-                        listeners.forEach(listener -> listener.handleDisconnect(nodeId));
+                        if (key.trafficClass() == TrafficClass.SUBSCRIPTIONS) {
+listeners.forEach(listener -> listener.handleDisconnect(nodeId));
+}
                     }
                 });
     }

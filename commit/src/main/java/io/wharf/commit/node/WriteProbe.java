@@ -1,5 +1,6 @@
 package io.wharf.commit.node;
 
+import java.util.OptionalLong;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
@@ -8,56 +9,101 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a slow node from slow storage. An owner whose commits are slow times a write of one fixed object, and reports
- * the time in its heartbeat. Its watcher times the same write, and takes over only if that is several times faster.
+ * the time in its ping responses. Its watcher times the same write, and takes over only if that is several times faster.
+ * Thread-safe.
  */
 public final class WriteProbe {
     private static final String KEY = "catalog/write-probe";
     private static final ByteString CONTENT = ByteString.copyFrom(new byte[256 << 10]);
     private static final int MIN_SPEEDUP = 5;
 
-    // A probe is slow above this many of the fastest heartbeat writes, which reflect the kind of store, plus the
-    // margin.
+    /** A probe is slow above this many of the fastest heartbeat writes, which reflect the kind of store, plus the margin. */
     private static final int SLOW_HEARTBEAT_COUNT = 10;
+
     private static final Duration SLOW_MARGIN = Duration.ofMillis(100);
+
+    /** The time constant of the moving average of the commit throughput. */
+    private static final double THROUGHPUT_WINDOW_NANOS = 0.5e9;
 
     private final ObjectStore store;
     private final Ticker ticker;
-    private volatile long minHeartbeatMillis = Integer.MAX_VALUE;
-    private volatile long slowWriteMillis;
+    private volatile long minHeartbeatNanos = Duration.ofHours(1).toNanos();
 
-    WriteProbe(CommitEnvironment environment) {
-        this.store = environment.store();
-        this.ticker = environment.ticker();
+    // Guarded by this.
+    private OptionalLong probeStartNanos = OptionalLong.empty();
+    private long lastProbeNanos;
+    private double recentBytes;
+    private long committedAtNanos;
+
+    WriteProbe(ObjectStore store, Ticker ticker) {
+        this.store = store;
+        this.ticker = ticker;
+        this.committedAtNanos = ticker.read();
     }
 
-    /** Returns the duration of this node's last probe if it was slow, and otherwise 0. */
-    public long getSlowWriteMillis() {
-        return slowWriteMillis;
+    /**
+     * Returns the duration of the last or the running probe if it is slow, and otherwise 0. On an overloaded owner a probe
+     * waits behind the commits, so the result is at most the time in which this node commits as many bytes.
+     */
+    public synchronized long getSlowWriteNanos() {
+        long nowNanos = ticker.read();
+        long probeNanos = Math.max(lastProbeNanos, nowNanos - probeStartNanos.orElse(nowNanos));
+        double commitNanos = THROUGHPUT_WINDOW_NANOS * CONTENT.size() / computeRecentBytes(nowNanos);
+        return isSlow(probeNanos) ? Math.min(probeNanos, (long) commitNanos) : 0;
+    }
+
+    public synchronized void recordCommittedBytes(int byteCount) {
+        long nowNanos = ticker.read();
+        recentBytes = computeRecentBytes(nowNanos) + byteCount;
+        committedAtNanos = nowNanos;
     }
 
     public void timeHeartbeat(Runnable heartbeatWrite) {
-        minHeartbeatMillis = Math.min(minHeartbeatMillis, measureMillis(heartbeatWrite));
+        minHeartbeatNanos = Math.min(minHeartbeatNanos, measureNanos(heartbeatWrite));
     }
 
     /** Probes while commits are slow, and then until a probe is fast, so that a slow node takes no lease back. */
     public void probeIfSlow(boolean hasSlowCommits) {
-        if (hasSlowCommits || slowWriteMillis > 0) {
-            long millis = measureProbeMillis();
-            slowWriteMillis = millis > SLOW_MARGIN.toMillis() + SLOW_HEARTBEAT_COUNT * minHeartbeatMillis ? millis : 0;
+        if (hasSlowCommits || getSlowWriteNanos() > 0) {
+            long probeNanos = startProbe();
+            try {
+                probeNanos = measureProbeNanos();
+            } finally {
+                finishProbe(probeNanos);
+            }
         }
     }
 
-    boolean isFasterThan(long peerMillis) {
-        return measureProbeMillis() * MIN_SPEEDUP < peerMillis;
+    boolean isFasterThan(long peerNanos) {
+        return measureProbeNanos() * MIN_SPEEDUP < peerNanos;
     }
 
-    private long measureProbeMillis() {
-        return measureMillis(() -> store.putObject(KEY, CONTENT));
+    /** Returns the duration of the previous probe, which stays valid if this one fails. */
+    private synchronized long startProbe() {
+        probeStartNanos = OptionalLong.of(ticker.read());
+        return lastProbeNanos;
     }
 
-    private long measureMillis(Runnable write) {
+    private synchronized void finishProbe(long probeNanos) {
+        probeStartNanos = OptionalLong.empty();
+        lastProbeNanos = probeNanos;
+    }
+
+    private boolean isSlow(long probeNanos) {
+        return probeNanos > SLOW_MARGIN.toNanos() + SLOW_HEARTBEAT_COUNT * minHeartbeatNanos;
+    }
+
+    private double computeRecentBytes(long nowNanos) {
+        return recentBytes * Math.exp((committedAtNanos - nowNanos) / THROUGHPUT_WINDOW_NANOS);
+    }
+
+    private long measureProbeNanos() {
+        return measureNanos(() -> store.putObject(KEY, CONTENT));
+    }
+
+    private long measureNanos(Runnable write) {
         long startNanos = ticker.read();
         write.run();
-        return TimeUnit.NANOSECONDS.toMillis(ticker.read() - startNanos);
+        return ticker.read() - startNanos;
     }
 }

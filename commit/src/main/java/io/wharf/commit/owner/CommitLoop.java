@@ -38,7 +38,6 @@ final class CommitLoop {
     private static final Duration PUT_RETRY_DELAY = Duration.ofMillis(20);
 
     private static final long SLOW_PUT_NANOS = Duration.ofMillis(100).toNanos();
-    private static final int MIN_SLOW_PUT_COUNT = 2;
 
     /** After storage has refused an entry, rows are refused for this long without a put, which would use up its reserve. */
     private static final Duration FULL_STORAGE_BACKOFF = Duration.ofSeconds(1);
@@ -63,7 +62,6 @@ final class CommitLoop {
     private volatile boolean stopped;
     private volatile boolean putInFlight;
     private volatile long putStartNanos;
-    private final AtomicInteger slowPutCount = new AtomicInteger();
     private volatile long storageFullUntilNanos;
 
     /** Continues the log after {@code head}, which is this epoch's fence. */
@@ -99,9 +97,9 @@ final class CommitLoop {
         return putInFlight && ticker.read() - putStartNanos > stallTimeoutNanos;
     }
 
-    /** Returns whether a put is in flight and the puts before it were slow. */
+    /** Returns whether the put in flight is slow. */
     boolean isSlow() {
-        return putInFlight && slowPutCount.get() >= MIN_SLOW_PUT_COUNT;
+        return putInFlight && ticker.read() - putStartNanos > SLOW_PUT_NANOS;
     }
 
     /** Queues or refuses {@code request} without blocking. */
@@ -248,7 +246,6 @@ final class CommitLoop {
                 }
             });
         } finally {
-            slowPutCount.updateAndGet(count -> ticker.read() - putStartNanos > SLOW_PUT_NANOS ? count + 1 : 0);
             putInFlight = false;
         }
     }

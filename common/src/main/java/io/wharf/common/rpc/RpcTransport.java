@@ -1,5 +1,6 @@
 package io.wharf.common.rpc;
 
+import io.netty.channel.epoll.EpollChannelOption;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.netty.bootstrap.Bootstrap;
@@ -37,6 +38,12 @@ public final class RpcTransport implements AutoCloseable {
     static final int MAX_QUEUED_BYTES = 64 << 20;
 
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+/**
+ * A client reconnects when the server's kernel has acknowledged no data for this long. TCP's retransmission backoff would
+ * otherwise extend a partition by up to its own duration.
+ */
+private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 4000;
 
     private final EventLoopGroup eventLoops;
     private final String clusterSecret;
@@ -106,7 +113,7 @@ public final class RpcTransport implements AutoCloseable {
         return new Bootstrap()
                 .group(eventLoop)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS).option(EpollChannelOption.TCP_USER_TIMEOUT, Epoll.isAvailable() ? UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS : null)
                 .handler(createInitializer(false, () -> new Handshake(hmac, isBulk), channel -> frameHandler));
     }
 

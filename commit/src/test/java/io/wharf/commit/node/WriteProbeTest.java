@@ -1,0 +1,41 @@
+package io.wharf.commit.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import io.wharf.store.InMemoryObjectStore;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class WriteProbeTest {
+    private static final Duration PROBE_DURATION = Duration.ofMillis(400);
+
+    private long nowNanos;
+    private long nanosPerRead;
+
+    private final WriteProbe probe = new WriteProbe(new InMemoryObjectStore(), new Ticker() {
+        @Override
+        public long read() {
+            nowNanos += nanosPerRead;
+            return nowNanos;
+        }
+    });
+
+    @Test
+    void discountsASlowProbeOnlyWhileCommitThroughputIsHigh() {
+        probe.timeHeartbeat(() -> {});
+        nanosPerRead = PROBE_DURATION.toNanos();
+        probe.probeIfSlow(true);
+        nanosPerRead = 0;
+        assertThat(probe.getSlowWriteNanos()).isGreaterThanOrEqualTo(PROBE_DURATION.toNanos());
+
+        for (int entryIndex = 0; entryIndex < 20; entryIndex++) {
+            probe.recordCommittedBytes(5 << 20);
+            nowNanos += Duration.ofMillis(100).toNanos();
+        }
+        assertThat(Duration.ofNanos(probe.getSlowWriteNanos())).isBetween(Duration.ofMillis(4), Duration.ofMillis(6));
+
+        nowNanos += Duration.ofSeconds(3).toNanos();
+        assertThat(probe.getSlowWriteNanos()).isGreaterThanOrEqualTo(PROBE_DURATION.toNanos());
+    }
+}
