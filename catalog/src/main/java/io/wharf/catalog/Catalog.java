@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
- * The cluster's shared catalog, kept as conditional objects in the store. It holds no state of its own, so any process
+ * The cluster's shared catalog, kept as conditional objects in the store. It caches only immutable objects, so any process
  * can use it. Every method reads or writes storage, and may throw {@link io.wharf.store.StoreUnavailableException}.
  */
 public final class Catalog {
@@ -21,39 +21,33 @@ public final class Catalog {
     private static final String PINS_PREFIX = "catalog/pins/";
     private static final String ACCESS_POLICY_KEY = "catalog/access-policy";
 
-    /** The length of a prefix of the encoded topology that always includes its revision. */
-    private static final int REVISION_PREFIX_BYTES = 64;
+private final JsonObjects objects;
+private final TopologyStore topologies;
 
-    private final ObjectStore store;
-    private final JsonObjects objects;
+public Catalog(ObjectStore store) {
+this.objects = new JsonObjects(store);
+this.topologies = new TopologyStore(store);
+}
 
-    public Catalog(ObjectStore store) {
-        this.store = store;
-        this.objects = new JsonObjects(store);
-    }
+public Topology readTopology() {
+return topologies.readTopology();
+}
 
-    public Topology readTopology() {
-        return objects.readValue(TOPOLOGY_KEY, Topology.class).orElse(Topology.EMPTY);
-    }
+/** Returns the current topology. If it is still {@code known}, only a few bytes are read. */
+public Topology refreshTopology(Topology known) {
+return topologies.refreshTopology(known);
+}
 
-    /** Returns the current topology. If it is still {@code known}, only a few bytes are read. */
-    public Topology refreshTopology(Topology known) {
-        String prefix = store.getRange(TOPOLOGY_KEY, 0, REVISION_PREFIX_BYTES)
-                .map(ByteString::toStringUtf8)
-                .orElse("");
-        return prefix.contains("{\"revision\":" + known.revision() + ",") ? known : readTopology();
-    }
+/** Deletes the objects that only earlier revisions of the topology used. It is safe at any time. */
+public void deleteUnusedTopologyBases() {
+topologies.deleteUnusedBases();
+}
 
     /** Applies {@code update} atomically and returns the result. It may run again, also on its own result. */
     @CanIgnoreReturnValue
     public Topology updateTopology(UnaryOperator<Topology> update) {
-        return objects.updateValue(TOPOLOGY_KEY, Topology.class, Topology.EMPTY, current -> {
-            Topology updated = update.apply(current);
-            return updated.equals(current)
-                    ? current
-                    : new Topology(current.revision() + 1, updated.nodes(), updated.databases());
-        });
-    }
+return topologies.updateTopology(update);
+}
 
     public void writeHeartbeat(String nodeId, Heartbeat heartbeat) {
         objects.writeValue(createKey(HEARTBEAT_PREFIX, nodeId), heartbeat);

@@ -19,16 +19,17 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
- * The nodes, databases and leases of a cluster. Immutable. They form one conditional object, so that evicting a node
- * and moving all its leases is one atomic write, and a node learns of any change with one request.
+ * The nodes, databases and leases of a cluster. Immutable. One conditional write of the {@link TopologyHead}
+ * changes them, so that evicting a node and moving all its leases is atomic, and a node learns of any change with one request.
  *
  * @param revision rises with each stored change
  * @param nodes the nodes by id
  * @param databases the databases by id
+ * @param maxRemovedIncarnation new nodes start above it, so that a removed node never repeats an incarnation
  */
 public record Topology(
-        long revision, SortedMap<String, NodeRecord> nodes, SortedMap<String, DatabaseRecord> databases) {
-    public static final Topology EMPTY = new Topology(0, new TreeMap<>(), new TreeMap<>());
+        long revision, SortedMap<String, NodeRecord> nodes, SortedMap<String, DatabaseRecord> databases, long maxRemovedIncarnation) {
+    public static final Topology EMPTY = new Topology(0, new TreeMap<>(), new TreeMap<>(), 0);
 
     private static final int WATCHER_COUNT = 3;
     private static final int MAX_SAME_GROUP_WATCHER_COUNT = 2;
@@ -66,19 +67,6 @@ public record Topology(
         return Optional.ofNullable(nodes.get(lease.nodeId())).filter(node -> node.isUp() && lease.isHeldBy(node));
     }
 
-    /** Chooses the node of {@code groupName} that is responsible for {@code subject}, by rendezvous hashing. */
-    public Optional<NodeRecord> chooseNode(String groupName, String subject) {
-        return chooseNode(node -> node.getGroupName().equals(groupName), subject);
-    }
-
-    /** Chooses the node that passes the versions of {@code database} on to {@code groupName}. It is never the owner. */
-    public Optional<NodeRecord> chooseRelay(String groupName, DatabaseRecord database) {
-        return chooseNode(
-                node -> node.getGroupName().equals(groupName)
-                        && !database.lease().isHeldBy(node),
-                "relay/" + database.id());
-    }
-
     /**
      * Returns, by rank, the nodes that watch {@code node} and inherit its leases: its successors on a hash ring, those
      * of its own group first. Its immediate successor is always included, so every node watches at least one other.
@@ -105,7 +93,7 @@ public record Topology(
         NodeRecord previous = nodes.get(address.nodeId());
         int number = previous == null || previous.number() == 0 ? chooseNodeNumber() : previous.number();
         NodeRecord node = previous == null
-                ? new NodeRecord(address, 1, NodeRecord.State.UP, false, number)
+                ? new NodeRecord(address, maxRemovedIncarnation + 1, NodeRecord.State.UP, false, number)
                 : new NodeRecord(
                         address,
                         previous.incarnation() + 1,
@@ -190,28 +178,30 @@ public record Topology(
         }
         SortedMap<String, DatabaseRecord> newDatabases = new TreeMap<>(databases);
         newDatabases.put(id, new DatabaseRecord(id, name, owner.getGroupName(), Lease.createFor(owner, 1), false));
-        return new Topology(revision, nodes, newDatabases);
+        return new Topology(revision, nodes, newDatabases, maxRemovedIncarnation);
     }
 
     /** Applies {@code update} to each database that matches {@code filter}. */
     public Topology updateDatabases(Predicate<DatabaseRecord> filter, UnaryOperator<DatabaseRecord> update) {
         SortedMap<String, DatabaseRecord> newDatabases = new TreeMap<>(databases);
         newDatabases.replaceAll((id, database) -> filter.test(database) ? update.apply(database) : database);
-        return new Topology(revision, nodes, newDatabases);
+        return new Topology(revision, nodes, newDatabases, maxRemovedIncarnation);
     }
 
     /** Forgets a dropped database whose objects have been reclaimed. */
     public Topology removeDatabase(String id) {
         SortedMap<String, DatabaseRecord> newDatabases = new TreeMap<>(databases);
         newDatabases.remove(id);
-        return new Topology(revision, nodes, newDatabases);
+        return new Topology(revision, nodes, newDatabases, maxRemovedIncarnation);
     }
 
-    private Optional<NodeRecord> chooseNode(Predicate<NodeRecord> isCandidate, String subject) {
-        return nodes.values().stream()
-                .filter(node -> node.isUp() && isCandidate.test(node))
-                .max(Comparator.comparingLong(node -> hashText(subject + '/' + node.getNodeId())));
-    }
+/** Forgets {@code node} if it is down and unchanged. The last node of a group stays, because grants refer to the group. */
+public Topology removeNode(NodeRecord node) {
+SortedMap<String, NodeRecord> newNodes = new TreeMap<>(nodes);
+boolean removable = !node.isUp() && newNodes.remove(node.getNodeId(), node)
+&& newNodes.values().stream().anyMatch(other -> other.getGroupName().equals(node.getGroupName()));
+return removable ? new Topology(revision, newNodes, databases, Math.max(maxRemovedIncarnation, node.incarnation())) : this;
+}
 
     private NavigableMap<Long, NodeRecord> createRing() {
         NavigableMap<Long, NodeRecord> ring = new TreeMap<>();
@@ -235,7 +225,7 @@ public record Topology(
     private Topology putNode(NodeRecord node) {
         SortedMap<String, NodeRecord> newNodes = new TreeMap<>(nodes);
         newNodes.put(node.getNodeId(), node);
-        return new Topology(revision, newNodes, databases);
+        return new Topology(revision, newNodes, databases, maxRemovedIncarnation);
     }
 
     private Topology transferVacantLeases(NodeRecord holder) {
@@ -244,7 +234,7 @@ public record Topology(
                 database -> database.transferLease(holder));
     }
 
-    private static long hashText(String text) {
+    static long hashText(String text) {
         return Hashing.farmHashFingerprint64()
                 .hashString(text, StandardCharsets.UTF_8)
                 .asLong();

@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import io.wharf.catalog.NodeChooser;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -92,6 +93,7 @@ public final class CommitService implements AutoCloseable {
         FailureDetector failureDetector = new FailureDetector(catalog, membership, peers, environment);
         peers.addListener(new PushReceiver(replicas, subscriptions, relay, prefetcher, membership, peers, environment));
         membership.addListener(owners::reconcileOwners);
+membership.addListener(() -> peers.retainNodes(membership.getTopology().nodes().keySet()));
         membership.addListener(() -> databases
                 .keySet()
                 .retainAll(membership.getTopology().databases().keySet()));
@@ -282,9 +284,9 @@ public final class CommitService implements AutoCloseable {
 
     /** Makes {@code groupName} the database's preferred group, and waits until a node of that group owns it. */
     public void setOwnerGroup(String databaseName, String groupName) {
-        String id = readDatabase(databaseName).id();
-        NodeRecord target = getTopology()
-                .chooseNode(groupName, id)
+        DatabaseRecord record = readDatabase(databaseName);
+String id = record.id();
+        NodeRecord target = NodeChooser.createForGroup(groupName).chooseNode(getTopology(), record)
                 .orElseThrow(() -> new WharfException(
                         SqlState.UNDEFINED_OBJECT, "compute group \"%s\" has no running node".formatted(groupName)));
         changeTopology(

@@ -1,5 +1,6 @@
 package io.wharf.maintenance;
 
+import io.wharf.catalog.NodeChooser;
 import com.google.common.base.Suppliers;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeAddress;
@@ -36,6 +37,7 @@ public final class MaintenanceService implements AutoCloseable {
     private static final long MAX_COLLECTION_INTERVAL_SECONDS = 10;
 
     private final CommitService commitService;
+private final NodeChooser nodeChooser;
     private final Compactor compactor;
     private final GarbageCollector garbageCollector;
     private final Supplier<Map<String, Long>> latestVersions;
@@ -48,6 +50,7 @@ public final class MaintenanceService implements AutoCloseable {
 
     private MaintenanceService(CommitService commitService, Duration retention) {
         this.commitService = commitService;
+this.nodeChooser = NodeChooser.createForGroup(commitService.getNode().getGroupName());
         this.compactor = new Compactor(commitService);
         this.garbageCollector = new GarbageCollector(commitService, retention);
         this.latestVersions = Suppliers.memoizeWithExpiration(
@@ -75,12 +78,12 @@ public final class MaintenanceService implements AutoCloseable {
     }
 
     /** Returns the databases, dropped ones included, that {@code node} maintains. Nodes of other groups examine none. */
-    static List<DatabaseRecord> listAssignedDatabases(Topology topology, NodeAddress node) {
+    static List<DatabaseRecord> listAssignedDatabases(Topology topology, NodeAddress node, NodeChooser chooser) {
         if (!chooseGroup(topology).equals(Optional.of(node.groupName()))) {
             return List.of();
         }
         return topology.databases().values().stream()
-                .filter(database -> topology.chooseNode(node.groupName(), database.id())
+                .filter(database -> chooser.chooseNode(topology, database)
                         .orElseThrow()
                         .getNodeId()
                         .equals(node.nodeId()))
@@ -116,7 +119,7 @@ public final class MaintenanceService implements AutoCloseable {
         if (topology.revision() != assignedRevision) {
             assignedRevision = topology.revision();
             assignedDatabases =
-                    listAssignedDatabases(topology, commitService.getNode().address());
+                    listAssignedDatabases(topology, commitService.getNode().address(), nodeChooser);
         }
         return assignedDatabases;
     }

@@ -1,5 +1,7 @@
 package io.wharf.maintenance;
 
+import io.wharf.catalog.NodeChooser;
+import io.wharf.catalog.DatabaseRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -114,16 +116,20 @@ class MaintenanceServiceTest {
                     "id" + index, "name" + index, topology.getUpNodes().getFirst());
         }
 
-        var firstDatabases = MaintenanceService.listAssignedDatabases(topology, first);
+        var firstDatabases = listAssignedDatabases(topology, first);
         assertThat(firstDatabases).hasSizeBetween(10, 30);
-        assertThat(MaintenanceService.listAssignedDatabases(topology, second))
+        assertThat(listAssignedDatabases(topology, second))
                 .hasSize(40 - firstDatabases.size())
                 .doesNotContainAnyElementsOf(firstDatabases);
     }
 
+private static List<DatabaseRecord> listAssignedDatabases(Topology topology, NodeAddress node) {
+return MaintenanceService.listAssignedDatabases(topology, node, NodeChooser.createForGroup(node.groupName()));
+}
+
     private static List<String> listWorkingGroups(Topology topology) {
         return topology.getUpNodes().stream()
-                .filter(node -> !MaintenanceService.listAssignedDatabases(topology, node.address())
+                .filter(node -> !listAssignedDatabases(topology, node.address())
                         .isEmpty())
                 .map(NodeRecord::getGroupName)
                 .toList();

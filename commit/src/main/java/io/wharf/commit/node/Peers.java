@@ -1,5 +1,6 @@
 package io.wharf.commit.node;
 
+import java.util.Set;
 import io.wharf.commit.node.PeerMethod.TrafficClass;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -67,6 +68,16 @@ private record ClientKey(NodeAddress address, TrafficClass trafficClass) {}
                 ByteString.EMPTY,
                 environment.options().responseTimeout());
     }
+
+/** Closes the connections to all nodes but {@code nodeIds}. */
+public void retainNodes(Set<String> nodeIds) {
+livenesses.keySet().removeIf(address -> !nodeIds.contains(address.nodeId()));
+clients.forEach((key, client) -> {
+if (!nodeIds.contains(key.address().nodeId()) && clients.remove(key, client)) {
+client.close();
+}
+});
+}
 
     @Override
     public void close() {

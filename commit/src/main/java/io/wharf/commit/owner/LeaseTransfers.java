@@ -1,5 +1,6 @@
 package io.wharf.commit.owner;
 
+import io.wharf.catalog.NodeChooser;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.DatabaseRecord;
@@ -29,13 +30,15 @@ public final class LeaseTransfers {
     private final Peers peers;
     private final Replicas replicas;
     private final Owners owners;
+private final NodeChooser nodeChooser;
     private final LeaseBalancer balancer;
     private final CommitEnvironment environment;
     private volatile boolean leaving;
 
     public LeaseTransfers(
             Membership membership, Peers peers, Replicas replicas, Owners owners, CommitEnvironment environment) {
-        this.balancer = new LeaseBalancer(environment);
+        this.nodeChooser = NodeChooser.createForGroup(membership.getNode().getGroupName());
+this.balancer = new LeaseBalancer(environment, nodeChooser);
         this.environment = environment;
         this.membership = membership;
         this.peers = peers;
@@ -52,7 +55,7 @@ public final class LeaseTransfers {
                 .filter(database -> owners.hasEnded(database)
                         || (stable
                                 && isDisplaced(database)
-                                && topology.chooseNode(self.getGroupName(), database.id())
+                                && nodeChooser.chooseNode(topology, database)
                                         .equals(Optional.of(self))))
                 .toList());
         if (stable) {

@@ -1,5 +1,6 @@
 package io.wharf.commit.replica;
 
+import io.wharf.catalog.NodeChooser;
 import com.google.common.base.Ticker;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
@@ -17,19 +18,17 @@ final class RouteSelector {
     /** How long a node subscribes at the owner after its relay has failed it. */
     private static final Duration BYPASS_DURATION = Duration.ofSeconds(5);
 
-    /** Choosing a relay takes time in the number of nodes, so the result is kept for the topology's {@code revision}. */
-    private record RelayChoice(long revision, Optional<NodeRecord> relay) {}
-
     private record Bypass(Route route, long untilNanos) {}
 
     private final Membership membership;
     private final Ticker ticker;
-    private final Map<String, RelayChoice> relayChoices = new ConcurrentHashMap<>();
+    private final NodeChooser relays;
     private final Map<String, Bypass> bypasses = new ConcurrentHashMap<>();
 
     RouteSelector(Membership membership, Ticker ticker) {
         this.membership = membership;
         this.ticker = ticker;
+this.relays = NodeChooser.createForRelays(membership.getNode().getGroupName());
     }
 
     /** Returns null if the replica is not loaded, or its database is dropped, has no owner or is owned by this node. */
@@ -47,7 +46,7 @@ final class RouteSelector {
         }
         long epoch = database.lease().epoch();
         // A former relay stays at the owner until its subscribers have moved, so that they miss no push.
-        return findRelay(topology, database)
+        return relays.chooseNode(topology, database)
                 .filter(relay -> !relay.getNodeId().equals(self.getNodeId()) && !replica.isRelaying())
                 .map(relay -> new Route(relay, epoch, true))
                 .filter(route -> !isBypassed(database.id(), route))
@@ -62,19 +61,7 @@ final class RouteSelector {
     }
 
     void retainDatabases(Set<String> databaseIds) {
-        relayChoices.keySet().retainAll(databaseIds);
         bypasses.keySet().retainAll(databaseIds);
-    }
-
-    private Optional<NodeRecord> findRelay(Topology topology, DatabaseRecord database) {
-        RelayChoice choice = relayChoices.get(database.id());
-        if (choice == null || choice.revision() != topology.revision()) {
-            choice = new RelayChoice(
-                    topology.revision(),
-                    topology.chooseRelay(membership.getNode().getGroupName(), database));
-            relayChoices.put(database.id(), choice);
-        }
-        return choice.relay();
     }
 
     private boolean isBypassed(String databaseId, Route route) {

@@ -36,20 +36,23 @@ public final class GarbageCollector {
     private final CommitService commitService;
     private final Duration retention;
     private final PinReader pinReader;
+private final CatalogCollector catalogCollector;
     private Map<CollectorKey, Collector> collectors = Map.of();
 
     public GarbageCollector(CommitService commitService, Duration retention) {
         this.commitService = commitService;
         this.retention = retention;
         CommitEnvironment environment = commitService.getEnvironment();
-        this.pinReader = new PinReader(new Catalog(environment.store()), environment.ticker(), PIN_TIMEOUT);
+        Catalog catalog = new Catalog(environment.store());
+this.catalogCollector = new CatalogCollector(catalog, environment.ticker());
+this.pinReader = new PinReader(catalog, environment.ticker(), PIN_TIMEOUT);
     }
 
     /**
      * Runs one round on each of {@code databases} that has new commits or pending garbage. A database whose round fails
      * is logged and retried in a later call.
      *
-     * @throws StoreUnavailableException if the heartbeats or pins cannot be read
+     * @throws StoreUnavailableException if the heartbeats, the pins or the topology cannot be accessed
      */
     public synchronized void collectGarbage(Collection<DatabaseRecord> databases) {
         Map<String, Long> latestVersions = commitService.readLatestVersions(
@@ -71,6 +74,9 @@ public final class GarbageCollector {
             startedRounds.forEach((database, collector) ->
                     runPhase(database, () -> collector.deleteGarbage(PinSet.combinePins(pins, database.id()))));
         }
+if (!databases.isEmpty()) {
+catalogCollector.collectGarbage(commitService.getTopology());
+}
     }
 
     /** Runs one round on all databases. */
