@@ -1,5 +1,6 @@
 package io.wharf.commit.owner;
 
+import io.wharf.commit.node.WriteProbe;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Lease;
@@ -32,6 +33,7 @@ final class Owner {
 
     private final Lease lease;
     private final Replica replica;
+private final WriteProbe writeProbe;
     private final CommitEnvironment environment;
     private final Executor executor;
     private final Subscribers subscribers;
@@ -44,9 +46,10 @@ final class Owner {
     /** Since when the takeover has been writing its fence or failing to reach storage. */
     private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
 
-    Owner(Lease lease, Replica replica, CommitEnvironment environment, Executor executor) {
+    Owner(Lease lease, Replica replica, WriteProbe writeProbe, CommitEnvironment environment, Executor executor) {
         this.lease = lease;
         this.replica = replica;
+this.writeProbe = writeProbe;
         this.environment = environment;
         this.executor = executor;
         this.subscribers = new Subscribers(replica.getDatabaseId(), false);
@@ -207,6 +210,7 @@ final class Owner {
     private void handleDurableEntry(StoredEntry entry) {
         subscribers.pushEntry(entry.content());
         checkpoints.recordEntry(entry);
+writeProbe.recordCommittedBytes(entry.content().size());
         if (replica.getHead().state().getTailBytes() > environment.options().maxTailBytes() / 2) {
             tailPressureListeners.forEach(Runnable::run);
         }
