@@ -138,7 +138,7 @@ private static long executeUnparsed(Connection connection, String sql) throws SQ
 try (BaseStatement statement = connection.createStatement().unwrap(BaseStatement.class)) {
 // A text that is sent once must not stay on the server as a named statement.
 statement.setPrepareThreshold(0);
-Query query = connection.unwrap(BaseConnection.class).getQueryExecutor().wrap(List.of(new NativeQuery(sql, SqlCommand.BLANK)));
+Query query = connection.unwrap(BaseConnection.class).getQueryExecutor().wrap(List.of(new NativeQuery(sql, new int[0], false, SqlCommand.BLANK)));
 statement.executeWithFlags(new CachedQuery(sql, query, false), QueryExecutor.QUERY_NO_RESULTS);
 return statement.getLargeUpdateCount();
 }
