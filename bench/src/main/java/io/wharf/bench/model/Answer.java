@@ -26,26 +26,31 @@ import org.postgresql.jdbc.PgResultSet;
 public record Answer(List<long[]> rows) {
     public static Answer runQuery(Connection connection, String sql, List<?> parameters) throws SQLException {
         try (PreparedStatement statement = Client.prepareStatement(connection, sql, parameters);
-PgResultSet resultSet = statement.executeQuery().unwrap(PgResultSet.class)) {
-int columnCount = resultSet.getMetaData().getColumnCount();
-List<long[]> rows = new ArrayList<>();
-while (resultSet.next()) {
-long[] row = new long[columnCount];
-for (int index = 0; index < row.length; index++) {
-row[index] = encodeValue(switch (resultSet.getColumnOID(index + 1)) {
-case Oid.INT4, Oid.INT8 -> resultSet.getLong(index + 1);
-case Oid.NUMERIC -> resultSet.getBigDecimal(index + 1);
-case Oid.TEXT, Oid.VARCHAR -> resultSet.getString(index + 1);
-case Oid.TIMESTAMP -> resultSet.getObject(index + 1, LocalDateTime.class);
-case Oid.TIMESTAMPTZ -> resultSet.getObject(index + 1, OffsetDateTime.class);
-default -> resultSet.getObject(index + 1);
-});
-}
-rows.add(row);
-}
-return new Answer(rows);
-}
-}
+                ResultSet resultSet = statement.executeQuery()) {
+            int[] types = new int[resultSet.getMetaData().getColumnCount()];
+            for (int index = 0; index < types.length; index++) {
+                // pgjdbc reports timestamptz as Types.TIMESTAMP, and getColumnTypeName queries the server's catalog.
+                types[index] = resultSet instanceof PgResultSet rows && rows.getColumnOID(index + 1) == Oid.TIMESTAMPTZ
+                        ? Types.TIMESTAMP_WITH_TIMEZONE
+                        : resultSet.getMetaData().getColumnType(index + 1);
+            }
+            List<long[]> rows = new ArrayList<>();
+            while (resultSet.next()) {
+                long[] row = new long[types.length];
+                for (int index = 0; index < row.length; index++) {
+                    row[index] = encodeValue(
+                            switch (types[index]) {
+                                case Types.TIMESTAMP -> resultSet.getObject(index + 1, LocalDateTime.class);
+                                case Types.TIMESTAMP_WITH_TIMEZONE ->
+                                    resultSet.getObject(index + 1, OffsetDateTime.class);
+                                default -> resultSet.getObject(index + 1);
+                            });
+                }
+                rows.add(row);
+            }
+            return new Answer(rows);
+        }
+    }
 
     private static long encodeValue(@Nullable Object value) {
         return switch (value) {

@@ -178,14 +178,10 @@ public final class TableModel {
                 ? dataset.getWallClock()
                         .findPosition(WallClock.getCurrentMicros() - TimeUnit.MICROSECONDS.convert(RETENTION_PERIOD))
                 : end - RETAINED_ROW_COUNT;
-        Shipment row = new Shipment(dataset);
-        for (int position = indexedEnd; position < end; position++) {
-            row.moveToRow(position, Dataset.Stage.LOADED);
-            customerIndex.addRow(row, retainedStart);
-            if (dataset.isRealistic()) {
-                carrierIndex.addRow(row, retainedStart);
-            }
-        }
+customerIndex.addRows(indexedEnd, end, retainedStart);
+if (dataset.isRealistic()) {
+carrierIndex.addRows(indexedEnd, end, retainedStart);
+}
         indexedEnd = end;
         Long expiredTime = progressByTime.lowerKey(Clock.getNanos() - RETENTION_PERIOD.toNanos());
         if (expiredTime != null) {

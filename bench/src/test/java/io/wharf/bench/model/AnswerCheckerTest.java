@@ -148,12 +148,10 @@ class AnswerCheckerTest {
     @Test
     void keepsBlocksExactWhileAnIndexDropsOldRows() {
         RowIndex index = new RowIndex(dataset, _ -> 0, 0);
-        Shipment row = new Shipment(dataset);
         for (int position = 0; position < 100_000; position++) {
-            row.moveToRow(position, Dataset.Stage.LOADED);
             int start = position - 10_000;
             int end = position + 1;
-            index.addRow(row, start);
+            index.addRows(position, end, start);
             if (end % 12_500 == 0) {
                 List<long[]> rows = computeRows(
                         TOTALS,
