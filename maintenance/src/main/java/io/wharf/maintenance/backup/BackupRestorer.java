@@ -75,7 +75,7 @@ public final class BackupRestorer {
             if (!topology.nodes().isEmpty()) {
                 throw createOccupiedError();
             }
-            return new Topology(topology.revision(), topology.nodes(), records);
+            return new Topology(topology.revision(), topology.nodes(), records, topology.maxRemovedIncarnation());
         });
     }
 
