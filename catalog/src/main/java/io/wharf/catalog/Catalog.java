@@ -2,7 +2,6 @@ package io.wharf.catalog;
 
 import com.google.common.io.BaseEncoding;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -21,33 +20,33 @@ public final class Catalog {
     private static final String PINS_PREFIX = "catalog/pins/";
     private static final String ACCESS_POLICY_KEY = "catalog/access-policy";
 
-private final JsonObjects objects;
-private final TopologyStore topologies;
+    private final JsonObjects objects;
+    private final TopologyStore topologies;
 
-public Catalog(ObjectStore store) {
-this.objects = new JsonObjects(store);
-this.topologies = new TopologyStore(store);
-}
+    public Catalog(ObjectStore store) {
+        this.objects = new JsonObjects(store);
+        this.topologies = new TopologyStore(store);
+    }
 
-public Topology readTopology() {
-return topologies.readTopology();
-}
+    public Topology readTopology() {
+        return topologies.readTopology();
+    }
 
-/** Returns the current topology. If it is still {@code known}, only a few bytes are read. */
-public Topology refreshTopology(Topology known) {
-return topologies.refreshTopology(known);
-}
+    /** Returns the current topology. If it is still {@code known}, only a few bytes are read. */
+    public Topology refreshTopology(Topology known) {
+        return topologies.refreshTopology(known);
+    }
 
-/** Deletes the objects that only earlier revisions of the topology used. It is safe at any time. */
-public void deleteUnusedTopologyBases() {
-topologies.deleteUnusedBases();
-}
+    /** Deletes the objects that only earlier revisions of the topology used. It is safe at any time. */
+    public void deleteUnusedTopologyBases() {
+        topologies.deleteUnusedBases();
+    }
 
     /** Applies {@code update} atomically and returns the result. It may run again, also on its own result. */
     @CanIgnoreReturnValue
     public Topology updateTopology(UnaryOperator<Topology> update) {
-return topologies.updateTopology(update);
-}
+        return topologies.updateTopology(update);
+    }
 
     public void writeHeartbeat(String nodeId, Heartbeat heartbeat) {
         objects.writeValue(createKey(HEARTBEAT_PREFIX, nodeId), heartbeat);

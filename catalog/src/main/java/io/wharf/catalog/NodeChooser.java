@@ -55,7 +55,8 @@ public final class NodeChooser {
 
     private boolean changesCandidates(Lease oldLease, Lease newLease) {
         return !oldLease.equals(newLease)
-                && (oldLease.groupName().equals(groupName) || newLease.groupName().equals(groupName));
+                && (oldLease.groupName().equals(groupName)
+                        || newLease.groupName().equals(groupName));
     }
 
     private void updateChoices(Topology topology) {
@@ -64,10 +65,13 @@ public final class NodeChooser {
                 .collect(ImmutableSet.toImmutableSet());
         List<NodeRecord> joinedNodes = List.copyOf(Sets.difference(newCandidates, candidates));
         choicesByDatabaseId.keySet().retainAll(topology.databases().keySet());
-        choicesByDatabaseId.values().removeIf(choice -> choice.node().filter(newCandidates::contains).isEmpty());
+        choicesByDatabaseId
+                .values()
+                .removeIf(
+                        choice -> choice.node().filter(newCandidates::contains).isEmpty());
         if (!joinedNodes.isEmpty()) {
-            choicesByDatabaseId.replaceAll((databaseId, choice) ->
-                    computeChoice(databaseId, choice.lease(), Stream.concat(choice.node().stream(), joinedNodes.stream())));
+            choicesByDatabaseId.replaceAll((databaseId, choice) -> computeChoice(
+                    databaseId, choice.lease(), Stream.concat(choice.node().stream(), joinedNodes.stream())));
         }
         candidates = newCandidates;
         lastTopology = topology;

@@ -28,7 +28,10 @@ import java.util.function.UnaryOperator;
  * @param maxRemovedIncarnation new nodes start above it, so that a removed node never repeats an incarnation
  */
 public record Topology(
-        long revision, SortedMap<String, NodeRecord> nodes, SortedMap<String, DatabaseRecord> databases, long maxRemovedIncarnation) {
+        long revision,
+        SortedMap<String, NodeRecord> nodes,
+        SortedMap<String, DatabaseRecord> databases,
+        long maxRemovedIncarnation) {
     public static final Topology EMPTY = new Topology(0, new TreeMap<>(), new TreeMap<>(), 0);
 
     private static final int WATCHER_COUNT = 3;
@@ -195,13 +198,17 @@ public record Topology(
         return new Topology(revision, nodes, newDatabases, maxRemovedIncarnation);
     }
 
-/** Forgets {@code node} if it is down and unchanged. The last node of a group stays, because grants refer to the group. */
-public Topology removeNode(NodeRecord node) {
-SortedMap<String, NodeRecord> newNodes = new TreeMap<>(nodes);
-boolean removable = !node.isUp() && newNodes.remove(node.getNodeId(), node)
-&& newNodes.values().stream().anyMatch(other -> other.getGroupName().equals(node.getGroupName()));
-return removable ? new Topology(revision, newNodes, databases, Math.max(maxRemovedIncarnation, node.incarnation())) : this;
-}
+    /** Forgets {@code node} if it is down and unchanged. The last node of a group stays, because grants refer to the group. */
+    public Topology removeNode(NodeRecord node) {
+        SortedMap<String, NodeRecord> newNodes = new TreeMap<>(nodes);
+        boolean removable = !node.isUp()
+                && newNodes.remove(node.getNodeId(), node)
+                && newNodes.values().stream()
+                        .anyMatch(other -> other.getGroupName().equals(node.getGroupName()));
+        return removable
+                ? new Topology(revision, newNodes, databases, Math.max(maxRemovedIncarnation, node.incarnation()))
+                : this;
+    }
 
     private NavigableMap<Long, NodeRecord> createRing() {
         NavigableMap<Long, NodeRecord> ring = new TreeMap<>();

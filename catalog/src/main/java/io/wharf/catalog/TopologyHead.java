@@ -31,8 +31,10 @@ record TopologyHead(
                 findChangedRecords(base.databases(), topology.databases()),
                 topology.maxRemovedIncarnation(),
                 baseKey,
-                List.copyOf(Sets.difference(base.nodes().keySet(), topology.nodes().keySet())),
-                List.copyOf(Sets.difference(base.databases().keySet(), topology.databases().keySet())));
+                List.copyOf(
+                        Sets.difference(base.nodes().keySet(), topology.nodes().keySet())),
+                List.copyOf(Sets.difference(
+                        base.databases().keySet(), topology.databases().keySet())));
     }
 
     Topology applyToBase(Topology base) {
@@ -44,13 +46,16 @@ record TopologyHead(
     }
 
     int countDifferences() {
-        return nodes.size() + databases.size()
+        return nodes.size()
+                + databases.size()
                 + (removedNodeIds == null ? 0 : removedNodeIds.size())
                 + (removedDatabaseIds == null ? 0 : removedDatabaseIds.size());
     }
 
-    private static <T> SortedMap<String, T> findChangedRecords(SortedMap<String, T> base, SortedMap<String, T> records) {
-        return new TreeMap<>(Maps.filterEntries(records, entry -> !entry.getValue().equals(base.get(entry.getKey()))));
+    private static <T> SortedMap<String, T> findChangedRecords(
+            SortedMap<String, T> base, SortedMap<String, T> records) {
+        return new TreeMap<>(
+                Maps.filterEntries(records, entry -> !entry.getValue().equals(base.get(entry.getKey()))));
     }
 
     private static <T> SortedMap<String, T> mergeRecords(

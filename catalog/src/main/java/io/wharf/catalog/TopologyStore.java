@@ -21,7 +21,6 @@ final class TopologyStore {
     /** The length of a prefix of the encoded head that always includes its revision. */
     private static final int REVISION_PREFIX_BYTES = 64;
 
-
     private final ObjectStore store;
     private final JsonObjects objects;
     private volatile Base cachedBase = new Base(null, Topology.EMPTY);
@@ -45,14 +44,16 @@ final class TopologyStore {
     Topology updateTopology(UnaryOperator<Topology> update) {
         Topology[] result = {Topology.EMPTY};
         objects.updateValue(Catalog.TOPOLOGY_KEY, TopologyHead.class, EMPTY_HEAD, head -> {
-            // If the head has been replaced and its base deleted, this topology is newer, and the conditional write fails.
+            // If the head has been replaced and its base deleted, this topology is newer, and the conditional write
+            // fails.
             Topology current = resolveHead(head);
             Topology updated = update.apply(current);
             if (updated.equals(current)) {
                 result[0] = current;
                 return head;
             }
-            result[0] = new Topology(current.revision() + 1, updated.nodes(), updated.databases(), updated.maxRemovedIncarnation());
+            result[0] = new Topology(
+                    current.revision() + 1, updated.nodes(), updated.databases(), updated.maxRemovedIncarnation());
             return createHead(result[0], head.baseKey());
         });
         return result[0];
@@ -71,7 +72,8 @@ final class TopologyStore {
 
     /** Writes a new base above a number of differences that minimizes the mean number of records read for a change. */
     private TopologyHead createHead(Topology topology, @Nullable String baseKey) {
-        double maxDifferenceCount = Math.sqrt(2.0 * (topology.nodes().size() + topology.databases().size()));
+        double maxDifferenceCount =
+                Math.sqrt(2.0 * (topology.nodes().size() + topology.databases().size()));
         return findBase(baseKey)
                 .map(base -> TopologyHead.computeDifference(topology, baseKey, base))
                 .filter(head -> head.countDifferences() <= maxDifferenceCount)

@@ -1,6 +1,5 @@
 package io.wharf.catalog;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import io.wharf.store.ObjectStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,9 +27,9 @@ class CatalogTest {
         assertThat(catalog.readTopology().revision()).isEqualTo(24);
     }
 
-@Test
-void opensAndUpdatesATopologyThatWasStoredWhole() {
-store.putObject("catalog/topology", ByteString.copyFromUtf8("""
+    @Test
+    void opensAndUpdatesATopologyThatWasStoredWhole() {
+        store.putObject("catalog/topology", ByteString.copyFromUtf8("""
                 {"formatVersion":1,"value":{"revision":3,"nodes":{\
                 "etl-0":{"address":{"nodeId":"etl-0","groupName":"etl","host":"127.0.0.1","rpcPort":1,"sqlPort":2},\
                 "incarnation":1,"state":"STOPPED","recovered":false},\
@@ -37,88 +37,103 @@ store.putObject("catalog/topology", ByteString.copyFromUtf8("""
                 "incarnation":4,"state":"UP","recovered":true}},\
                 "databases":{"id":{"id":"id","name":"freight","preferredGroup":"ingest",\
                 "lease":{"groupName":"ingest","nodeId":"ingest-0","incarnation":4,"epoch":7},"dropped":false}}}}"""));
-assertThat(readLease()).isEqualTo(new Lease("ingest", "ingest-0", 4, 7));
+        assertThat(readLease()).isEqualTo(new Lease("ingest", "ingest-0", 4, 7));
 
         assertThat(List.of("etl-0", "dev-0", "ingest-0", "etl-0"))
                 .map(nodeId -> registerNode(nodeId).number())
                 .containsExactly(1, 2, 3, 1);
-assertThat(listBaseKeys()).isNotEmpty();
-assertThat(new Catalog(store).readTopology()).isEqualTo(catalog.readTopology());
-assertThat(readLease()).isEqualTo(new Lease("ingest", "ingest-0", 5, 8));
-}
+        assertThat(listBaseKeys()).isNotEmpty();
+        assertThat(new Catalog(store).readTopology()).isEqualTo(catalog.readTopology());
+        assertThat(readLease()).isEqualTo(new Lease("ingest", "ingest-0", 5, 8));
+    }
 
-@Test
-void keepsTheHeadSmallAndEveryReaderExactUnderRandomChanges() {
-Random random = new Random(1);
-Catalog reader = new Catalog(store);
-NodeChooser owners = NodeChooser.createForGroup("dev");
-NodeChooser relays = NodeChooser.createForRelays("dev");
-registerNode("dev-0");
-for (int step = 0; step < 600; step++) {
-long seed = random.nextLong();
-Topology expected = catalog.updateTopology(topology -> changeRandomly(topology, new Random(seed)));
-catalog.deleteUnusedTopologyBases();
+    @Test
+    void keepsTheHeadSmallAndEveryReaderExactUnderRandomChanges() {
+        Random random = new Random(1);
+        Catalog reader = new Catalog(store);
+        NodeChooser owners = NodeChooser.createForGroup("dev");
+        NodeChooser relays = NodeChooser.createForRelays("dev");
+        registerNode("dev-0");
+        for (int step = 0; step < 600; step++) {
+            long seed = random.nextLong();
+            Topology expected = catalog.updateTopology(topology -> changeRandomly(topology, new Random(seed)));
+            catalog.deleteUnusedTopologyBases();
 
-assertThat(reader.readTopology()).isEqualTo(expected);
-assertThat(listBaseKeys()).hasSizeLessThan(2);
-assertThat(store.getObject("catalog/topology").orElseThrow().content().size()).isLessThan(4000);
-for (DatabaseRecord database : expected.databases().values()) {
-assertThat(owners.chooseNode(expected, database)).isEqualTo(NodeChooser.createForGroup("dev").chooseNode(expected, database));
-assertThat(relays.chooseNode(expected, database)).isEqualTo(NodeChooser.createForRelays("dev").chooseNode(expected, database));
-}
-}
-assertThat(reader.readTopology().databases()).hasSizeGreaterThan(30);
-}
+            assertThat(reader.readTopology()).isEqualTo(expected);
+            assertThat(listBaseKeys()).hasSizeLessThan(2);
+            assertThat(store.getObject("catalog/topology")
+                            .orElseThrow()
+                            .content()
+                            .size())
+                    .isLessThan(4000);
+            for (DatabaseRecord database : expected.databases().values()) {
+                assertThat(owners.chooseNode(expected, database))
+                        .isEqualTo(NodeChooser.createForGroup("dev").chooseNode(expected, database));
+                assertThat(relays.chooseNode(expected, database))
+                        .isEqualTo(NodeChooser.createForRelays("dev").chooseNode(expected, database));
+            }
+        }
+        assertThat(reader.readTopology().databases()).hasSizeGreaterThan(30);
+    }
 
-private static Topology changeRandomly(Topology topology, Random random) {
-String databaseId = "id" + random.nextInt(100);
-String groupName = random.nextBoolean() ? "dev" : "etl";
-NodeRecord upNode = topology.getUpNodes().get(random.nextInt(topology.getUpNodes().size()));
-NodeRecord node = List.copyOf(topology.nodes().values()).get(random.nextInt(topology.nodes().size()));
-return switch (random.nextInt(7)) {
-case 0 -> topology.registerNode(new NodeAddress(groupName + "-" + random.nextInt(10), groupName, "127.0.0.1", 1, 2));
-case 1 -> node.equals(upNode) ? topology : topology.evictNode(node, upNode);
-case 2 -> topology.removeNode(node);
-case 3 -> topology.removeDatabase(databaseId);
-case 4 -> topology.updateDatabases(database -> database.id().equals(databaseId), database -> database.transferLease(upNode));
-default -> topology.createDatabase(databaseId, databaseId, upNode);
-};
-}
+    private static Topology changeRandomly(Topology topology, Random random) {
+        String databaseId = "id" + random.nextInt(100);
+        String groupName = random.nextBoolean() ? "dev" : "etl";
+        NodeRecord upNode =
+                topology.getUpNodes().get(random.nextInt(topology.getUpNodes().size()));
+        NodeRecord node = List.copyOf(topology.nodes().values())
+                .get(random.nextInt(topology.nodes().size()));
+        return switch (random.nextInt(7)) {
+            case 0 ->
+                topology.registerNode(
+                        new NodeAddress(groupName + "-" + random.nextInt(10), groupName, "127.0.0.1", 1, 2));
+            case 1 -> node.equals(upNode) ? topology : topology.evictNode(node, upNode);
+            case 2 -> topology.removeNode(node);
+            case 3 -> topology.removeDatabase(databaseId);
+            case 4 ->
+                topology.updateDatabases(
+                        database -> database.id().equals(databaseId), database -> database.transferLease(upNode));
+            default -> topology.createDatabase(databaseId, databaseId, upNode);
+        };
+    }
 
-@Test
-void repeatsAnUpdateWhoseBaseIsDeletedMeanwhile() {
-IntStream.range(0, 5).forEach(index -> registerNode("dev-" + index));
-Topology result = catalog.updateTopology(topology -> {
-if (topology.revision() == 5) {
-IntStream.range(5, 20).forEach(index -> registerNode("dev-" + index));
-catalog.deleteUnusedTopologyBases();
-}
-return topology.createDatabase("id", "freight", topology.getUpNodes().getFirst());
-});
+    @Test
+    void repeatsAnUpdateWhoseBaseIsDeletedMeanwhile() {
+        IntStream.range(0, 5).forEach(index -> registerNode("dev-" + index));
+        Topology result = catalog.updateTopology(topology -> {
+            if (topology.revision() == 5) {
+                IntStream.range(5, 20).forEach(index -> registerNode("dev-" + index));
+                catalog.deleteUnusedTopologyBases();
+            }
+            return topology.createDatabase(
+                    "id", "freight", topology.getUpNodes().getFirst());
+        });
 
-assertThat(result.nodes()).hasSize(20);
-assertThat(result.databases()).containsOnlyKeys("id");
-assertThat(new Catalog(store).readTopology()).isEqualTo(result);
-}
+        assertThat(result.nodes()).hasSize(20);
+        assertThat(result.databases()).containsOnlyKeys("id");
+        assertThat(new Catalog(store).readTopology()).isEqualTo(result);
+    }
 
-@Test
-void reportsAMissingBase() {
-IntStream.range(0, 5).forEach(index -> registerNode("dev-" + index));
-listBaseKeys().forEach(store::deleteObject);
+    @Test
+    void reportsAMissingBase() {
+        IntStream.range(0, 5).forEach(index -> registerNode("dev-" + index));
+        listBaseKeys().forEach(store::deleteObject);
 
-assertThatThrownBy(new Catalog(store)::readTopology).hasMessageContaining("missing object catalog/bases/");
-}
+        assertThatThrownBy(new Catalog(store)::readTopology).hasMessageContaining("missing object catalog/bases/");
+    }
 
-@Test
-void keepsTheLastNodeOfAGroup() {
-NodeRecord node = registerNode("etl-0");
-Topology topology = catalog.readTopology().stopNode(node);
+    @Test
+    void keepsTheLastNodeOfAGroup() {
+        NodeRecord node = registerNode("etl-0");
+        Topology topology = catalog.readTopology().stopNode(node);
 
-assertThat(topology.removeNode(topology.nodes().get("etl-0"))).isEqualTo(topology);
-}
+        assertThat(topology.removeNode(topology.nodes().get("etl-0"))).isEqualTo(topology);
+    }
 
-private List<String> listBaseKeys() {
-return store.listAllObjects("catalog/bases/").stream().map(ObjectStore.ObjectSummary::key).toList();
+    private List<String> listBaseKeys() {
+        return store.listAllObjects("catalog/bases/").stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .toList();
     }
 
     @Test

@@ -1,12 +1,12 @@
 package io.wharf.commit;
 
-import io.wharf.catalog.NodeChooser;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.LogHead;
@@ -93,7 +93,8 @@ public final class CommitService implements AutoCloseable {
         FailureDetector failureDetector = new FailureDetector(catalog, membership, peers, environment);
         peers.addListener(new PushReceiver(replicas, subscriptions, relay, prefetcher, membership, peers, environment));
         membership.addListener(owners::reconcileOwners);
-membership.addListener(() -> peers.retainNodes(membership.getTopology().nodes().keySet()));
+        membership.addListener(
+                () -> peers.retainNodes(membership.getTopology().nodes().keySet()));
         membership.addListener(() -> databases
                 .keySet()
                 .retainAll(membership.getTopology().databases().keySet()));
@@ -285,8 +286,9 @@ membership.addListener(() -> peers.retainNodes(membership.getTopology().nodes().
     /** Makes {@code groupName} the database's preferred group, and waits until a node of that group owns it. */
     public void setOwnerGroup(String databaseName, String groupName) {
         DatabaseRecord record = readDatabase(databaseName);
-String id = record.id();
-        NodeRecord target = NodeChooser.createForGroup(groupName).chooseNode(getTopology(), record)
+        String id = record.id();
+        NodeRecord target = NodeChooser.createForGroup(groupName)
+                .chooseNode(getTopology(), record)
                 .orElseThrow(() -> new WharfException(
                         SqlState.UNDEFINED_OBJECT, "compute group \"%s\" has no running node".formatted(groupName)));
         changeTopology(

@@ -1,6 +1,5 @@
 package io.wharf.commit;
 
-import io.wharf.commit.proto.ResolutionResponse;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.commit.log.ManifestLog;
@@ -8,6 +7,7 @@ import io.wharf.commit.log.TransactionId;
 import io.wharf.commit.proto.OwnerRequest;
 import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
+import io.wharf.commit.proto.ResolutionResponse;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.commit.replica.Replica;
 import io.wharf.common.SqlState;
@@ -152,10 +152,14 @@ public final class Database {
         return counters.takeNumber(counterId);
     }
 
-ResolutionResponse resolveForPeer(TransactionId id) {
-OutcomeResolver.Resolution resolution = resolver.tryResolveOutcome(openReplica(), id).orElse(OutcomeResolver.Resolution.UNKNOWN);
-return ResolutionResponse.newBuilder().setDecided(resolution.outcome() != TransactionOutcome.UNKNOWN).setCommitVersion(resolution.version()).build();
-}
+    ResolutionResponse resolveForPeer(TransactionId id) {
+        OutcomeResolver.Resolution resolution =
+                resolver.tryResolveOutcome(openReplica(), id).orElse(OutcomeResolver.Resolution.UNKNOWN);
+        return ResolutionResponse.newBuilder()
+                .setDecided(resolution.outcome() != TransactionOutcome.UNKNOWN)
+                .setCommitVersion(resolution.version())
+                .build();
+    }
 
     private Committer createCommitter() {
         return new Committer(openReplica(), ownerClient, resolver, archive, node);

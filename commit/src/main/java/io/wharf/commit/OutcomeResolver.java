@@ -1,28 +1,27 @@
 package io.wharf.commit;
 
-import io.wharf.commit.proto.ResolutionResponse;
-import io.wharf.commit.proto.ResolutionRequest;
-import io.wharf.catalog.Topology;
-import io.wharf.catalog.NodeRecord;
-import java.util.List;
-import java.util.stream.Stream;
-import io.wharf.commit.log.Messages;
-import io.wharf.commit.node.PeerMethod;
-import com.google.protobuf.ByteString;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.log.Messages;
 import io.wharf.commit.log.TransactionId;
-import io.wharf.commit.node.Membership;
+import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.proto.LoggedTransaction;
+import io.wharf.commit.proto.ResolutionRequest;
+import io.wharf.commit.proto.ResolutionResponse;
 import io.wharf.commit.replica.Replica;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class OutcomeResolver {
     private static final Logger LOG = LoggerFactory.getLogger(OutcomeResolver.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
-private static final int MAX_PEER_COUNT = 2;
+    private static final int MAX_PEER_COUNT = 2;
 
     /** An outcome, and for a committed transaction its version. */
     record Resolution(TransactionOutcome outcome, long version) {
@@ -64,12 +63,12 @@ private static final int MAX_PEER_COUNT = 2;
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             Optional<Resolution> resolution;
-try {
-resolution = resolveFromLog(replica, id);
-} catch (RuntimeException e) {
-LOG.debug("asking a peer to resolve transaction {}", id, e);
-resolution = resolveThroughPeer(replica.getDatabaseId(), id);
-}
+            try {
+                resolution = resolveFromLog(replica, id);
+            } catch (RuntimeException e) {
+                LOG.debug("asking a peer to resolve transaction {}", id, e);
+                resolution = resolveThroughPeer(replica.getDatabaseId(), id);
+            }
             if (resolution.isPresent()) {
                 return resolution.get();
             }
@@ -83,45 +82,64 @@ resolution = resolveThroughPeer(replica.getDatabaseId(), id);
     /** Returns the final resolution, which is unknown only after a trim, or empty if a later call may know more. */
     Optional<Resolution> tryResolveOutcome(Replica replica, TransactionId id) {
         try {
-return resolveFromLog(replica, id);
-} catch (RuntimeException e) {
-LOG.debug("cannot resolve transaction {} yet", id, e);
-return Optional.empty();
-}
-}
+            return resolveFromLog(replica, id);
+        } catch (RuntimeException e) {
+            LOG.debug("cannot resolve transaction {} yet", id, e);
+            return Optional.empty();
+        }
+    }
 
-private Optional<Resolution> resolveFromLog(Replica replica, TransactionId id) {
-OptionalLong barrier = findBarrier(replica, id);
-return barrier.isPresent() ? Optional.of(searchLog(replica.getFollower().getLog(), id, barrier.getAsLong())) : Optional.empty();
-}
+    private Optional<Resolution> resolveFromLog(Replica replica, TransactionId id) {
+        OptionalLong barrier = findBarrier(replica, id);
+        return barrier.isPresent()
+                ? Optional.of(searchLog(replica.getFollower().getLog(), id, barrier.getAsLong()))
+                : Optional.empty();
+    }
 
-/**
- * Asks the owner or its successor, which may still reach storage. If they are silent too, this node is isolated, and the
- * outcome is unknown at once, so that the client can look it up on another node.
- */
-private Optional<Resolution> resolveThroughPeer(String databaseId, TransactionId id) {
-Topology topology = node.membership().getTopology();
-List<NodeRecord> peers = Stream.ofNullable(topology.databases().get(databaseId))
-.flatMap(database -> topology.findHolder(database.lease()).stream())
-.flatMap(owner -> Stream.concat(Stream.of(owner), topology.getWatchers(owner).stream()))
-.filter(peer -> !peer.getNodeId().equals(node.membership().getNode().getNodeId()))
-.limit(MAX_PEER_COUNT).toList();
-for (NodeRecord peer : peers) {
-if (node.peers().awaitResponse(peer)) {
-return fetchResolution(peer, databaseId, id);
-}
-}
-return peers.isEmpty() ? Optional.empty() : Optional.of(Resolution.UNKNOWN);
-}
+    /**
+     * Asks the owner or its successor, which may still reach storage. If they are silent too, this node is isolated, and the
+     * outcome is unknown at once, so that the client can look it up on another node.
+     */
+    private Optional<Resolution> resolveThroughPeer(String databaseId, TransactionId id) {
+        Topology topology = node.membership().getTopology();
+        List<NodeRecord> peers = Stream.ofNullable(topology.databases().get(databaseId))
+                .flatMap(database -> topology.findHolder(database.lease()).stream())
+                .flatMap(owner -> Stream.concat(Stream.of(owner), topology.getWatchers(owner).stream()))
+                .filter(peer ->
+                        !peer.getNodeId().equals(node.membership().getNode().getNodeId()))
+                .limit(MAX_PEER_COUNT)
+                .toList();
+        for (NodeRecord peer : peers) {
+            if (node.peers().awaitResponse(peer)) {
+                return fetchResolution(peer, databaseId, id);
+            }
+        }
+        return peers.isEmpty() ? Optional.empty() : Optional.of(Resolution.UNKNOWN);
+    }
 
-private Optional<Resolution> fetchResolution(NodeRecord peer, String databaseId, TransactionId id) {
-ResolutionRequest request = ResolutionRequest.newBuilder().setDatabaseId(databaseId).setTransactionId(id.toString()).build();
-ResolutionResponse response = Messages.parseMessage(ResolutionResponse.parser(), node.peers().callPeer(peer, PeerMethod.RESOLVE_TRANSACTION, request.toByteString(), node.getOptions().responseTimeout()).exceptionally(_ -> ByteString.EMPTY).join());
-if (!response.getDecided()) {
-return Optional.empty();
-}
-return Optional.of(response.getCommitVersion() == 0 ? Resolution.NOT_COMMITTED : new Resolution(TransactionOutcome.COMMITTED, response.getCommitVersion()));
-}
+    private Optional<Resolution> fetchResolution(NodeRecord peer, String databaseId, TransactionId id) {
+        ResolutionRequest request = ResolutionRequest.newBuilder()
+                .setDatabaseId(databaseId)
+                .setTransactionId(id.toString())
+                .build();
+        ResolutionResponse response = Messages.parseMessage(
+                ResolutionResponse.parser(),
+                node.peers()
+                        .callPeer(
+                                peer,
+                                PeerMethod.RESOLVE_TRANSACTION,
+                                request.toByteString(),
+                                node.getOptions().responseTimeout())
+                        .exceptionally(_ -> ByteString.EMPTY)
+                        .join());
+        if (!response.getDecided()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                response.getCommitVersion() == 0
+                        ? Resolution.NOT_COMMITTED
+                        : new Resolution(TransactionOutcome.COMMITTED, response.getCommitVersion()));
+    }
 
     private OptionalLong findBarrier(Replica replica, TransactionId id) {
         node.membership().requestRefresh(RETRY_INTERVAL);

@@ -1,13 +1,9 @@
 package io.wharf.commit;
 
-import io.wharf.commit.proto.PingResponse;
-import io.wharf.commit.proto.ResolutionRequest;
-import io.wharf.catalog.DatabaseRecord;
-import io.wharf.commit.log.TransactionId;
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Int64Value;
+import io.wharf.catalog.DatabaseRecord;
 import io.wharf.commit.log.Messages;
+import io.wharf.commit.log.TransactionId;
 import io.wharf.commit.node.FailureDetector;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.owner.LeaseTransfers;
@@ -15,6 +11,8 @@ import io.wharf.commit.owner.Owners;
 import io.wharf.commit.proto.Announcement;
 import io.wharf.commit.proto.OwnerRequest;
 import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.commit.proto.PingResponse;
+import io.wharf.commit.proto.ResolutionRequest;
 import io.wharf.commit.proto.SubscriptionRequest;
 import io.wharf.common.rpc.RpcHandler;
 import io.wharf.common.rpc.RpcServer;
@@ -22,6 +20,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Connects each {@link PeerMethod} to the part of the node that serves it. */
 final class PeerHandlers {
@@ -34,14 +33,17 @@ final class PeerHandlers {
             RpcServer server,
             NodeServices node,
             FailureDetector failureDetector,
-            LeaseTransfers leaseTransfers, Function<DatabaseRecord, Database> getDatabase,
+            LeaseTransfers leaseTransfers,
+            Function<DatabaseRecord, Database> getDatabase,
             Executor executor) {
         Owners owners = node.owners();
         server.registerHandler(
                 PeerMethod.PING.getId(),
-                (connection, request) -> CompletableFuture.completedFuture(
-                        PingResponse.newBuilder().setEpochMicros(node.environment().clock().readLocalMicros()).setSlowWriteNanos(node.membership().getWriteProbe().getSlowWriteNanos()).build()
-                                .toByteString()));
+                (connection, request) -> CompletableFuture.completedFuture(PingResponse.newBuilder()
+                        .setEpochMicros(node.environment().clock().readLocalMicros())
+                        .setSlowWriteNanos(node.membership().getWriteProbe().getSlowWriteNanos())
+                        .build()
+                        .toByteString()));
         server.registerHandler(
                 PeerMethod.PROBE_NODE.getId(),
                 (connection, request) -> failureDetector.probeNode(request.toStringUtf8()));
@@ -57,11 +59,19 @@ final class PeerHandlers {
                 PeerMethod.OWNER_REQUEST.getId(),
                 (connection, request) -> owners.handleRequest(Messages.parseMessage(OwnerRequest.parser(), request))
                         .thenApply(OwnerResponse::toByteString));
-server.registerHandler(PeerMethod.RESOLVE_TRANSACTION.getId(), (connection, payload) -> {
-ResolutionRequest request = ResolutionRequest.parseFrom(payload);
-DatabaseRecord database = node.membership().getTopology().databases().get(request.getDatabaseId());
-return database == null ? EMPTY_RESPONSE : CompletableFuture.supplyAsync(() -> getDatabase.apply(database).resolveForPeer(TransactionId.parseId(request.getTransactionId())).toByteString(), executor);
-});
+        server.registerHandler(PeerMethod.RESOLVE_TRANSACTION.getId(), (connection, payload) -> {
+            ResolutionRequest request = ResolutionRequest.parseFrom(payload);
+            DatabaseRecord database =
+                    node.membership().getTopology().databases().get(request.getDatabaseId());
+            return database == null
+                    ? EMPTY_RESPONSE
+                    : CompletableFuture.supplyAsync(
+                            () -> getDatabase
+                                    .apply(database)
+                                    .resolveForPeer(TransactionId.parseId(request.getTransactionId()))
+                                    .toByteString(),
+                            executor);
+        });
         server.registerHandler(
                 PeerMethod.SUBSCRIBE.getId(),
                 (connection, request) -> CompletableFuture.completedFuture(

@@ -1,9 +1,9 @@
 package io.wharf.maintenance;
 
-import io.wharf.catalog.NodeChooser;
 import com.google.common.base.Suppliers;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
@@ -37,7 +37,7 @@ public final class MaintenanceService implements AutoCloseable {
     private static final long MAX_COLLECTION_INTERVAL_SECONDS = 10;
 
     private final CommitService commitService;
-private final NodeChooser nodeChooser;
+    private final NodeChooser nodeChooser;
     private final Compactor compactor;
     private final GarbageCollector garbageCollector;
     private final Supplier<Map<String, Long>> latestVersions;
@@ -50,7 +50,7 @@ private final NodeChooser nodeChooser;
 
     private MaintenanceService(CommitService commitService, Duration retention) {
         this.commitService = commitService;
-this.nodeChooser = NodeChooser.createForGroup(commitService.getNode().getGroupName());
+        this.nodeChooser = NodeChooser.createForGroup(commitService.getNode().getGroupName());
         this.compactor = new Compactor(commitService);
         this.garbageCollector = new GarbageCollector(commitService, retention);
         this.latestVersions = Suppliers.memoizeWithExpiration(

@@ -1,11 +1,11 @@
 package io.wharf.maintenance;
 
-import io.wharf.catalog.NodeChooser;
-import io.wharf.catalog.DatabaseRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
@@ -123,14 +123,13 @@ class MaintenanceServiceTest {
                 .doesNotContainAnyElementsOf(firstDatabases);
     }
 
-private static List<DatabaseRecord> listAssignedDatabases(Topology topology, NodeAddress node) {
-return MaintenanceService.listAssignedDatabases(topology, node, NodeChooser.createForGroup(node.groupName()));
-}
+    private static List<DatabaseRecord> listAssignedDatabases(Topology topology, NodeAddress node) {
+        return MaintenanceService.listAssignedDatabases(topology, node, NodeChooser.createForGroup(node.groupName()));
+    }
 
     private static List<String> listWorkingGroups(Topology topology) {
         return topology.getUpNodes().stream()
-                .filter(node -> !listAssignedDatabases(topology, node.address())
-                        .isEmpty())
+                .filter(node -> !listAssignedDatabases(topology, node.address()).isEmpty())
                 .map(NodeRecord::getGroupName)
                 .toList();
     }

@@ -1,17 +1,9 @@
 package io.wharf.bench.harness;
 
-import org.postgresql.core.BaseStatement;
-import org.postgresql.core.BaseConnection;
-import org.postgresql.core.Query;
-import org.postgresql.core.NativeQuery;
-import org.postgresql.core.SqlCommand;
-import org.postgresql.core.CachedQuery;
-import org.postgresql.core.QueryExecutor;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -20,8 +12,14 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
-import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.BaseStatement;
+import org.postgresql.core.CachedQuery;
+import org.postgresql.core.NativeQuery;
+import org.postgresql.core.Query;
+import org.postgresql.core.QueryExecutor;
+import org.postgresql.core.SqlCommand;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,7 +123,7 @@ public final class Client implements AutoCloseable {
     public long executeUpdate(String sql, List<?> parameters) throws SQLException {
         return sendRequest(connection -> {
             if (parameters.isEmpty()) {
-return executeUnparsed(connection, sql);
+                return executeUnparsed(connection, sql);
             }
             try (PreparedStatement statement = prepareStatement(connection, sql, parameters)) {
                 return statement.executeLargeUpdate();
@@ -133,16 +131,19 @@ return executeUnparsed(connection, sql);
         });
     }
 
-/** Skips pgjdbc's parser, which costs more CPU than the generation of a large INSERT. */
-private static long executeUnparsed(Connection connection, String sql) throws SQLException {
-try (BaseStatement statement = connection.createStatement().unwrap(BaseStatement.class)) {
-// A text that is sent once must not stay on the server as a named statement.
-statement.setPrepareThreshold(0);
-Query query = connection.unwrap(BaseConnection.class).getQueryExecutor().wrap(List.of(new NativeQuery(sql, new int[0], false, SqlCommand.BLANK)));
-statement.executeWithFlags(new CachedQuery(sql, query, false), QueryExecutor.QUERY_NO_RESULTS);
-return statement.getLargeUpdateCount();
-}
-}
+    /** Skips pgjdbc's parser, which costs more CPU than the generation of a large INSERT. */
+    private static long executeUnparsed(Connection connection, String sql) throws SQLException {
+        try (BaseStatement statement = connection.createStatement().unwrap(BaseStatement.class)) {
+            // A text that is sent once must not stay on the server as a named statement.
+            statement.setPrepareThreshold(0);
+            Query query = connection
+                    .unwrap(BaseConnection.class)
+                    .getQueryExecutor()
+                    .wrap(List.of(new NativeQuery(sql, new int[0], false, SqlCommand.BLANK)));
+            statement.executeWithFlags(new CachedQuery(sql, query, false), QueryExecutor.QUERY_NO_RESULTS);
+            return statement.getLargeUpdateCount();
+        }
+    }
 
     public void executeStatements(String... statements) throws SQLException {
         for (String sql : statements) {

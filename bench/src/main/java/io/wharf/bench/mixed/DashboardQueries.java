@@ -174,7 +174,8 @@ final class DashboardQueries {
         int carrierId = 1 + random.nextInt(Dimensions.CARRIER_COUNT);
         int end = random.nextInt(firstPosition, getNow());
         int start = end - 10 * MINUTE;
-        Selection selection = Selection.filterRange(model.getDataset(), start, end, row -> row.getCarrierId() == carrierId);
+        Selection selection =
+                Selection.filterRange(model.getDataset(), start, end, row -> row.getCarrierId() == carrierId);
         return new Query(List.of(carrierId, Dataset.getTime(start), Dataset.getTime(end)), selection, null);
     }
 }

@@ -1,12 +1,12 @@
 package io.wharf.bench.model;
 
-import java.util.BitSet;
-import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Zipf;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,21 +67,24 @@ public final class HotKeys {
 
     /** Returns distinct keys in key order, in which concurrent upserts cannot deadlock. */
     public List<HotKey> drawKeys(SplittableRandom random, int count) {
-List<HotKey> drawn = new ArrayList<>(count);
-if (!coldKeys.isEmpty()) {
-random.ints(0, coldKeys.size()).distinct().limit(count / UPSERTED_ROWS_PER_COLD_KEY).forEach(index -> drawn.add(coldKeys.get(index)));
-}
-BitSet ranks = new BitSet(keys.size());
-while (drawn.size() < count) {
-int rank = distribution.getRank(random.nextLong());
-if (!ranks.get(rank)) {
-ranks.set(rank);
-drawn.add(keys.get(rank));
-}
-}
-drawn.sort(Comparator.comparingLong(HotKey::shipmentId));
-return drawn;
-}
+        List<HotKey> drawn = new ArrayList<>(count);
+        if (!coldKeys.isEmpty()) {
+            random.ints(0, coldKeys.size())
+                    .distinct()
+                    .limit(count / UPSERTED_ROWS_PER_COLD_KEY)
+                    .forEach(index -> drawn.add(coldKeys.get(index)));
+        }
+        BitSet ranks = new BitSet(keys.size());
+        while (drawn.size() < count) {
+            int rank = distribution.getRank(random.nextLong());
+            if (!ranks.get(rank)) {
+                ranks.set(rank);
+                drawn.add(keys.get(rank));
+            }
+        }
+        drawn.sort(Comparator.comparingLong(HotKey::shipmentId));
+        return drawn;
+    }
 
     /** Checks the rows of {@code SELECT shipment_id, scan_count FROM shipments WHERE scan_count <> 0}. */
     public Verdict checkScanCounts(Answer answer, Observation observation) {

@@ -48,33 +48,33 @@ final class RowIndex {
         }
     }
 
-private final Dataset dataset;
+    private final Dataset dataset;
     private final ToIntFunction<Shipment> getValue;
     private final int delayClassCount;
     private final Positions[] sequences;
 
     RowIndex(Dataset dataset, ToIntFunction<Shipment> getValue, int maxValue) {
         this.dataset = dataset;
-this.getValue = getValue;
+        this.getValue = getValue;
         this.delayClassCount = dataset.isRealistic() ? WallClock.DELAY_CLASS_COUNT : 1;
         this.sequences = Stream.generate(Positions::new)
                 .limit((maxValue + 1L) * delayClassCount)
                 .toArray(Positions[]::new);
     }
 
-/** Adds the rows at positions {@code start} to {@code end - 1}, which follow all earlier ones. Rows before {@code retainedStart} may be dropped. */
-void addRows(int start, int end, int retainedStart) {
-int[] sequenceIndexes = new int[end - start];
-Shipment row = new Shipment(dataset);
-for (int position = start; position < end; position++) {
-row.moveToRow(position, Dataset.Stage.LOADED);
-sequenceIndexes[position - start] = computeIndex(getValue.applyAsInt(row), row.getDelayClass());
-}
-// In a loop of their own, the cache misses of consecutive rows overlap.
-for (int position = start; position < end; position++) {
-sequences[sequenceIndexes[position - start]].addPosition(position, retainedStart);
-}
-}
+    /** Adds the rows at positions {@code start} to {@code end - 1}, which follow all earlier ones. Rows before {@code retainedStart} may be dropped. */
+    void addRows(int start, int end, int retainedStart) {
+        int[] sequenceIndexes = new int[end - start];
+        Shipment row = new Shipment(dataset);
+        for (int position = start; position < end; position++) {
+            row.moveToRow(position, Dataset.Stage.LOADED);
+            sequenceIndexes[position - start] = computeIndex(getValue.applyAsInt(row), row.getDelayClass());
+        }
+        // In a loop of their own, the cache misses of consecutive rows overlap.
+        for (int position = start; position < end; position++) {
+            sequences[sequenceIndexes[position - start]].addPosition(position, retainedStart);
+        }
+    }
 
     RowSequence getRows(int value, int delayClass) {
         return sequences[computeIndex(value, delayClass)];

@@ -41,13 +41,13 @@ public interface Selection {
 
     static Selection filterRange(Dataset dataset, int start, int end, Predicate<Shipment> predicate) {
         return visitor -> {
-Shipment row = new Shipment(dataset);
-for (int position = Math.max(0, start); position < end; position++) {
-row.moveToRow(position, Dataset.Stage.LOADED);
-if (predicate.test(row)) {
-visitor.visitRow(position);
-}
-}
+            Shipment row = new Shipment(dataset);
+            for (int position = Math.max(0, start); position < end; position++) {
+                row.moveToRow(position, Dataset.Stage.LOADED);
+                if (predicate.test(row)) {
+                    visitor.visitRow(position);
+                }
+            }
         };
     }
 

@@ -178,10 +178,10 @@ public final class TableModel {
                 ? dataset.getWallClock()
                         .findPosition(WallClock.getCurrentMicros() - TimeUnit.MICROSECONDS.convert(RETENTION_PERIOD))
                 : end - RETAINED_ROW_COUNT;
-customerIndex.addRows(indexedEnd, end, retainedStart);
-if (dataset.isRealistic()) {
-carrierIndex.addRows(indexedEnd, end, retainedStart);
-}
+        customerIndex.addRows(indexedEnd, end, retainedStart);
+        if (dataset.isRealistic()) {
+            carrierIndex.addRows(indexedEnd, end, retainedStart);
+        }
         indexedEnd = end;
         Long expiredTime = progressByTime.lowerKey(Clock.getNanos() - RETENTION_PERIOD.toNanos());
         if (expiredTime != null) {

@@ -53,7 +53,11 @@ public final class RowText {
         text.append(row.getDestinationId()).append(separator);
         text.append(quote).append(row.getStatus()).append(quote).append(separator);
         text.append(quote).append(row.getServiceLevel()).append(quote).append(separator);
-        text.append(quote).append(Shipment.TRACKING_PREFIX).append(row.getTrackingNumber()).append(quote).append(separator);
+        text.append(quote)
+                .append(Shipment.TRACKING_PREFIX)
+                .append(row.getTrackingNumber())
+                .append(quote)
+                .append(separator);
         text.append(row.getWeightGrams()).append(separator);
         appendCents(row.getChargeCents());
         text.append(separator).append('0').append(separator).append(quote);

@@ -13,7 +13,7 @@ public final class Shipment {
 
     public static final Zipf CUSTOMER_DISTRIBUTION = new Zipf(Dimensions.CUSTOMER_COUNT);
 
-static final String TRACKING_PREFIX = "VF";
+    static final String TRACKING_PREFIX = "VF";
 
     private static final String[] STATUSES = {
         "booked", "picked_up", "in_transit", "in_transit", "customs", "delivered", "delivered", "exception"

@@ -1,28 +1,28 @@
 package io.wharf.cluster.inprocess;
 
-import io.wharf.commit.node.CommitEnvironment;
-import io.wharf.commit.node.Peers;
-import io.wharf.commit.node.PeerMethod;
-import io.wharf.common.rpc.RpcConnection;
-import io.wharf.common.rpc.RpcServer;
-import io.wharf.catalog.NodeRecord;
-import io.wharf.catalog.NodeAddress;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import com.google.protobuf.ByteString;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.wharf.catalog.Lease;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeRecord;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
+import io.wharf.commit.node.PeerMethod;
+import io.wharf.commit.node.Peers;
 import io.wharf.common.SqlState;
+import io.wharf.common.rpc.RpcConnection;
+import io.wharf.common.rpc.RpcServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,8 +63,8 @@ class FailoverTest extends InProcessCluster {
         startNodes(createOptions(TIMEOUT, Duration.ZERO, TIMEOUT, TIMEOUT));
         Lease lease = readLease(DATABASE);
         AtomicInteger watcherProbeCount = new AtomicInteger();
-delayLargeWrites(owner, new AtomicInteger());
-Stream.of(etl, dev).forEach(watcher -> delayLargeWrites(watcher, watcherProbeCount));
+        delayLargeWrites(owner, new AtomicInteger());
+        Stream.of(etl, dev).forEach(watcher -> delayLargeWrites(watcher, watcherProbeCount));
 
         commitFor(Duration.ofSeconds(4));
 
@@ -75,7 +75,7 @@ Stream.of(etl, dev).forEach(watcher -> delayLargeWrites(watcher, watcherProbeCou
     private static void delayLargeWrites(InProcessNode node, AtomicInteger writeCount) {
         Stream.of("databases/", "write-probe")
                 .forEach(keyPart -> node.store.injectAlways(FaultyStore.Operation.WRITE, keyPart, request -> {
-writeCount.incrementAndGet();
+                    writeCount.incrementAndGet();
                     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
                     return request.get();
                 }));
@@ -195,25 +195,32 @@ writeCount.incrementAndGet();
         load.stopAndCheck(this);
     }
 
-@Test
-void sendsPingsCommitsAndSubscriptionsOnSeparateConnections() {
-CommitEnvironment environment = startNode("etl-0").service.getEnvironment();
-Map<PeerMethod, RpcConnection> connections = new ConcurrentHashMap<>();
-try (RpcServer server = environment.transport().createServer(); Peers peers = new Peers(environment)) {
-int port = server.bindAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).getPort();
-NodeRecord peer = new NodeRecord(new NodeAddress("dev-0", "dev", "127.0.0.1", port, 0), 1, NodeRecord.State.UP, false, 0);
-for (PeerMethod method : PeerMethod.values()) {
-server.registerHandler(method.getId(), (connection, request) -> {
-connections.put(method, connection);
-return CompletableFuture.completedFuture(request);
-});
-getResult(peers.callPeer(peer, method, ByteString.EMPTY, TIMEOUT));
-}
-}
+    @Test
+    void sendsPingsCommitsAndSubscriptionsOnSeparateConnections() {
+        CommitEnvironment environment = startNode("etl-0").service.getEnvironment();
+        Map<PeerMethod, RpcConnection> connections = new ConcurrentHashMap<>();
+        try (RpcServer server = environment.transport().createServer();
+                Peers peers = new Peers(environment)) {
+            int port = server.bindAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .getPort();
+            NodeRecord peer = new NodeRecord(
+                    new NodeAddress("dev-0", "dev", "127.0.0.1", port, 0), 1, NodeRecord.State.UP, false, 0);
+            for (PeerMethod method : PeerMethod.values()) {
+                server.registerHandler(method.getId(), (connection, request) -> {
+                    connections.put(method, connection);
+                    return CompletableFuture.completedFuture(request);
+                });
+                getResult(peers.callPeer(peer, method, ByteString.EMPTY, TIMEOUT));
+            }
+        }
 
-assertThat(Stream.of(PeerMethod.PING, PeerMethod.OWNER_REQUEST, PeerMethod.SUBSCRIBE).map(connections::get)).doesNotHaveDuplicates();
-assertThat(connections.get(PeerMethod.ACKNOWLEDGE_ANNOUNCEMENT)).isSameAs(connections.get(PeerMethod.SUBSCRIBE)).isSameAs(connections.get(PeerMethod.SUBSCRIBE_AT_RELAY));
-}
+        assertThat(Stream.of(PeerMethod.PING, PeerMethod.OWNER_REQUEST, PeerMethod.SUBSCRIBE)
+                        .map(connections::get))
+                .doesNotHaveDuplicates();
+        assertThat(connections.get(PeerMethod.ACKNOWLEDGE_ANNOUNCEMENT))
+                .isSameAs(connections.get(PeerMethod.SUBSCRIBE))
+                .isSameAs(connections.get(PeerMethod.SUBSCRIBE_AT_RELAY));
+    }
 
     @Test
     void keepsTheOwnerWhenOnlyAWatcherIsCutOff() {

@@ -169,42 +169,43 @@ class UnknownOutcomeTest extends InProcessCluster {
         assertThat(readFromStorage(DATABASE)).isEmpty();
     }
 
-@Test
-void ownerWithoutStorageLearnsFromItsSuccessorThatItsPutSucceeded() {
-assertThat(getResult(commitWhileLosingStorage(FaultyStore.LOSE_RESPONSE))).isPositive();
-assertThat(readFromStorage(DATABASE)).isEqualTo(Map.of(1L, 1L));
-}
+    @Test
+    void ownerWithoutStorageLearnsFromItsSuccessorThatItsPutSucceeded() {
+        assertThat(getResult(commitWhileLosingStorage(FaultyStore.LOSE_RESPONSE)))
+                .isPositive();
+        assertThat(readFromStorage(DATABASE)).isEqualTo(Map.of(1L, 1L));
+    }
 
-@Test
-void ownerWithoutStorageLearnsFromItsSuccessorThatItsPutFailed() {
-CompletableFuture<Long> commit = commitWhileLosingStorage(FaultyStore.LOSE_REQUEST);
-assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> getResult(commit));
-assertThat(readFromStorage(DATABASE)).isEmpty();
-}
+    @Test
+    void ownerWithoutStorageLearnsFromItsSuccessorThatItsPutFailed() {
+        CompletableFuture<Long> commit = commitWhileLosingStorage(FaultyStore.LOSE_REQUEST);
+        assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> getResult(commit));
+        assertThat(readFromStorage(DATABASE)).isEmpty();
+    }
 
-@Test
-void isolatedOwnerReportsAnUnknownOutcomeBeforeTheResolutionTimeout() {
-network.isolateNode("ingest-0");
-CompletableFuture<Long> commit = commitWhileLosingStorage(FaultyStore.LOSE_REQUEST);
-assertFailsWith(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> getResult(commit));
-}
+    @Test
+    void isolatedOwnerReportsAnUnknownOutcomeBeforeTheResolutionTimeout() {
+        network.isolateNode("ingest-0");
+        CompletableFuture<Long> commit = commitWhileLosingStorage(FaultyStore.LOSE_REQUEST);
+        assertFailsWith(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> getResult(commit));
+    }
 
-/** Starts a commit on the owner, whose put meets {@code fault} and whose later storage requests all fail. */
-private CompletableFuture<Long> commitWhileLosingStorage(FaultyStore.Fault fault) {
-setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(1), Duration.ofHours(1)));
-InProcessNode etl = startNode("etl-0");
-InProcessNode owner = startNode("ingest-0");
-CounterTable counters = owner.createCounters(DATABASE);
-owner.store.injectOnce(Operation.WRITE, "/manifests/", request -> {
-try {
-return fault.interceptRequest(request);
-} finally {
-owner.store.injectEverywhere(FaultyStore.LOSE_REQUEST);
-catalog.updateTopology(topology -> topology.evictNode(owner.service.getNode(), etl.service.getNode()));
-}
-});
-return runInBackground(() -> counters.putCounter(1, 1));
-}
+    /** Starts a commit on the owner, whose put meets {@code fault} and whose later storage requests all fail. */
+    private CompletableFuture<Long> commitWhileLosingStorage(FaultyStore.Fault fault) {
+        setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(1), Duration.ofHours(1)));
+        InProcessNode etl = startNode("etl-0");
+        InProcessNode owner = startNode("ingest-0");
+        CounterTable counters = owner.createCounters(DATABASE);
+        owner.store.injectOnce(Operation.WRITE, "/manifests/", request -> {
+            try {
+                return fault.interceptRequest(request);
+            } finally {
+                owner.store.injectEverywhere(FaultyStore.LOSE_REQUEST);
+                catalog.updateTopology(topology -> topology.evictNode(owner.service.getNode(), etl.service.getNode()));
+            }
+        });
+        return runInBackground(() -> counters.putCounter(1, 1));
+    }
 
     @Test
     void deposedOwnerDoesNotJudgeChangesFromItsSuccessorsState() {

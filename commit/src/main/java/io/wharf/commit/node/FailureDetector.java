@@ -1,17 +1,13 @@
 package io.wharf.commit.node;
 
-import io.wharf.commit.proto.PingResponse;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Int64Value;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.Messages;
+import io.wharf.commit.proto.PingResponse;
 import io.wharf.common.rpc.RpcException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,6 +16,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +31,10 @@ public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final ByteString UNREACHABLE = ByteString.copyFromUtf8("unreachable");
 
-/** A pause of the owner, or the end of a slow period of storage itself, causes fewer slow reports than this. */
-private static final int MIN_SLOW_REPORT_COUNT = 6;
+    /** A pause of the owner, or the end of a slow period of storage itself, causes fewer slow reports than this. */
+    private static final int MIN_SLOW_REPORT_COUNT = 6;
 
-private static final int SLOW_REPORTS_PER_RANK = 2;
+    private static final int SLOW_REPORTS_PER_RANK = 2;
 
     private enum Failure {
         CONNECTION_REFUSED("it refuses connections"),
@@ -57,7 +56,7 @@ private static final int SLOW_REPORTS_PER_RANK = 2;
         /** The consecutive ping responses that reported a write probe far slower than this node's. */
         int slowReportCount;
 
-final AtomicReference<@Nullable PingResponse> unreadResponse = new AtomicReference<>();
+        final AtomicReference<@Nullable PingResponse> unreadResponse = new AtomicReference<>();
 
         long renewedAtNanos;
         long readAtNanos;
@@ -100,7 +99,8 @@ final AtomicReference<@Nullable PingResponse> unreadResponse = new AtomicReferen
         NodeRecord node = membership.getTopology().nodes().get(nodeId);
         return node == null
                 ? CompletableFuture.completedFuture(ByteString.EMPTY)
-                : pingNode(node, options.heartbeatInterval().multipliedBy(2)).handle((_, failure) -> failure == null ? ByteString.EMPTY : UNREACHABLE);
+                : pingNode(node, options.heartbeatInterval().multipliedBy(2))
+                        .handle((_, failure) -> failure == null ? ByteString.EMPTY : UNREACHABLE);
     }
 
     /** Examines each watched node once. One thread calls this, twice per heartbeat interval. */
@@ -136,7 +136,7 @@ final AtomicReference<@Nullable PingResponse> unreadResponse = new AtomicReferen
             readHeartbeat(node, watch);
         }
         compareWriteSpeed(node, watch);
-if (watch.slowReportCount >= MIN_SLOW_REPORT_COUNT + SLOW_REPORTS_PER_RANK * rank) {
+        if (watch.slowReportCount >= MIN_SLOW_REPORT_COUNT + SLOW_REPORTS_PER_RANK * rank) {
             return Optional.of(Failure.SLOW_WRITES);
         }
         long timeoutNanos = options.failureTimeout().toNanos() + rankDelayNanos;
@@ -144,7 +144,7 @@ if (watch.slowReportCount >= MIN_SLOW_REPORT_COUNT + SLOW_REPORTS_PER_RANK * ran
             return Optional.of(Failure.RENEWAL_TIMEOUT);
         }
         long silenceNanos = watch.readAtNanos - watch.reachedAtNanos;
-if (silenceNanos >= timeoutNanos - options.heartbeatInterval().toNanos()) {
+        if (silenceNanos >= timeoutNanos - options.heartbeatInterval().toNanos()) {
             if (watch.confirmedUnreachable && silenceNanos >= timeoutNanos) {
                 return Optional.of(Failure.UNREACHABLE_FROM_PEERS);
             }
@@ -171,29 +171,31 @@ if (silenceNanos >= timeoutNanos - options.heartbeatInterval().toNanos()) {
         watch.readAtNanos = nowNanos;
     }
 
-private void compareWriteSpeed(NodeRecord node, Watch watch) {
-PingResponse response = watch.unreadResponse.getAndSet(null);
-if (response != null) {
-boolean slow = response.getSlowWriteNanos() > 0
-&& membership.getTopology().getLiveDatabases().stream().anyMatch(database -> database.lease().isHeldBy(node))
-&& membership.getWriteProbe().isFasterThan(response.getSlowWriteNanos());
-watch.slowReportCount = slow ? watch.slowReportCount + 1 : 0;
-}
-}
+    private void compareWriteSpeed(NodeRecord node, Watch watch) {
+        PingResponse response = watch.unreadResponse.getAndSet(null);
+        if (response != null) {
+            boolean slow = response.getSlowWriteNanos() > 0
+                    && membership.getTopology().getLiveDatabases().stream()
+                            .anyMatch(database -> database.lease().isHeldBy(node))
+                    && membership.getWriteProbe().isFasterThan(response.getSlowWriteNanos());
+            watch.slowReportCount = slow ? watch.slowReportCount + 1 : 0;
+        }
+    }
 
-/** A late response still proves that an overloaded node is reachable, so the ping waits for the failure timeout. */
-private void sendPing(NodeRecord node, Watch watch) {
-var _ = pingNode(node, options.failureTimeout()).whenComplete((response, failure) -> {
+    /** A late response still proves that an overloaded node is reachable, so the ping waits for the failure timeout. */
+    private void sendPing(NodeRecord node, Watch watch) {
+        var _ = pingNode(node, options.failureTimeout()).whenComplete((response, failure) -> {
             long nowNanos = ticker.read();
-            watch.refused =
-                    failure != null && failure.getCause() instanceof RpcException e && e.getReason() == RpcException.Reason.CONNECTION_REFUSED;
+            watch.refused = failure != null
+                    && failure.getCause() instanceof RpcException e
+                    && e.getReason() == RpcException.Reason.CONNECTION_REFUSED;
             if (!watch.refused) {
                 watch.notRefusedAtNanos = nowNanos;
             }
             if (failure == null) {
                 watch.reachedAtNanos = nowNanos;
                 watch.confirmedUnreachable = false;
-watch.unreadResponse.set(response);
+                watch.unreadResponse.set(response);
             }
         });
     }
@@ -213,14 +215,14 @@ watch.unreadResponse.set(response);
         }
     }
 
-private CompletableFuture<PingResponse> pingNode(NodeRecord node, Duration timeout) {
-long startNanos = ticker.read();
-return peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, timeout).thenApply(payload -> {
-PingResponse response = Messages.parseMessage(PingResponse.parser(), payload);
-if (TimeUnit.NANOSECONDS.toMicros(ticker.read() - startNanos) < ClusterClock.TOLERANCE_MICROS / 2) {
-clock.recordPeerTime(node.getNodeId(), response.getEpochMicros());
-}
-return response;
-});
-}
+    private CompletableFuture<PingResponse> pingNode(NodeRecord node, Duration timeout) {
+        long startNanos = ticker.read();
+        return peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, timeout).thenApply(payload -> {
+            PingResponse response = Messages.parseMessage(PingResponse.parser(), payload);
+            if (TimeUnit.NANOSECONDS.toMicros(ticker.read() - startNanos) < ClusterClock.TOLERANCE_MICROS / 2) {
+                clock.recordPeerTime(node.getNodeId(), response.getEpochMicros());
+            }
+            return response;
+        });
+    }
 }

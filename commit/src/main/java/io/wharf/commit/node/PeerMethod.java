@@ -24,26 +24,26 @@ public enum PeerMethod {
     /** Asks a node to cancel the statement of one of its sessions, or to end the session. */
     CANCEL_SESSION(31, TrafficClass.CONTROL);
 
-/** Each class has its own connection to a peer, so that a backlog of one does not delay the others. */
-enum TrafficClass {
-/** Small messages, whose delay looks like a failure of the peer. */
-CONTROL,
-COMMITS,
-/** Pushes, and the calls that identify a subscriber by its connection or that must follow the pushes. */
-SUBSCRIPTIONS
-}
+    /** Each class has its own connection to a peer, so that a backlog of one does not delay the others. */
+    enum TrafficClass {
+        /** Small messages, whose delay looks like a failure of the peer. */
+        CONTROL,
+        COMMITS,
+        /** Pushes, and the calls that identify a subscriber by its connection or that must follow the pushes. */
+        SUBSCRIPTIONS
+    }
 
     private final int id;
-private final TrafficClass trafficClass;
+    private final TrafficClass trafficClass;
 
     PeerMethod(int id, TrafficClass trafficClass) {
         this.id = id;
-this.trafficClass = trafficClass;
+        this.trafficClass = trafficClass;
     }
 
-TrafficClass getTrafficClass() {
-return trafficClass;
-}
+    TrafficClass getTrafficClass() {
+        return trafficClass;
+    }
 
     public int getId() {
         return id;

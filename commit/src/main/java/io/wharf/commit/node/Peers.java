@@ -1,16 +1,16 @@
 package io.wharf.commit.node;
 
-import java.util.Set;
-import io.wharf.commit.node.PeerMethod.TrafficClass;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeRecord;
+import io.wharf.commit.node.PeerMethod.TrafficClass;
 import io.wharf.common.rpc.RpcClient;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -21,11 +21,11 @@ public final class Peers implements AutoCloseable {
     public interface Listener {
         void handlePush(String nodeId, int methodId, ByteString payload);
 
-/** Reports that the subscriptions at {@code nodeId} have ended with their connection. */
+        /** Reports that the subscriptions at {@code nodeId} have ended with their connection. */
         void handleDisconnect(String nodeId);
     }
 
-private record ClientKey(NodeAddress address, TrafficClass trafficClass) {}
+    private record ClientKey(NodeAddress address, TrafficClass trafficClass) {}
 
     private final CommitEnvironment environment;
     private final Map<ClientKey, RpcClient> clients = new ConcurrentHashMap<>();
@@ -44,7 +44,8 @@ private record ClientKey(NodeAddress address, TrafficClass trafficClass) {}
     @CanIgnoreReturnValue
     public CompletableFuture<ByteString> callPeer(
             NodeRecord node, PeerMethod method, ByteString request, Duration timeout) {
-        RpcClient client = clients.computeIfAbsent(new ClientKey(node.address(), method.getTrafficClass()), this::createClient);
+        RpcClient client =
+                clients.computeIfAbsent(new ClientKey(node.address(), method.getTrafficClass()), this::createClient);
         PeerLiveness liveness = getLiveness(node);
         CompletableFuture<ByteString> response = environment
                 .interceptor()
@@ -69,15 +70,15 @@ private record ClientKey(NodeAddress address, TrafficClass trafficClass) {}
                 environment.options().responseTimeout());
     }
 
-/** Closes the connections to all nodes but {@code nodeIds}. */
-public void retainNodes(Set<String> nodeIds) {
-livenesses.keySet().removeIf(address -> !nodeIds.contains(address.nodeId()));
-clients.forEach((key, client) -> {
-if (!nodeIds.contains(key.address().nodeId()) && clients.remove(key, client)) {
-client.close();
-}
-});
-}
+    /** Closes the connections to all nodes but {@code nodeIds}. */
+    public void retainNodes(Set<String> nodeIds) {
+        livenesses.keySet().removeIf(address -> !nodeIds.contains(address.nodeId()));
+        clients.forEach((key, client) -> {
+            if (!nodeIds.contains(key.address().nodeId()) && clients.remove(key, client)) {
+                client.close();
+            }
+        });
+    }
 
     @Override
     public void close() {
@@ -92,7 +93,7 @@ client.close();
     }
 
     private RpcClient createClient(ClientKey key) {
-NodeAddress address = key.address();
+        NodeAddress address = key.address();
         String nodeId = address.nodeId();
         return environment
                 .transport()
@@ -107,8 +108,8 @@ NodeAddress address = key.address();
                     @Override
                     public void handleDisconnect() {
                         if (key.trafficClass() == TrafficClass.SUBSCRIPTIONS) {
-listeners.forEach(listener -> listener.handleDisconnect(nodeId));
-}
+                            listeners.forEach(listener -> listener.handleDisconnect(nodeId));
+                        }
                     }
                 });
     }

@@ -1,11 +1,10 @@
 package io.wharf.commit.node;
 
-import java.util.OptionalLong;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
+import java.util.OptionalLong;
 
 /**
  * Tells a slow node from slow storage. An owner whose commits are slow times a write of one fixed object, and reports

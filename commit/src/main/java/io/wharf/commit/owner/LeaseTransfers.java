@@ -1,9 +1,9 @@
 package io.wharf.commit.owner;
 
-import io.wharf.catalog.NodeChooser;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.node.CommitEnvironment;
@@ -30,7 +30,7 @@ public final class LeaseTransfers {
     private final Peers peers;
     private final Replicas replicas;
     private final Owners owners;
-private final NodeChooser nodeChooser;
+    private final NodeChooser nodeChooser;
     private final LeaseBalancer balancer;
     private final CommitEnvironment environment;
     private volatile boolean leaving;
@@ -38,7 +38,7 @@ private final NodeChooser nodeChooser;
     public LeaseTransfers(
             Membership membership, Peers peers, Replicas replicas, Owners owners, CommitEnvironment environment) {
         this.nodeChooser = NodeChooser.createForGroup(membership.getNode().getGroupName());
-this.balancer = new LeaseBalancer(environment, nodeChooser);
+        this.balancer = new LeaseBalancer(environment, nodeChooser);
         this.environment = environment;
         this.membership = membership;
         this.peers = peers;
@@ -55,8 +55,7 @@ this.balancer = new LeaseBalancer(environment, nodeChooser);
                 .filter(database -> owners.hasEnded(database)
                         || (stable
                                 && isDisplaced(database)
-                                && nodeChooser.chooseNode(topology, database)
-                                        .equals(Optional.of(self))))
+                                && nodeChooser.chooseNode(topology, database).equals(Optional.of(self))))
                 .toList());
         if (stable) {
             takeLeases(balancer.chooseDatabases(membership.getTopology(), self));

@@ -1,6 +1,5 @@
 package io.wharf.commit.owner;
 
-import io.wharf.commit.node.WriteProbe;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Lease;
@@ -10,6 +9,7 @@ import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.log.Takeovers;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Responses;
+import io.wharf.commit.node.WriteProbe;
 import io.wharf.commit.replica.Replica;
 import io.wharf.commit.replica.Subscribers;
 import io.wharf.common.SqlState;
@@ -33,7 +33,7 @@ final class Owner {
 
     private final Lease lease;
     private final Replica replica;
-private final WriteProbe writeProbe;
+    private final WriteProbe writeProbe;
     private final CommitEnvironment environment;
     private final Executor executor;
     private final Subscribers subscribers;
@@ -49,7 +49,7 @@ private final WriteProbe writeProbe;
     Owner(Lease lease, Replica replica, WriteProbe writeProbe, CommitEnvironment environment, Executor executor) {
         this.lease = lease;
         this.replica = replica;
-this.writeProbe = writeProbe;
+        this.writeProbe = writeProbe;
         this.environment = environment;
         this.executor = executor;
         this.subscribers = new Subscribers(replica.getDatabaseId(), false);
@@ -210,7 +210,7 @@ this.writeProbe = writeProbe;
     private void handleDurableEntry(StoredEntry entry) {
         subscribers.pushEntry(entry.content());
         checkpoints.recordEntry(entry);
-writeProbe.recordCommittedBytes(entry.content().size());
+        writeProbe.recordCommittedBytes(entry.content().size());
         if (replica.getHead().state().getTailBytes() > environment.options().maxTailBytes() / 2) {
             tailPressureListeners.forEach(Runnable::run);
         }

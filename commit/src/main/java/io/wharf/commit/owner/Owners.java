@@ -71,7 +71,12 @@ public final class Owners {
         });
         for (DatabaseRecord database : topology.getLiveDatabases()) {
             if (database.lease().isHeldBy(membership.getNode()) && !owners.containsKey(database.id())) {
-                Owner owner = new Owner(database.lease(), replicas.openReplica(database.id()), membership.getWriteProbe(), environment, executor);
+                Owner owner = new Owner(
+                        database.lease(),
+                        replicas.openReplica(database.id()),
+                        membership.getWriteProbe(),
+                        environment,
+                        executor);
                 owners.put(database.id(), owner);
                 executor.execute(owner::takeOver);
             }

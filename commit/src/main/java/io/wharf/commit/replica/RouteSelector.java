@@ -1,14 +1,13 @@
 package io.wharf.commit.replica;
 
-import io.wharf.catalog.NodeChooser;
 import com.google.common.base.Ticker;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.node.Membership;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,7 @@ final class RouteSelector {
     RouteSelector(Membership membership, Ticker ticker) {
         this.membership = membership;
         this.ticker = ticker;
-this.relays = NodeChooser.createForRelays(membership.getNode().getGroupName());
+        this.relays = NodeChooser.createForRelays(membership.getNode().getGroupName());
     }
 
     /** Returns null if the replica is not loaded, or its database is dropped, has no owner or is owned by this node. */

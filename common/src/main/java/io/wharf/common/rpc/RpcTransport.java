@@ -1,6 +1,5 @@
 package io.wharf.common.rpc;
 
-import io.netty.channel.epoll.EpollChannelOption;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.netty.bootstrap.Bootstrap;
@@ -14,6 +13,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -39,11 +39,11 @@ public final class RpcTransport implements AutoCloseable {
 
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
-/**
- * A client reconnects when the server's kernel has acknowledged no data for this long. TCP's retransmission backoff would
- * otherwise extend a partition by up to its own duration.
- */
-private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 4000;
+    /**
+     * A client reconnects when the server's kernel has acknowledged no data for this long. TCP's retransmission backoff would
+     * otherwise extend a partition by up to its own duration.
+     */
+    private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 4000;
 
     private final EventLoopGroup eventLoops;
     private final String clusterSecret;
@@ -113,7 +113,10 @@ private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 4000;
         return new Bootstrap()
                 .group(eventLoop)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS).option(EpollChannelOption.TCP_USER_TIMEOUT, Epoll.isAvailable() ? UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS : null)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(
+                        EpollChannelOption.TCP_USER_TIMEOUT,
+                        Epoll.isAvailable() ? UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS : null)
                 .handler(createInitializer(false, () -> new Handshake(hmac, isBulk), channel -> frameHandler));
     }
 

@@ -65,6 +65,7 @@ final class CatalogCollector {
     }
 
     private Observation observeNode(NodeRecord node) {
-        return new Observation(catalog.findPins(node.getNodeId()).map(NodePins::sequence).orElse(0L), ticker.read());
+        return new Observation(
+                catalog.findPins(node.getNodeId()).map(NodePins::sequence).orElse(0L), ticker.read());
     }
 }

@@ -36,7 +36,7 @@ public final class GarbageCollector {
     private final CommitService commitService;
     private final Duration retention;
     private final PinReader pinReader;
-private final CatalogCollector catalogCollector;
+    private final CatalogCollector catalogCollector;
     private Map<CollectorKey, Collector> collectors = Map.of();
 
     public GarbageCollector(CommitService commitService, Duration retention) {
@@ -44,8 +44,8 @@ private final CatalogCollector catalogCollector;
         this.retention = retention;
         CommitEnvironment environment = commitService.getEnvironment();
         Catalog catalog = new Catalog(environment.store());
-this.catalogCollector = new CatalogCollector(catalog, environment.ticker());
-this.pinReader = new PinReader(catalog, environment.ticker(), PIN_TIMEOUT);
+        this.catalogCollector = new CatalogCollector(catalog, environment.ticker());
+        this.pinReader = new PinReader(catalog, environment.ticker(), PIN_TIMEOUT);
     }
 
     /**
@@ -74,9 +74,9 @@ this.pinReader = new PinReader(catalog, environment.ticker(), PIN_TIMEOUT);
             startedRounds.forEach((database, collector) ->
                     runPhase(database, () -> collector.deleteGarbage(PinSet.combinePins(pins, database.id()))));
         }
-if (!databases.isEmpty()) {
-catalogCollector.collectGarbage(commitService.getTopology());
-}
+        if (!databases.isEmpty()) {
+            catalogCollector.collectGarbage(commitService.getTopology());
+        }
     }
 
     /** Runs one round on all databases. */

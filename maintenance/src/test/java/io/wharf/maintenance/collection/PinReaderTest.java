@@ -22,13 +22,13 @@ class PinReaderTest {
     private final NodeRecord node = registerNode("ingest-0");
     private final NodeRecord watcher = registerNode("ingest-1");
     private long nowNanos;
-private final Ticker ticker = new Ticker() {
-@Override
-public long read() {
-return nowNanos;
-}
-};
-private final PinReader reader = new PinReader(catalog, ticker, GarbageCollector.PIN_TIMEOUT);
+    private final Ticker ticker = new Ticker() {
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    };
+    private final PinReader reader = new PinReader(catalog, ticker, GarbageCollector.PIN_TIMEOUT);
 
     @BeforeEach
     void publishPins() {
@@ -70,21 +70,21 @@ private final PinReader reader = new PinReader(catalog, ticker, GarbageCollector
         }
     }
 
-@Test
-void removesANodeOnlyAfterItsPinsHaveBeenUnchangedForTheRetention() {
-CatalogCollector collector = new CatalogCollector(catalog, ticker);
-collector.collectGarbage(catalog.updateTopology(topology -> topology.evictNode(node, watcher)));
-catalog.writePins(node.getNodeId(), new NodePins(2, PINS.databases()));
+    @Test
+    void removesANodeOnlyAfterItsPinsHaveBeenUnchangedForTheRetention() {
+        CatalogCollector collector = new CatalogCollector(catalog, ticker);
+        collector.collectGarbage(catalog.updateTopology(topology -> topology.evictNode(node, watcher)));
+        catalog.writePins(node.getNodeId(), new NodePins(2, PINS.databases()));
 
-nowNanos += CatalogCollector.NODE_RETENTION.toNanos();
-collector.collectGarbage(catalog.readTopology());
-assertThat(catalog.readTopology().nodes()).hasSize(2);
+        nowNanos += CatalogCollector.NODE_RETENTION.toNanos();
+        collector.collectGarbage(catalog.readTopology());
+        assertThat(catalog.readTopology().nodes()).hasSize(2);
 
-nowNanos += CatalogCollector.NODE_RETENTION.toNanos();
-collector.collectGarbage(catalog.readTopology());
-assertThat(catalog.readTopology().nodes()).containsOnlyKeys(watcher.getNodeId());
-assertThat(registerNode(node.getNodeId()).incarnation()).isGreaterThan(node.incarnation());
-}
+        nowNanos += CatalogCollector.NODE_RETENTION.toNanos();
+        collector.collectGarbage(catalog.readTopology());
+        assertThat(catalog.readTopology().nodes()).containsOnlyKeys(watcher.getNodeId());
+        assertThat(registerNode(node.getNodeId()).incarnation()).isGreaterThan(node.incarnation());
+    }
 
     private List<NodePins> readPinsAfter(Duration delay) {
         nowNanos += delay.toNanos();
