@@ -63,7 +63,7 @@ record TopologyHead(
         SortedMap<String, T> records = new TreeMap<>(base);
         records.putAll(changed);
         if (removedIds != null) {
-            removedIds.forEach(records::remove);
+            removedIds.forEach(records.keySet()::remove);
         }
         return records;
     }

@@ -62,7 +62,6 @@ public final class Dataset {
     /** In the baseline profile, the data's clock advances by one second for this many rows, whatever the ingest rate is. */
     public static final int ROWS_PER_SECOND = 10;
 
-    private static final long ORIGIN_EPOCH_SECOND = TIME_ORIGIN.toEpochSecond(ZoneOffset.UTC);
     private static final int LATE_ROW_PERIOD = 5;
     private static final long KEY_MASK = (1L << 62) - 1;
 
@@ -139,7 +138,7 @@ public final class Dataset {
 
     /** Returns the microseconds from {@link #TIME_ORIGIN} to {@code time}. */
     public static long toMicros(LocalDateTime time) {
-        return (time.toEpochSecond(ZoneOffset.UTC) - ORIGIN_EPOCH_SECOND) * 1_000_000 + time.getNano() / 1000;
+        return ChronoUnit.MICROS.between(TIME_ORIGIN, time);
     }
 
     public static OffsetDateTime toTime(long micros) {
