@@ -25,7 +25,7 @@ final class PlannedQuery implements PreparedQuery {
     private final @Nullable PhysicalPlan localPlan;
     private final Supplier<PreparedQuery> generalQuery;
     private final @Nullable UsageRecorder usageRecorder;
-    private final QueryStatistics statistics = new QueryStatistics();
+    private final QueryStatistics statistics;
 
     PlannedQuery(
             Plan plan,
@@ -34,6 +34,7 @@ final class PlannedQuery implements PreparedQuery {
             Supplier<PreparedQuery> generalQuery,
             @Nullable UsageRecorder usageRecorder) {
         this.plan = plan;
+this.statistics = new QueryStatistics(Plans.containsNode(plan, Plan.Aggregate.class::isInstance));
         this.bulkPlan = bulkPlan;
         this.localPlan = localPlan;
         this.generalQuery = generalQuery;

@@ -13,9 +13,14 @@ final class QueryStatistics {
     private static final long MIN_TABLE_ROW_COUNT = 2_000_000;
 
     private volatile boolean answeredLocally;
-    private boolean hasSlowRun;
+    private boolean awaitsBreakEven;
     private boolean skipping;
     private long remainingSkipCount;
+
+    /** Only a plan with an aggregate is analytic. The column cache decides alone when others load their columns. */
+    QueryStatistics(boolean isAnalytic) {
+        awaitsBreakEven = isAnalytic;
+    }
 
     /** Returns whether this run goes straight to the general executor. If so, the caller calls {@link #finishSkip}. */
     boolean tryStartSkip() {
@@ -48,8 +53,8 @@ final class QueryStatistics {
     /** Records a run that wasted {@code localNanos}. After the first, the skips keep that waste to a tenth of the time. */
     synchronized void recordFallback(long localNanos, long generalNanos, long tableRowCount) {
         if (generalNanos >= MIN_SLOW_NANOS && tableRowCount >= MIN_TABLE_ROW_COUNT) {
-            remainingSkipCount = hasSlowRun ? BREAK_EVEN_RUN_COUNT * localNanos / generalNanos : BREAK_EVEN_RUN_COUNT;
-            hasSlowRun = true;
+            remainingSkipCount = awaitsBreakEven ? BREAK_EVEN_RUN_COUNT : BREAK_EVEN_RUN_COUNT * localNanos / generalNanos;
+            awaitsBreakEven = false;
         }
     }
 }

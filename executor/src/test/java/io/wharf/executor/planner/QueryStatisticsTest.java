@@ -8,7 +8,14 @@ class QueryStatisticsTest {
     private static final long SECOND = 1_000_000_000;
     private static final long LARGE_ROW_COUNT = 50_000_000;
 
-    private final QueryStatistics statistics = new QueryStatistics();
+    private final QueryStatistics statistics = new QueryStatistics(true);
+
+    @Test
+    void doesNotSkipAPlanWithoutAnAggregate() {
+        QueryStatistics selection = new QueryStatistics(false);
+        selection.recordFallback(0, SECOND, LARGE_ROW_COUNT);
+        assertThat(selection.tryStartSkip()).isFalse();
+    }
 
     @Test
     void skipsASlowQueryUntilBreakEvenAndThenInProportionToItsWaste() {

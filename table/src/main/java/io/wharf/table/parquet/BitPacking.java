@@ -1,5 +1,8 @@
 package io.wharf.table.parquet;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import io.wharf.table.encoding.ByteReader;
 import io.wharf.table.encoding.ByteWriter;
 import java.nio.ByteBuffer;
@@ -8,6 +11,8 @@ import java.nio.ByteBuffer;
 public final class BitPacking {
     /** {@link #unpackValue} may read this many bytes beyond the last value. */
     public static final int PADDING_BYTES = Long.BYTES;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private BitPacking() {}
 
@@ -50,6 +55,17 @@ public final class BitPacking {
     public static long unpackValue(ByteBuffer input, int offset, int index, int width) {
         long bitOffset = (long) index * width;
         return input.getLong(offset + (int) (bitOffset >>> 3)) >>> (bitOffset & 7) & computeMask(width);
+    }
+
+    /** Stores the first {@code count} of the values that begin at byte {@code offset} in {@code output}, from {@code start}. */
+    static void unpackValues(ByteBuffer input, int offset, int width, long[] output, int start, int count) {
+        byte[] bytes = input.array();
+        long mask = computeMask(width);
+        long bitOffset = (long) Byte.SIZE * (input.arrayOffset() + offset);
+        for (int index = start; index < start + count; index++) {
+            output[index] = (long) LONGS.get(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7) & mask;
+            bitOffset += width;
+        }
     }
 
     /** Writes the values as a single bit-packed run of the RLE hybrid encoding, which allows random access. */

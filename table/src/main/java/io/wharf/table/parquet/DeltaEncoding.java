@@ -106,9 +106,10 @@ final class DeltaEncoding {
 
     private static void decodeMiniblock(
             ByteBuffer input, int offset, int width, long minimumDelta, long[] output, int start, int count) {
+        BitPacking.unpackValues(input, offset, width, output, start, count);
         long value = output[start - 1];
         for (int index = 0; index < count; index++) {
-            value += minimumDelta + BitPacking.unpackValue(input, offset, index, width);
+            value += minimumDelta + output[start + index];
             output[start + index] = value;
         }
     }

@@ -81,9 +81,9 @@ final class PageDecoder {
         int offset = BitPacking.skipRun(page, width);
         long[] entries = dictionary instanceof LongVector longs ? longs.getValues() : null;
         long[] values = reserveValues(count);
-        for (int index = 0; index < count; index++) {
-            long entryNumber = BitPacking.unpackValue(input, offset, index, width);
-            values[index] = entries == null ? entryNumber : entries[(int) entryNumber];
+        BitPacking.unpackValues(input, offset, width, values, 0, count);
+        for (int index = 0; entries != null && index < count; index++) {
+            values[index] = entries[(int) values[index]];
         }
         return new LongVector(entries == null ? SqlType.BIGINT : dictionary.getType(), count, null, values);
     }

@@ -162,20 +162,21 @@ final class ColdLookups {
         // The timeout also releases the waiting lookups if the pools are closed.
         var _ = transfer.completeOnTimeout(null, TRANSFER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .thenRun(transferPermits::release);
-        var _ = CompletableFuture.runAsync(
-                        () -> {
-                            if (cache.getFiles().tryDownloadFile(file.getFile(), file.estimateMissingBytes(uses))) {
-                                transfer.complete(null);
-                            }
-                        },
-                        cache.getPools().getDownloaders())
-                .thenRunAsync(
-                        () -> {
-                            if (isWorthwhile.getAsBoolean()) {
-                                file.buildStructures(uses);
-                            }
-                        },
-                        cache.getPools().getBackgroundLoaders())
+        Runnable build = () -> {
+            if (isWorthwhile.getAsBoolean()) {
+                file.buildStructures(uses);
+            }
+        };
+        LoaderPools pools = cache.getPools();
+        var _ = CompletableFuture.supplyAsync(
+                        () -> cache.getFiles().tryDownloadFile(file.getFile(), file.estimateMissingBytes(uses)),
+                        pools.getBackgroundLoaders())
+                .thenCompose(isCached -> {
+                    if (isCached) {
+                        transfer.complete(null);
+                    }
+                    return CompletableFuture.runAsync(build, isCached ? pools.getLookupLoaders() : pools.getBackgroundLoaders());
+                })
                 .whenComplete((_, _) -> {
                     transfers.remove(file);
                     transfer.complete(null);

@@ -24,8 +24,6 @@ final class LoaderPools implements AutoCloseable {
     /** They mostly wait for storage. */
     private static final int ROW_READERS_PER_CORE = 8;
 
-    private static final int DOWNLOADER_COUNT = 4;
-
     /** A build for which a query waits. Small loads pass large ones. */
     private record AwaitedBuild(int sizeClass, long sequenceNumber, Runnable build) implements Runnable {
         static final Comparator<Runnable> ORDER = Comparator.comparing(
@@ -52,8 +50,7 @@ final class LoaderPools implements AutoCloseable {
             Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 2), createFactory("column-warming-"));
     private final ExecutorService backgroundLoaders =
             Executors.newFixedThreadPool(threadCount, createFactory("column-background-"));
-    private final ExecutorService downloaders =
-            Executors.newFixedThreadPool(DOWNLOADER_COUNT, createFactory("file-download-"));
+    private final ExecutorService lookupLoaders = Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 4), createFactory("column-lookup-loader-"));
     private final ExecutorService rowReaders =
             Executors.newFixedThreadPool(getRowReaderCount(), createFactory("row-reader-"));
 
@@ -76,7 +73,7 @@ final class LoaderPools implements AutoCloseable {
         return warmers;
     }
 
-    /** Returns the threads that build structures for which nothing waits. */
+    /** Returns the threads that download files and build structures ahead of queries. */
     Executor getBackgroundLoaders() {
         return backgroundLoaders;
     }
@@ -86,9 +83,9 @@ final class LoaderPools implements AutoCloseable {
         return rowReaders;
     }
 
-    /** Returns the threads that download the files of recurring lookups. */
-    Executor getDownloaders() {
-        return downloaders;
+    /** Returns the few threads that decode downloaded files, whose lookups are already fairly fast. */
+    Executor getLookupLoaders() {
+        return lookupLoaders;
     }
 
     int getRowReaderCount() {
@@ -101,7 +98,7 @@ final class LoaderPools implements AutoCloseable {
         loaders.shutdown();
         warmers.shutdown();
         backgroundLoaders.shutdownNow();
-        downloaders.shutdownNow();
+        lookupLoaders.shutdownNow();
         rowReaders.shutdown();
     }
 
