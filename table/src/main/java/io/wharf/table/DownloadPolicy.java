@@ -34,6 +34,10 @@ final class DownloadPolicy {
     /** A byte that is read by range costs this many downloaded bytes. */
     private static final int RANGE_COST_FACTOR = 2;
 
+    /** While half of the cache is free, a read of any key index counts this many times towards the next download of one. */
+    private static final int SPARE_ROOM_CREDIT_FACTOR = 8;
+
+    private final AtomicLong indexCreditBytes = new AtomicLong();
     private final LocalObjectCache cache;
     private final long capacityBytes;
     private final WorkerPool workers;
@@ -64,6 +68,9 @@ final class DownloadPolicy {
     void recordRead(ObjectKind kind, ObjectReference object, long readBytes, Runnable download) {
         AtomicLong recentBytes = readBytesByKey.get(object.getKey(), _ -> new AtomicLong());
         long totalBytes = recentBytes.addAndGet(readBytes);
+        if (kind == ObjectKind.KEY_INDEX && cache.getSizeBytes() < capacityBytes / 2) {
+            totalBytes = Math.max(totalBytes, indexCreditBytes.addAndGet(SPARE_ROOM_CREDIT_FACTOR * readBytes));
+        }
         if (!downloadPermits.tryAcquire()) {
             return;
         }
@@ -72,6 +79,7 @@ final class DownloadPolicy {
             return;
         }
         recentBytes.set(0);
+        indexCreditBytes.updateAndGet(credit -> Math.max(0, credit - object.getSizeBytes() / RANGE_COST_FACTOR));
         // After a failure, the reads continue by range.
         var _ = workers.submitTask(() -> {
                     download.run();

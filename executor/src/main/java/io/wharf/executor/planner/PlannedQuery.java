@@ -34,7 +34,7 @@ final class PlannedQuery implements PreparedQuery {
             Supplier<PreparedQuery> generalQuery,
             @Nullable UsageRecorder usageRecorder) {
         this.plan = plan;
-this.statistics = new QueryStatistics(Plans.containsNode(plan, Plan.Aggregate.class::isInstance));
+        this.statistics = new QueryStatistics(Plans.containsNode(plan, Plan.Aggregate.class::isInstance));
         this.bulkPlan = bulkPlan;
         this.localPlan = localPlan;
         this.generalQuery = generalQuery;

@@ -53,7 +53,8 @@ final class QueryStatistics {
     /** Records a run that wasted {@code localNanos}. After the first, the skips keep that waste to a tenth of the time. */
     synchronized void recordFallback(long localNanos, long generalNanos, long tableRowCount) {
         if (generalNanos >= MIN_SLOW_NANOS && tableRowCount >= MIN_TABLE_ROW_COUNT) {
-            remainingSkipCount = awaitsBreakEven ? BREAK_EVEN_RUN_COUNT : BREAK_EVEN_RUN_COUNT * localNanos / generalNanos;
+            remainingSkipCount =
+                    awaitsBreakEven ? BREAK_EVEN_RUN_COUNT : BREAK_EVEN_RUN_COUNT * localNanos / generalNanos;
             awaitsBreakEven = false;
         }
     }

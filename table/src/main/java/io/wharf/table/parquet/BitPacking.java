@@ -1,11 +1,11 @@
 package io.wharf.table.parquet;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import io.wharf.table.encoding.ByteReader;
 import io.wharf.table.encoding.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /** Parquet's bit packing: values of one width, least significant bit first. Widths are at most 57, or exactly 64. */
 public final class BitPacking {

@@ -175,7 +175,8 @@ final class ColdLookups {
                     if (isCached) {
                         transfer.complete(null);
                     }
-                    return CompletableFuture.runAsync(build, isCached ? pools.getLookupLoaders() : pools.getBackgroundLoaders());
+                    return CompletableFuture.runAsync(
+                            build, isCached ? pools.getLookupLoaders() : pools.getBackgroundLoaders());
                 })
                 .whenComplete((_, _) -> {
                     transfers.remove(file);

@@ -19,11 +19,19 @@ public record ColumnUse(
     /** The CPU time of a load, for each byte of {@link #estimateSizeBytes}. */
     static final int LOAD_NANOS_PER_BYTE = 5;
 
+    /** An index that sorts strings or evaluates a function takes this many times as long as others. */
+    private static final int COSTLY_INDEX_FACTOR = 16;
+
     private static final int BYTES_PER_NUMBER = 3;
     private static final int BYTES_PER_STRING = 8;
 
     public ColumnUse(ColumnDefinition column, Kind kind) {
         this(column, kind, null);
+    }
+
+    /** Returns the typical time of the structure's load, in units of {@link #LOAD_NANOS_PER_BYTE}. */
+    long estimateLoadCost(DataFile file) {
+        return estimateSizeBytes(file) * (kind == Kind.ORDER || function != null ? COSTLY_INDEX_FACTOR : 1);
     }
 
     /** Returns a typical size of the structure in {@code file}. */

@@ -104,6 +104,14 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         return estimateSizeBytes(uses, structure -> !structure.isRequested());
     }
 
+    /** Like {@link #estimateMissingBytes}, for {@link ColumnUse#estimateLoadCost}. */
+    long estimateMissingCost(List<ColumnUse> uses) {
+        return uses.stream()
+                .filter(use -> !getLazyStructure(use).isRequested())
+                .mapToLong(use -> use.estimateLoadCost(file))
+                .sum();
+    }
+
     long estimateSizeBytes(List<ColumnUse> uses, Predicate<LazyStructure<?>> isIncluded) {
         long sizeBytes = 0;
         for (ColumnUse use : uses) {

@@ -50,7 +50,8 @@ final class LoaderPools implements AutoCloseable {
             Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 2), createFactory("column-warming-"));
     private final ExecutorService backgroundLoaders =
             Executors.newFixedThreadPool(threadCount, createFactory("column-background-"));
-    private final ExecutorService lookupLoaders = Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 4), createFactory("column-lookup-loader-"));
+    private final ExecutorService lookupLoaders =
+            Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 4), createFactory("column-lookup-loader-"));
     private final ExecutorService rowReaders =
             Executors.newFixedThreadPool(getRowReaderCount(), createFactory("row-reader-"));
 

@@ -17,13 +17,13 @@ final class ScanLoadPolicy {
 
     /**
      * @param structureBytes the size of all structures that the scan needs
-     * @param missingBytes the size of those that are neither built nor queued
+     * @param loadCost the cost of those that are neither built nor queued
      * @param downloadBytes the size of the files that the general executor would download
      * @param indexed whether an index narrows the scan. Otherwise the load pays only together with a summary
      */
-    record Scan(long structureBytes, long missingBytes, long downloadBytes, boolean indexed) {}
+    record Scan(long structureBytes, long loadCost, long downloadBytes, boolean indexed) {}
 
-    private static final long MIN_GENERAL_COST = 4 << 20;
+    private static final long MIN_GENERAL_COST = 16 << 20;
 
     /** A load costs as much as this many scans of the same columns on the general executor. */
     private static final int SCANS_PER_LOAD = 3;
@@ -51,12 +51,12 @@ final class ScanLoadPolicy {
         long downloadCost = scan.downloadBytes / 2;
         long queuedCost = idleNanos > nowNanos ? convertToCost(idleNanos - nowNanos) : 0;
         long avoidedDownloadCost = scan.indexed ? Math.min(downloadCost, convertToCost(MAX_SPECULATIVE_NANOS)) : 0;
-        if (scan.missingBytes <= queuedCost + scanCost + avoidedDownloadCost) {
+        if (scan.loadCost <= queuedCost + scanCost + avoidedDownloadCost) {
             return Decision.AWAIT_LOAD;
         }
         idleNanos = nowNanos + (long) ((double) (queuedCost + scanCost + downloadCost) / bytesPerNanosecond);
         spentCost += scanCost;
-        if (spentCost < scan.missingBytes) {
+        if (spentCost < scan.loadCost) {
             return Decision.SKIP_LOAD;
         }
         spentCost = 0;

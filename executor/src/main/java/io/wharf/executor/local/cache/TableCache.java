@@ -211,6 +211,9 @@ public final class TableCache {
         if (!cache.hasRoomForScans(missingBytes)) {
             throw new FallbackException("the columns do not fit in the cache");
         }
+        long loadCost = coldFiles.stream()
+                .mapToLong(file -> file.estimateMissingCost(uses))
+                .sum();
         long structureBytes = 0;
         long downloadBytes = 0;
         for (SegmentReader reader : readers) {
@@ -225,8 +228,7 @@ public final class TableCache {
         ScanLoadPolicy.Decision decision = loadPolicies
                 .get(uses, _ -> new ScanLoadPolicy(Runtime.getRuntime().availableProcessors()))
                 .decideLoad(
-                        new ScanLoadPolicy.Scan(structureBytes, missingBytes, downloadBytes, indexed),
-                        System.nanoTime());
+                        new ScanLoadPolicy.Scan(structureBytes, loadCost, downloadBytes, indexed), System.nanoTime());
         if (decision == ScanLoadPolicy.Decision.START_LOAD) {
             usage.recordScan(uses, ColumnCache.getClockSeconds());
             startWarming(

@@ -19,7 +19,7 @@ class ScanLoadPolicyTest {
         assertThat(decideLoads(INDEXED_SCAN, Duration.ofSeconds(5), 4))
                 .containsExactly(SKIP_LOAD, SKIP_LOAD, START_LOAD, SKIP_LOAD);
         assertThat(decideLoads(
-                        new ScanLoadPolicy.Scan(GIGABYTE, GIGABYTE, 4 * GIGABYTE, false), Duration.ofSeconds(5), 10))
+                        new ScanLoadPolicy.Scan(GIGABYTE, GIGABYTE, 4 * GIGABYTE, false), Duration.ofSeconds(5), 9))
                 .containsOnlyOnce(START_LOAD)
                 .endsWith(START_LOAD)
                 .doesNotContain(AWAIT_LOAD);
