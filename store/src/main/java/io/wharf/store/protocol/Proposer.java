@@ -73,7 +73,7 @@ public final class Proposer {
             ShardClient shard = shardResolver.apply(key);
             Promise promise = attempts.isEmpty() ? takeReservation(shard, key, write) : null;
             if (promise == null) {
-                promise = prepareKey(shard, key, write.value().getBlobId(), write.blobUpload(), timer);
+                promise = prepareKey(shard, key, write.value(), write.blobUpload(), timer);
             }
             if (promise == null) {
                 continue;
@@ -152,7 +152,7 @@ public final class Proposer {
     }
 
     private @Nullable Chosen trySettleKey(ShardClient shard, ByteString key, RetryTimer timer) {
-        Promise promise = prepareKey(shard, key, ByteString.EMPTY, () -> {}, timer);
+        Promise promise = prepareKey(shard, key, Value.getDefaultInstance(), () -> {}, timer);
         return promise == null ? null : acceptCurrentValue(shard, promise, timer);
     }
 
@@ -168,15 +168,16 @@ public final class Proposer {
     }
 
     private @Nullable Promise prepareKey(
-            ShardClient shard, ByteString key, ByteString blobId, Runnable blobUpload, RetryTimer timer) {
+            ShardClient shard, ByteString key, Value newValue, Runnable blobUpload, RetryTimer timer) {
         Ballot ballot = Ballot.newBuilder()
                 .setEpoch(shard.getEpoch())
                 .setCounter(ballotCounter.incrementAndGet())
                 .setProposerId(proposerId)
                 .build();
         Prepare.Builder prepare =
-                Prepare.newBuilder().setKey(key).setBallot(ballot).setBlobId(blobId);
-        Round round = runVote(shard, shard.createRequest().setPrepare(prepare), timer);
+                Prepare.newBuilder().setKey(key).setBallot(ballot).setBlobId(newValue.getBlobId());
+// Trimming a log would otherwise read each entry from disk, on the thread that writes the new ones.
+        Round round = runVote(shard, shard.createRequest().setPrepare(prepare).setOmitContent(newValue.getDeleted()), timer);
         if (!round.hasQuorum()) {
             if (round.countReplies(Reply.Code.NO_BLOB) > 0) {
                 blobUpload.run();

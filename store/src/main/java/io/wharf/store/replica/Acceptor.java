@@ -70,7 +70,7 @@ final class Acceptor {
     Reply.Builder applyRequest(Request request) {
         switch (request.getOperationCase()) {
             case PREPARE -> {
-                return prepareKey(request.getPrepare());
+                return prepareKey(request.getPrepare(), request.getOmitContent() ? 0 : ReplicaQueries.MAX_VOTE_CONTENT_BYTES);
             }
             case ACCEPT -> {
                 return acceptRecord(request.getAccept());
@@ -111,8 +111,8 @@ final class Acceptor {
         return createReply(Code.OK);
     }
 
-    private Reply.Builder prepareKey(Prepare prepare) {
-        KeyRecord current = table.getRecordWithContent(prepare.getKey(), ReplicaQueries.MAX_VOTE_CONTENT_BYTES);
+    private Reply.Builder prepareKey(Prepare prepare, int maxContentBytes) {
+        KeyRecord current = table.getRecordWithContent(prepare.getKey(), maxContentBytes);
         Reply.Builder rejection = checkBallot(prepare.getBallot(), current);
         if (rejection != null) {
             return rejection;
