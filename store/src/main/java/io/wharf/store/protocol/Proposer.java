@@ -176,8 +176,9 @@ public final class Proposer {
                 .build();
         Prepare.Builder prepare =
                 Prepare.newBuilder().setKey(key).setBallot(ballot).setBlobId(newValue.getBlobId());
-// Trimming a log would otherwise read each entry from disk, on the thread that writes the new ones.
-        Round round = runVote(shard, shard.createRequest().setPrepare(prepare).setOmitContent(newValue.getDeleted()), timer);
+        // Trimming a log would otherwise read each entry from disk, on the thread that writes the new ones.
+        Round round =
+                runVote(shard, shard.createRequest().setPrepare(prepare).setOmitContent(newValue.getDeleted()), timer);
         if (!round.hasQuorum()) {
             if (round.countReplies(Reply.Code.NO_BLOB) > 0) {
                 blobUpload.run();

@@ -70,7 +70,8 @@ final class Acceptor {
     Reply.Builder applyRequest(Request request) {
         switch (request.getOperationCase()) {
             case PREPARE -> {
-                return prepareKey(request.getPrepare(), request.getOmitContent() ? 0 : ReplicaQueries.MAX_VOTE_CONTENT_BYTES);
+                return prepareKey(
+                        request.getPrepare(), request.getOmitContent() ? 0 : ReplicaQueries.MAX_VOTE_CONTENT_BYTES);
             }
             case ACCEPT -> {
                 return acceptRecord(request.getAccept());

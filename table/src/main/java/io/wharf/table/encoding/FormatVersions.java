@@ -8,7 +8,7 @@ public final class FormatVersions {
     public static final int TRANSACTION_CHANGES = 2;
     public static final int CHECKPOINT = 2;
     public static final int CHECKPOINT_CHUNK = 1;
-    public static final int ROW_BATCH = 2;
+    public static final int ROW_BATCH = 3;
     public static final int ROW_ID_SET = 1;
     public static final int KEY_INDEX = 1;
     public static final int OBJECT_TRAILER = 1;

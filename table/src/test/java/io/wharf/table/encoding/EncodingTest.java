@@ -81,7 +81,8 @@ class EncodingTest {
         var compressed = RowBatchEncoding.encodeRows(RowBatch.of(types, rows));
         var uncompressed = RowBatchEncoding.encodeUncompressedRows(RowBatch.of(types, rows));
 
-        assertThat(compressed.size()).isLessThan(uncompressed.size() / 3);
+        // Each row takes 3 bits for its dictionary entry and 9 for its integer.
+        assertThat(compressed.size()).isLessThan(500 * (3 + 9) / Byte.SIZE + 100);
         for (var bytes : List.of(compressed, uncompressed)) {
             assertThat(IntStream.range(0, 500).mapToObj(RowBatchEncoding.decodeRows(bytes, types)::getRow))
                     .isEqualTo(rows);
