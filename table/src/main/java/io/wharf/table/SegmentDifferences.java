@@ -8,20 +8,34 @@ final class SegmentDifferences {
     private SegmentDifferences() {}
 
     /** The first {@code commonRowCount} positions hold the same rows in both segments, and no other position does. */
-    static IntArrayList subtractByPosition(TableSegment segment, TableSegment other, int commonRowCount) {
-        IntArrayList positions = IntArrayList.wrap(other.getMask().subtractMask(segment.getMask()));
+static IntArrayList subtractByPosition(TableSegment segment, TableSegment other, int commonRowCount) {
+return listExtraPositions(segment, other.getMask().subtractMask(segment.getMask()), commonRowCount);
+}
+
+/** Like {@link #subtractByPosition}, given the positions that only the other segment has deleted. */
+    static IntArrayList listExtraPositions(TableSegment segment, int[] deletedInOther, int commonRowCount) {
+IntArrayList positions = IntArrayList.wrap(deletedInOther);
         while (!positions.isEmpty() && positions.topInt() >= commonRowCount) {
             positions.popInt();
         }
-        int rowCount = segment.getRowCount();
-        positions.ensureCapacity(positions.size() + rowCount - commonRowCount);
-        for (int position = commonRowCount; position < rowCount; position++) {
-            if (!segment.getMask().isDeleted(position)) {
-                positions.add(position);
-            }
-        }
-        return positions;
-    }
+appendLivePositions(segment, commonRowCount, segment.getRowCount() - commonRowCount, positions);
+return positions;
+}
+
+/** Appends the live positions from {@code start}, of which there are at most {@code maxCount}. */
+private static void appendLivePositions(TableSegment segment, int start, int maxCount, IntArrayList output) {
+int count = output.size();
+output.size(count + maxCount);
+int[] positions = output.elements();
+int end = segment.getRowCount();
+for (int first = start & -Long.SIZE; first < end && count < positions.length; first += Long.SIZE) {
+  long bits = ~segment.getMask().getWord(first / Long.SIZE);
+  bits &= first < start ? -1L << start : -1L;
+  bits &= end - first < Long.SIZE ? -1L >>> -end : -1L;
+  for (; bits != 0; bits &= bits - 1) { positions[count++] = first + Long.numberOfTrailingZeros(bits); }
+}
+output.size(count);
+}
 
     /** Returns the live row ids of {@code segments}, except staged ids, which every transaction assigns anew. */
     static RowIdSet collectCommittedIds(Iterable<TableSegment> segments) {
@@ -36,14 +50,8 @@ final class SegmentDifferences {
 
     static IntArrayList subtractByRowId(TableSegment segment, RowIdSet otherIds) {
         TableSegment remainder = segment.deleteIds(otherIds);
-        int[] positions = new int[remainder.getLiveRowCount()];
-        for (int wordIndex = 0, count = 0; count < positions.length; wordIndex++) {
-            for (long bits = ~remainder.getMask().getWord(wordIndex);
-                    bits != 0 && count < positions.length;
-                    bits &= bits - 1) {
-                positions[count++] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits);
-            }
-        }
-        return IntArrayList.wrap(positions);
+        IntArrayList positions = new IntArrayList();
+appendLivePositions(remainder, 0, remainder.getLiveRowCount(), positions);
+return positions;
     }
 }

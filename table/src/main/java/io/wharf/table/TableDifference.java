@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import com.google.common.base.Equivalence;
 import io.wharf.table.encoding.RowIdSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -60,13 +61,16 @@ public record TableDifference(List<SegmentPositions> added, List<SegmentPosition
         TableDifference difference = new TableDifference(new ArrayList<>(), new ArrayList<>());
         for (SegmentPair pair : changed.pairs) {
             int commonRowCount = Math.min(pair.source.getRowCount(), pair.target.getRowCount());
-            addPositions(
-                    pair.target,
-                    SegmentDifferences.subtractByPosition(pair.target, pair.source, commonRowCount),
+PagedMask sourceMask = pair.source.getMask();
+PagedMask targetMask = pair.target.getMask();
+int[] deleted = targetMask.subtractMask(sourceMask);
+int[] restored = deleted.length == targetMask.getDeletedCount() - sourceMask.getDeletedCount() ? IntArrays.EMPTY_ARRAY : sourceMask.subtractMask(targetMask);
+addPositions(pair.target,
+                    SegmentDifferences.listExtraPositions(pair.target, restored, commonRowCount),
                     difference.added);
             addPositions(
                     pair.source,
-                    SegmentDifferences.subtractByPosition(pair.source, pair.target, commonRowCount),
+                    SegmentDifferences.listExtraPositions(pair.source, deleted, commonRowCount),
                     difference.removed);
         }
         subtractByRowId(changed.targetOnly, changed.sourceOnly, difference.added);

@@ -66,6 +66,10 @@ final class AggregateSummary implements Summary {
         }
     }
 
+/** The non-NULL values that pass the FILTER of a call, and the group of each. */
+@SuppressWarnings("ArrayRecordComponent") // Arguments are never compared.
+private record Arguments(int[] groupIds, ColumnVector values) {}
+
     private final Layout layout;
     private final KeyDictionary groups;
     private final Measure[] measures;
@@ -77,6 +81,7 @@ final class AggregateSummary implements Summary {
         this.groups = new KeyDictionary(layout.keys().stream().map(Symbol::type).toList());
         this.measures = new Measure[layout.calls().size()];
         Arrays.setAll(measures, index -> layout.factories().get(index).get());
+for (Measure measure : measures) { measure.shareCounts(rowCounts); }
         reserveGroups();
     }
 
@@ -84,8 +89,8 @@ final class AggregateSummary implements Summary {
         this.layout = original.layout;
         this.groups = original.groups;
         this.measures = new Measure[original.measures.length];
-        Arrays.setAll(measures, index -> original.measures[index].createCopy());
-        this.rowCounts = original.rowCounts.clone();
+this.rowCounts = original.rowCounts.clone();
+Arrays.setAll(measures, index -> original.measures[index].createCopy(rowCounts));
         this.liveGroupCount = original.liveGroupCount;
     }
 
@@ -103,16 +108,21 @@ final class AggregateSummary implements Summary {
     public void addRows(Rows rows) {
         EncodedBatch rowKeys = rows.encodeColumns(layout.keys());
         int[] groupIds = rowKeys.expandValues(addGroups(rowKeys.entries()));
+Arguments[] arguments = new Arguments[measures.length];
+for (int index = 0; index < measures.length; index++) {
+ arguments[index] = selectArguments(layout.calls().get(index), rows, groupIds);
+ if (arguments[index].groupIds.length < groupIds.length) { measures[index].separateCounts(); }
+}
         for (int groupId : groupIds) {
             rowCounts[groupId]++;
         }
         setLiveGroupCount(groups.getKeys().rowCount());
         for (int index = 0; index < measures.length; index++) {
-            addArguments(layout.calls().get(index), measures[index], rows, groupIds);
+            measures[index].addValues(arguments[index].groupIds, arguments[index].values);
         }
     }
 
-    private static void addArguments(Plan.AggregateCall call, Measure measure, Rows allRows, int[] allGroupIds) {
+    private static Arguments selectArguments(Plan.AggregateCall call, Rows allRows, int[] allGroupIds) {
         Rows rows = allRows;
         int[] groupIds = allGroupIds;
         if (call.filter() != null) {
@@ -122,16 +132,13 @@ final class AggregateSummary implements Summary {
             groupIds = gatherIds(groupIds, indexes);
         }
         if (call.arguments().isEmpty()) {
-            measure.addValues(groupIds, new LongVector(SqlType.BOOLEAN, 0, null, LongArrays.EMPTY_ARRAY));
-            return;
+            return new Arguments(groupIds, new LongVector(SqlType.BOOLEAN, 0, null, LongArrays.EMPTY_ARRAY));
         }
         ColumnVector values = rows.getColumns(call.arguments()).getColumn(0);
         if (values.getNulls() == null) {
-            measure.addValues(groupIds, values);
-        } else {
-            int[] indexes = selectIndexes(groupIds.length, index -> !values.isNull(index));
-            measure.addValues(gatherIds(groupIds, indexes), values.gather(indexes, indexes.length));
-        }
+            return new Arguments(groupIds, values); }
+int[] indexes = selectIndexes(groupIds.length, index -> !values.isNull(index));
+return new Arguments(gatherIds(groupIds, indexes), values.gather(indexes, indexes.length));
     }
 
     private static int[] selectIndexes(int count, IntPredicate isSelected) {
@@ -187,7 +194,8 @@ final class AggregateSummary implements Summary {
 
     private void mergeGroups(RowBatch keys, AggregateSummary source, int[] sourceIds, int sign) {
         int[] targetIds = addGroups(keys);
-        int groupCount = liveGroupCount;
+        for (int index = 0; index < measures.length; index++) { if (!source.measures[index].hasSharedCounts()) { measures[index].separateCounts(); } }
+int groupCount = liveGroupCount;
         for (int index = 0; index < targetIds.length; index++) {
             groupCount -= Long.signum(rowCounts[targetIds[index]]);
             rowCounts[targetIds[index]] += sign * source.rowCounts[sourceIds[index]];
@@ -228,9 +236,12 @@ final class AggregateSummary implements Summary {
     }
 
     private void reserveGroups() {
-        rowCounts = LongArrays.grow(rowCounts, groups.getKeys().rowCount());
-        for (Measure measure : measures) {
-            measure.reserveGroups(rowCounts.length);
+        int groupCount = groups.getKeys().rowCount();
+if (groupCount <= rowCounts.length) { return; }
+// Every version copies the spare entries too.
+rowCounts = Arrays.copyOf(rowCounts, Math.max(groupCount, rowCounts.length + rowCounts.length / 8));
+for (Measure measure : measures) {
+if (measure.hasSharedCounts()) { measure.shareCounts(rowCounts); } else { measure.reserveGroups(rowCounts.length); }
         }
     }
 

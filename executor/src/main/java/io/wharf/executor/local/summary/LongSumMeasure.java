@@ -13,14 +13,17 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The sum or average of integers or of numerics with a fixed {@code scale}, in 128-bit two's complement. */
+/** The sum or average of integers or of numerics with a fixed {@code scale}, in 128 bits. */
 final class LongSumMeasure extends Measure {
     private final int scale;
     private final SqlType resultType;
     private final boolean average;
 
-    /** The low word of group {@code g} is at {@code 2 * g}, and the high word follows it. */
-    private long[] words = LongArrays.EMPTY_ARRAY;
+    /** The sum of group {@code g} is {@code sums[g] + overflows[g] * 2^64}. */
+private long[] sums = LongArrays.EMPTY_ARRAY;
+
+/** Empty until a sum exceeds 64 bits. */
+private long[] overflows = LongArrays.EMPTY_ARRAY;
 
     LongSumMeasure(int scale, SqlType resultType, boolean average) {
         this.scale = scale;
@@ -35,39 +38,42 @@ final class LongSumMeasure extends Measure {
 
     @Override
     void resizeValues(int groupCount) {
-        words = Arrays.copyOf(words, 2 * groupCount);
+        sums = Arrays.copyOf(sums, groupCount);
     }
 
     @Override
     void accumulateValues(int[] groupIds, ColumnVector values) {
         long[] slots = ((LongVector) values).getValues();
         for (int index = 0; index < groupIds.length; index++) {
-            addWords(groupIds[index], slots[index], slots[index] >> (Long.SIZE - 1));
+            addSum(groupIds[index], slots[index], 0);
         }
     }
 
     @Override
     void mergeValues(int[] targetIds, Measure source, int[] sourceIds, int sign) {
-        long[] sourceWords = ((LongSumMeasure) source).words;
-        for (int index = 0; index < targetIds.length; index++) {
-            long low = sourceWords[2 * sourceIds[index]];
-            long high = sourceWords[2 * sourceIds[index] + 1];
-            addWords(targetIds[index], sign * low, sign > 0 || low == 0 ? sign * high : ~high);
-        }
-    }
+        LongSumMeasure other = (LongSumMeasure) source;
+for (int index = 0; index < targetIds.length; index++) {
+ long sum = other.sums[sourceIds[index]];
+ long negationOverflow = sign < 0 && sum == Long.MIN_VALUE ? 1 : 0;
+ addSum(targetIds[index], sign * sum, sign * other.getOverflow(sourceIds[index]) + negationOverflow);
+}
+}
 
-    private void addWords(int groupId, long low, long high) {
-        long previous = words[2 * groupId];
-        long sum = previous + low;
-        long carry = ((previous & low) | ((previous | low) & ~sum)) >>> (Long.SIZE - 1);
-        words[2 * groupId] = sum;
-        words[2 * groupId + 1] += high + carry;
-    }
+private void addSum(int groupId, long addend, long addendOverflow) {
+ long previous = sums[groupId];
+ long sum = previous + addend;
+ sums[groupId] = sum;
+ long overflow = addendOverflow + (((previous ^ sum) & (addend ^ sum)) < 0 ? Long.signum(addend) : 0);
+ if (overflow != 0) { overflows = LongArrays.ensureCapacity(overflows, sums.length); overflows[groupId] += overflow; }
+}
+
+private long getOverflow(int groupId) { return groupId < overflows.length ? overflows[groupId] : 0; }
 
     @Override
     Measure copyValues() {
         LongSumMeasure copy = createEmpty();
-        copy.words = words.clone();
+        copy.sums = sums.clone();
+copy.overflows = overflows.clone();
         return copy;
     }
 
@@ -77,8 +83,8 @@ final class LongSumMeasure extends Measure {
         if (counts[groupId] == 0) {
             return null;
         }
-        long low = words[2 * groupId];
-        long excess = words[2 * groupId + 1] - (low >> (Long.SIZE - 1));
+        long low = sums[groupId];
+long excess = getOverflow(groupId);
         if (resultType.kind() == TypeKind.BIGINT) {
             if (excess != 0) {
                 throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "bigint out of range");
@@ -99,21 +105,21 @@ final class LongSumMeasure extends Measure {
         if (average) {
             return null;
         }
-        long[] sums = new long[groupIds.length];
+        long[] values = new long[groupIds.length];
         boolean[] nulls = new boolean[groupIds.length];
         for (int index = 0; index < groupIds.length; index++) {
             int groupId = groupIds[index];
-            sums[index] = words[2 * groupId];
+            values[index] = sums[groupId];
             nulls[index] = counts[groupId] == 0;
-            if (words[2 * groupId + 1] != sums[index] >> (Long.SIZE - 1)) {
+            if (getOverflow(groupId) != 0) {
                 return null;
             }
         }
-        return new LongVector(SqlType.BIGINT, groupIds.length, nulls, sums);
+        return new LongVector(SqlType.BIGINT, groupIds.length, nulls, values);
     }
 
     @Override
     long getSizeBytes() {
-        return 3L * Long.BYTES * counts.length;
+        return getCountBytes() + (long) Long.BYTES * (sums.length + overflows.length);
     }
 }

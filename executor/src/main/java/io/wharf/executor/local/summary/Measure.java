@@ -15,6 +15,9 @@ abstract class Measure {
     /** The number of non-NULL values of each group. */
     long[] counts = LongArrays.EMPTY_ARRAY;
 
+/** Whether {@link #counts} is the summary's array of row counts, which the summary updates before the measure. */
+private boolean sharesCounts;
+
     /** Returns null if {@code call} has no measure. */
     static @Nullable Supplier<Measure> findFactory(Plan.AggregateCall call) {
         SqlType argumentType = call.arguments().isEmpty()
@@ -49,6 +52,20 @@ abstract class Measure {
                 : null;
     }
 
+/** Uses {@code rowCounts}, which is at least as long, for {@link #counts}, until a row has no value. */
+final void shareCounts(long[] rowCounts) {
+ if (rowCounts.length > counts.length) { resizeValues(rowCounts.length); }
+ counts = rowCounts;
+ sharesCounts = true;
+}
+
+final boolean hasSharedCounts() { return sharesCounts; }
+
+/** Must precede a change of the row counts that does not apply to this measure. */
+final void separateCounts() {
+ if (sharesCounts) { counts = counts.clone(); sharesCounts = false; }
+}
+
     /** Grows the arrays to at least {@code groupCount} entries. */
     final void reserveGroups(int groupCount) {
         if (groupCount > counts.length) {
@@ -59,15 +76,13 @@ abstract class Measure {
 
     /** Adds each value to the group with the same index in {@code groupIds}. No value is NULL. */
     final void addValues(int[] groupIds, ColumnVector values) {
-        for (int groupId : groupIds) {
-            counts[groupId]++;
-        }
+        for (int index = 0; !sharesCounts && index < groupIds.length; index++) { counts[groupIds[index]]++; }
         accumulateValues(groupIds, values);
     }
 
     /** Adds ({@code sign} 1) or subtracts ({@code sign} -1) each group {@code sourceIds[i]} of {@code source} at {@code targetIds[i]}. */
     final void mergeGroups(int[] targetIds, Measure source, int[] sourceIds, int sign) {
-        for (int index = 0; index < targetIds.length; index++) {
+        for (int index = 0; !sharesCounts && index < targetIds.length; index++) {
             counts[targetIds[index]] += sign * source.counts[sourceIds[index]];
         }
         mergeValues(targetIds, source, sourceIds, sign);
@@ -78,6 +93,17 @@ abstract class Measure {
         copy.counts = counts.clone();
         return copy;
     }
+
+/** Returns a copy for the copy of the summary that has {@code rowCounts}. */
+final Measure createCopy(long[] rowCounts) {
+ if (!sharesCounts) { return createCopy(); }
+ Measure copy = copyValues();
+ copy.counts = rowCounts;
+ copy.sharesCounts = true;
+ return copy;
+}
+
+final long getCountBytes() { return sharesCounts ? 0 : (long) Long.BYTES * counts.length; }
 
     /** See {@link Summary#isExact}. */
     boolean isExact() {
@@ -136,8 +162,7 @@ abstract class Measure {
         }
 
         @Override
-        long getSizeBytes() {
-            return (long) Long.BYTES * counts.length;
+        long getSizeBytes() { return getCountBytes();
         }
     }
 }

@@ -155,7 +155,7 @@ final class RowSummarizer {
             BucketBuilder.Targets targets,
             DatabaseSnapshot joinedSnapshot) {
         List<TableCache.SegmentRows> slices = new ArrayList<>();
-        for (TableCache.SegmentRows rows : access.admitPositions(segments, execution)) {
+        for (TableCache.SegmentRows rows : ChangedRows.admitCandidates(access, segments, execution)) {
             IntArrayList positions = rows.positions();
             for (int start = 0; start < positions.size(); start += TASK_COST) {
                 slices.add(
