@@ -1,5 +1,6 @@
 package io.wharf.sql.function;
 
+import io.wharf.common.CancellationPoints;
 import com.google.common.base.Ascii;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -9,6 +10,9 @@ import io.wharf.data.TypeKind;
 /** LIKE, ILIKE, and the translation of their ESCAPE clause and of SIMILAR TO patterns. */
 final class LikeFunctions {
     private static final int BACKSLASH = '\\';
+
+/** Shorter mismatches keep the time linear. */
+private static final int MIN_REPORTED_BACKTRACK_LENGTH = 16;
 
     private LikeFunctions() {}
 
@@ -80,7 +84,8 @@ final class LikeFunctions {
             } else if (retryPatternIndex < 0) {
                 return false;
             } else {
-                retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
+                if (textIndex - retryTextIndex > MIN_REPORTED_BACKTRACK_LENGTH) { CancellationPoints.reportStep(); }
+retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
                 textIndex = retryTextIndex;
                 patternIndex = retryPatternIndex;
             }

@@ -104,7 +104,7 @@ final class SummaryEntry {
         return directCost.get();
     }
 
-    /** Returns the cost of the largest scan that has computed buckets. */
+    /** Returns the largest known cost of computing the buckets. */
     long getBuildCost() {
         return buildCost.get();
     }
@@ -170,7 +170,7 @@ final class SummaryEntry {
         }
     }
 
-    void recordScan(long cost) {
+    void recordBuildCost(long cost) {
         if (cost > buildCost.get()) {
             buildCost.accumulateAndGet(cost, Math::max);
         }

@@ -48,7 +48,7 @@ record SummaryShape(
         @Nullable CachedJoins joins) {
 
     /** A changed row that a range condition rejects costs this many times less than one that is summarized. */
-    private static final int RANGE_TEST_DISCOUNT = 8;
+    private static final int RANGE_TEST_DISCOUNT = 16;
 
     /** Identifies a shape. */
     static final class Token {
