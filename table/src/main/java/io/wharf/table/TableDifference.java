@@ -1,9 +1,9 @@
 package io.wharf.table;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import com.google.common.base.Equivalence;
 import io.wharf.table.encoding.RowIdSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -61,11 +61,14 @@ public record TableDifference(List<SegmentPositions> added, List<SegmentPosition
         TableDifference difference = new TableDifference(new ArrayList<>(), new ArrayList<>());
         for (SegmentPair pair : changed.pairs) {
             int commonRowCount = Math.min(pair.source.getRowCount(), pair.target.getRowCount());
-PagedMask sourceMask = pair.source.getMask();
-PagedMask targetMask = pair.target.getMask();
-int[] deleted = targetMask.subtractMask(sourceMask);
-int[] restored = deleted.length == targetMask.getDeletedCount() - sourceMask.getDeletedCount() ? IntArrays.EMPTY_ARRAY : sourceMask.subtractMask(targetMask);
-addPositions(pair.target,
+            PagedMask sourceMask = pair.source.getMask();
+            PagedMask targetMask = pair.target.getMask();
+            int[] deleted = targetMask.subtractMask(sourceMask);
+            int[] restored = deleted.length == targetMask.getDeletedCount() - sourceMask.getDeletedCount()
+                    ? IntArrays.EMPTY_ARRAY
+                    : sourceMask.subtractMask(targetMask);
+            addPositions(
+                    pair.target,
                     SegmentDifferences.listExtraPositions(pair.target, restored, commonRowCount),
                     difference.added);
             addPositions(

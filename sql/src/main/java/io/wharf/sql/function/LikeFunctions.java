@@ -1,7 +1,7 @@
 package io.wharf.sql.function;
 
-import io.wharf.common.CancellationPoints;
 import com.google.common.base.Ascii;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -11,8 +11,7 @@ import io.wharf.data.TypeKind;
 final class LikeFunctions {
     private static final int BACKSLASH = '\\';
 
-/** Shorter mismatches keep the time linear. */
-private static final int MIN_REPORTED_BACKTRACK_LENGTH = 16;
+    private static final int CHARACTERS_PER_STEP = 256;
 
     private LikeFunctions() {}
 
@@ -69,7 +68,10 @@ private static final int MIN_REPORTED_BACKTRACK_LENGTH = 16;
         int patternIndex = 0;
         int retryTextIndex = 0;
         int retryPatternIndex = -1;
-        while (textIndex < text.length()) {
+        for (int readCount = 1; textIndex < text.length(); readCount++) {
+            if (readCount % CHARACTERS_PER_STEP == 0) {
+                CancellationPoints.reportStep();
+            }
             char symbol = patternIndex < pattern.length() ? pattern.charAt(patternIndex++) : 0;
             if (symbol == '%') {
                 retryPatternIndex = patternIndex;
@@ -84,8 +86,7 @@ private static final int MIN_REPORTED_BACKTRACK_LENGTH = 16;
             } else if (retryPatternIndex < 0) {
                 return false;
             } else {
-                if (textIndex - retryTextIndex > MIN_REPORTED_BACKTRACK_LENGTH) { CancellationPoints.reportStep(); }
-retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
+                retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
                 textIndex = retryTextIndex;
                 patternIndex = retryPatternIndex;
             }

@@ -66,9 +66,9 @@ final class AggregateSummary implements Summary {
         }
     }
 
-/** The non-NULL values that pass the FILTER of a call, and the group of each. */
-@SuppressWarnings("ArrayRecordComponent") // Arguments are never compared.
-private record Arguments(int[] groupIds, ColumnVector values) {}
+    /** The non-NULL values that pass the FILTER of a call, and the group of each. */
+    @SuppressWarnings("ArrayRecordComponent") // Arguments are never compared.
+    private record Arguments(int[] groupIds, ColumnVector values) {}
 
     private final Layout layout;
     private final KeyDictionary groups;
@@ -81,7 +81,9 @@ private record Arguments(int[] groupIds, ColumnVector values) {}
         this.groups = new KeyDictionary(layout.keys().stream().map(Symbol::type).toList());
         this.measures = new Measure[layout.calls().size()];
         Arrays.setAll(measures, index -> layout.factories().get(index).get());
-for (Measure measure : measures) { measure.shareCounts(rowCounts); }
+        for (Measure measure : measures) {
+            measure.shareCounts(rowCounts);
+        }
         reserveGroups();
     }
 
@@ -89,8 +91,8 @@ for (Measure measure : measures) { measure.shareCounts(rowCounts); }
         this.layout = original.layout;
         this.groups = original.groups;
         this.measures = new Measure[original.measures.length];
-this.rowCounts = original.rowCounts.clone();
-Arrays.setAll(measures, index -> original.measures[index].createCopy(rowCounts));
+        this.rowCounts = original.rowCounts.clone();
+        Arrays.setAll(measures, index -> original.measures[index].createCopy(rowCounts));
         this.liveGroupCount = original.liveGroupCount;
     }
 
@@ -108,11 +110,13 @@ Arrays.setAll(measures, index -> original.measures[index].createCopy(rowCounts))
     public void addRows(Rows rows) {
         EncodedBatch rowKeys = rows.encodeColumns(layout.keys());
         int[] groupIds = rowKeys.expandValues(addGroups(rowKeys.entries()));
-Arguments[] arguments = new Arguments[measures.length];
-for (int index = 0; index < measures.length; index++) {
- arguments[index] = selectArguments(layout.calls().get(index), rows, groupIds);
- if (arguments[index].groupIds.length < groupIds.length) { measures[index].separateCounts(); }
-}
+        Arguments[] arguments = new Arguments[measures.length];
+        for (int index = 0; index < measures.length; index++) {
+            arguments[index] = selectArguments(layout.calls().get(index), rows, groupIds);
+            if (arguments[index].groupIds.length < groupIds.length) {
+                measures[index].separateCounts();
+            }
+        }
         for (int groupId : groupIds) {
             rowCounts[groupId]++;
         }
@@ -136,9 +140,10 @@ for (int index = 0; index < measures.length; index++) {
         }
         ColumnVector values = rows.getColumns(call.arguments()).getColumn(0);
         if (values.getNulls() == null) {
-            return new Arguments(groupIds, values); }
-int[] indexes = selectIndexes(groupIds.length, index -> !values.isNull(index));
-return new Arguments(gatherIds(groupIds, indexes), values.gather(indexes, indexes.length));
+            return new Arguments(groupIds, values);
+        }
+        int[] indexes = selectIndexes(groupIds.length, index -> !values.isNull(index));
+        return new Arguments(gatherIds(groupIds, indexes), values.gather(indexes, indexes.length));
     }
 
     private static int[] selectIndexes(int count, IntPredicate isSelected) {
@@ -194,8 +199,12 @@ return new Arguments(gatherIds(groupIds, indexes), values.gather(indexes, indexe
 
     private void mergeGroups(RowBatch keys, AggregateSummary source, int[] sourceIds, int sign) {
         int[] targetIds = addGroups(keys);
-        for (int index = 0; index < measures.length; index++) { if (!source.measures[index].hasSharedCounts()) { measures[index].separateCounts(); } }
-int groupCount = liveGroupCount;
+        for (int index = 0; index < measures.length; index++) {
+            if (!source.measures[index].hasSharedCounts()) {
+                measures[index].separateCounts();
+            }
+        }
+        int groupCount = liveGroupCount;
         for (int index = 0; index < targetIds.length; index++) {
             groupCount -= Long.signum(rowCounts[targetIds[index]]);
             rowCounts[targetIds[index]] += sign * source.rowCounts[sourceIds[index]];
@@ -237,11 +246,17 @@ int groupCount = liveGroupCount;
 
     private void reserveGroups() {
         int groupCount = groups.getKeys().rowCount();
-if (groupCount <= rowCounts.length) { return; }
-// Every version copies the spare entries too.
-rowCounts = Arrays.copyOf(rowCounts, Math.max(groupCount, rowCounts.length + rowCounts.length / 8));
-for (Measure measure : measures) {
-if (measure.hasSharedCounts()) { measure.shareCounts(rowCounts); } else { measure.reserveGroups(rowCounts.length); }
+        if (groupCount <= rowCounts.length) {
+            return;
+        }
+        // Every version copies the spare entries too.
+        rowCounts = Arrays.copyOf(rowCounts, Math.max(groupCount, rowCounts.length + rowCounts.length / 8));
+        for (Measure measure : measures) {
+            if (measure.hasSharedCounts()) {
+                measure.shareCounts(rowCounts);
+            } else {
+                measure.reserveGroups(rowCounts.length);
+            }
         }
     }
 

@@ -92,7 +92,13 @@ final class BucketList {
         return covered == null ? null : edges.extendRange(covered);
     }
 
-long getRowCount() { long rowCount = 0; for (Range range : ranges) { rowCount += range.getRowCount(); } return rowCount; }
+    long getRowCount() {
+        long rowCount = 0;
+        for (Range range : ranges) {
+            rowCount += range.getRowCount();
+        }
+        return rowCount;
+    }
 
     long getSizeBytes() {
         long sizeBytes = edges.getSizeBytes();

@@ -39,7 +39,9 @@ final class ChangedRows {
         }
         for (ColumnRange range : access.bindRanges(execution)) {
             for (SegmentRows rows : admitted) {
-                if (range.minimum() == range.maximum() && indexedLists.contains(rows.positions()) && !rows.positions().isEmpty()) {
+                if (range.minimum() == range.maximum()
+                        && indexedLists.contains(rows.positions())
+                        && !rows.positions().isEmpty()) {
                     retainCandidates(rows, range);
                 }
             }
@@ -51,11 +53,13 @@ final class ChangedRows {
         IntArrayList positions = rows.positions();
         KeySet key = new KeySet(new LongVector(equality.column().type(), 1, null, new long[] {equality.minimum()}));
         Positions indexed = rows.reader().findCandidates(equality.column(), key, Integer.MAX_VALUE);
-        Positions candidates = indexed == null ? null : indexed.selectRange(positions.getInt(0), positions.topInt() + 1);
+        Positions candidates =
+                indexed == null ? null : indexed.selectRange(positions.getInt(0), positions.topInt() + 1);
         if (candidates != null && candidates.size() < positions.size() / CANDIDATE_COST) {
             IntArrayList retained = new IntArrayList(candidates.size());
             candidates.appendTo(retained);
-            retained.removeIf((int position) -> Arrays.binarySearch(positions.elements(), 0, positions.size(), position) < 0);
+            retained.removeIf(
+                    (int position) -> Arrays.binarySearch(positions.elements(), 0, positions.size(), position) < 0);
             positions.clear();
             positions.addAll(retained);
         }

@@ -20,10 +20,10 @@ final class LongSumMeasure extends Measure {
     private final boolean average;
 
     /** The sum of group {@code g} is {@code sums[g] + overflows[g] * 2^64}. */
-private long[] sums = LongArrays.EMPTY_ARRAY;
+    private long[] sums = LongArrays.EMPTY_ARRAY;
 
-/** Empty until a sum exceeds 64 bits. */
-private long[] overflows = LongArrays.EMPTY_ARRAY;
+    /** Empty until a sum exceeds 64 bits. */
+    private long[] overflows = LongArrays.EMPTY_ARRAY;
 
     LongSumMeasure(int scale, SqlType resultType, boolean average) {
         this.scale = scale;
@@ -52,28 +52,33 @@ private long[] overflows = LongArrays.EMPTY_ARRAY;
     @Override
     void mergeValues(int[] targetIds, Measure source, int[] sourceIds, int sign) {
         LongSumMeasure other = (LongSumMeasure) source;
-for (int index = 0; index < targetIds.length; index++) {
- long sum = other.sums[sourceIds[index]];
- long negationOverflow = sign < 0 && sum == Long.MIN_VALUE ? 1 : 0;
- addSum(targetIds[index], sign * sum, sign * other.getOverflow(sourceIds[index]) + negationOverflow);
-}
-}
+        for (int index = 0; index < targetIds.length; index++) {
+            long sum = other.sums[sourceIds[index]];
+            long negationOverflow = sign < 0 && sum == Long.MIN_VALUE ? 1 : 0;
+            addSum(targetIds[index], sign * sum, sign * other.getOverflow(sourceIds[index]) + negationOverflow);
+        }
+    }
 
-private void addSum(int groupId, long addend, long addendOverflow) {
- long previous = sums[groupId];
- long sum = previous + addend;
- sums[groupId] = sum;
- long overflow = addendOverflow + (((previous ^ sum) & (addend ^ sum)) < 0 ? Long.signum(addend) : 0);
- if (overflow != 0) { overflows = LongArrays.ensureCapacity(overflows, sums.length); overflows[groupId] += overflow; }
-}
+    private void addSum(int groupId, long addend, long addendOverflow) {
+        long previous = sums[groupId];
+        long sum = previous + addend;
+        sums[groupId] = sum;
+        long overflow = addendOverflow + (((previous ^ sum) & (addend ^ sum)) < 0 ? Long.signum(addend) : 0);
+        if (overflow != 0) {
+            overflows = LongArrays.ensureCapacity(overflows, sums.length);
+            overflows[groupId] += overflow;
+        }
+    }
 
-private long getOverflow(int groupId) { return groupId < overflows.length ? overflows[groupId] : 0; }
+    private long getOverflow(int groupId) {
+        return groupId < overflows.length ? overflows[groupId] : 0;
+    }
 
     @Override
     Measure copyValues() {
         LongSumMeasure copy = createEmpty();
         copy.sums = sums.clone();
-copy.overflows = overflows.clone();
+        copy.overflows = overflows.clone();
         return copy;
     }
 
@@ -84,7 +89,7 @@ copy.overflows = overflows.clone();
             return null;
         }
         long low = sums[groupId];
-long excess = getOverflow(groupId);
+        long excess = getOverflow(groupId);
         if (resultType.kind() == TypeKind.BIGINT) {
             if (excess != 0) {
                 throw new WharfException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "bigint out of range");

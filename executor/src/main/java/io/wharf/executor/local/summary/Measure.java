@@ -15,8 +15,8 @@ abstract class Measure {
     /** The number of non-NULL values of each group. */
     long[] counts = LongArrays.EMPTY_ARRAY;
 
-/** Whether {@link #counts} is the summary's array of row counts, which the summary updates before the measure. */
-private boolean sharesCounts;
+    /** Whether {@link #counts} is the summary's array of row counts, which the summary updates before the measure. */
+    private boolean sharesCounts;
 
     /** Returns null if {@code call} has no measure. */
     static @Nullable Supplier<Measure> findFactory(Plan.AggregateCall call) {
@@ -52,19 +52,26 @@ private boolean sharesCounts;
                 : null;
     }
 
-/** Uses {@code rowCounts}, which is at least as long, for {@link #counts}, until a row has no value. */
-final void shareCounts(long[] rowCounts) {
- if (rowCounts.length > counts.length) { resizeValues(rowCounts.length); }
- counts = rowCounts;
- sharesCounts = true;
-}
+    /** Uses {@code rowCounts}, which is at least as long, for {@link #counts}, until a row has no value. */
+    final void shareCounts(long[] rowCounts) {
+        if (rowCounts.length > counts.length) {
+            resizeValues(rowCounts.length);
+        }
+        counts = rowCounts;
+        sharesCounts = true;
+    }
 
-final boolean hasSharedCounts() { return sharesCounts; }
+    final boolean hasSharedCounts() {
+        return sharesCounts;
+    }
 
-/** Must precede a change of the row counts that does not apply to this measure. */
-final void separateCounts() {
- if (sharesCounts) { counts = counts.clone(); sharesCounts = false; }
-}
+    /** Must precede a change of the row counts that does not apply to this measure. */
+    final void separateCounts() {
+        if (sharesCounts) {
+            counts = counts.clone();
+            sharesCounts = false;
+        }
+    }
 
     /** Grows the arrays to at least {@code groupCount} entries. */
     final void reserveGroups(int groupCount) {
@@ -76,7 +83,9 @@ final void separateCounts() {
 
     /** Adds each value to the group with the same index in {@code groupIds}. No value is NULL. */
     final void addValues(int[] groupIds, ColumnVector values) {
-        for (int index = 0; !sharesCounts && index < groupIds.length; index++) { counts[groupIds[index]]++; }
+        for (int index = 0; !sharesCounts && index < groupIds.length; index++) {
+            counts[groupIds[index]]++;
+        }
         accumulateValues(groupIds, values);
     }
 
@@ -94,16 +103,20 @@ final void separateCounts() {
         return copy;
     }
 
-/** Returns a copy for the copy of the summary that has {@code rowCounts}. */
-final Measure createCopy(long[] rowCounts) {
- if (!sharesCounts) { return createCopy(); }
- Measure copy = copyValues();
- copy.counts = rowCounts;
- copy.sharesCounts = true;
- return copy;
-}
+    /** Returns a copy for the copy of the summary that has {@code rowCounts}. */
+    final Measure createCopy(long[] rowCounts) {
+        if (!sharesCounts) {
+            return createCopy();
+        }
+        Measure copy = copyValues();
+        copy.counts = rowCounts;
+        copy.sharesCounts = true;
+        return copy;
+    }
 
-final long getCountBytes() { return sharesCounts ? 0 : (long) Long.BYTES * counts.length; }
+    final long getCountBytes() {
+        return sharesCounts ? 0 : (long) Long.BYTES * counts.length;
+    }
 
     /** See {@link Summary#isExact}. */
     boolean isExact() {
@@ -162,7 +175,8 @@ final long getCountBytes() { return sharesCounts ? 0 : (long) Long.BYTES * count
         }
 
         @Override
-        long getSizeBytes() { return getCountBytes();
+        long getSizeBytes() {
+            return getCountBytes();
         }
     }
 }

@@ -84,14 +84,16 @@ public final class SummaryCache implements AutoCloseable {
 
     /** Derives the versions for {@code preview}, so that after its bulk write commits, queries find a close version. */
     public void prepareCommit(DatabaseSnapshot preview) {
-var _ = workers.consumeTasks(List.copyOf(entries.asMap().values()), queue -> {
-for (SummaryEntry entry = queue.poll(); entry != null; entry = queue.poll()) {
-updateInBackground(entry, List.of(preview), SummaryUpdate.Mode.UNLOCKED, update -> {
- if (update.estimateDifferenceCost() > SummaryVersions.MAX_NEAR_ROW_COUNT) { update.prepareVersion(false); }
-});
-}
-return true;
-});
+        var _ = workers.consumeTasks(List.copyOf(entries.asMap().values()), queue -> {
+            for (SummaryEntry entry = queue.poll(); entry != null; entry = queue.poll()) {
+                updateInBackground(entry, List.of(preview), SummaryUpdate.Mode.UNLOCKED, update -> {
+                    if (update.estimateDifferenceCost() > SummaryVersions.MAX_NEAR_ROW_COUNT) {
+                        update.prepareVersion(false);
+                    }
+                });
+            }
+            return true;
+        });
     }
 
     public Statistics getStatistics() {

@@ -172,8 +172,8 @@ final class SummaryUpdate implements AutoCloseable {
             BucketList buckets = Objects.requireNonNullElseGet(advanceBuckets(), BucketList::new);
             long clockSeconds = SummaryCache.getClockSeconds();
             Summary summary = summarizeWindow(buckets, clockSeconds);
-// The window may have grown far beyond its size at the first build.
-entry.recordBuildCost(buckets.getRowCount());
+            // The window may have grown far beyond its size at the first build.
+            entry.recordBuildCost(buckets.getRowCount());
             recordAddedBuckets(buckets.listAddedBuckets(request.window()));
             buckets.removeUnusedBoundaries(
                     request.window(),

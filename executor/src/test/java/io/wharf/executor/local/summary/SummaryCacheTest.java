@@ -73,20 +73,20 @@ class SummaryCacheTest {
     }
 
     @Test
-void narrowsLargeDifferencesByAnIndex() {
-String query = formatQuery("SELECT status, count(*), sum(price) FROM facts WHERE customer = 0 AND {time} GROUP BY 1", 1000);
-fixture.repeatQuery(query);
-long answerCount = fixture.getStatistics().answerCount();
-database.insertFacts(3000);
-fixture.checkQuery(query);
-database.updateFacts(2000, 5000);
-fixture.checkQuery(query);
-database.deleteFacts(4000, 9000);
-database.flushTail();
-fixture.checkQuery(query);
-assertThat(fixture.getStatistics().answerCount()).isEqualTo(answerCount + 3);
-}
-
+    void narrowsLargeDifferencesByAnIndex() {
+        String query = formatQuery(
+                "SELECT status, count(*), sum(price) FROM facts WHERE customer = 0 AND {time} GROUP BY 1", 1000);
+        fixture.repeatQuery(query);
+        long answerCount = fixture.getStatistics().answerCount();
+        database.insertFacts(3000);
+        fixture.checkQuery(query);
+        database.updateFacts(2000, 5000);
+        fixture.checkQuery(query);
+        database.deleteFacts(4000, 9000);
+        database.flushTail();
+        fixture.checkQuery(query);
+        assertThat(fixture.getStatistics().answerCount()).isEqualTo(answerCount + 3);
+    }
 
     @Test
     void scansWhileTheTableChangesByMoreRowsThanTheQueryReads() {
