@@ -70,3 +70,16 @@ SELECT count(*), sum(id) FROM parents WHERE doc ? 's' OR doc -> 'tags' ?& ARRAY[
 SELECT owner, percentile_cont(ARRAY[0.5, NULL, 0.25]) WITHIN GROUP (ORDER BY id + owner DESC), percentile_disc(ARRAY[0, NULL, 0.9]) WITHIN GROUP (ORDER BY id + owner) FROM parents WHERE id < 130 GROUP BY 1;
 SELECT percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY v), percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY v) FROM no_rows;
 SELECT percentile_cont(ARRAY[1.5]) WITHIN GROUP (ORDER BY id) FROM parents;
+-- Operators above a few rows.
+SELECT * FROM (SELECT owner, id % 2 AS r FROM parents WHERE id < 100 EXCEPT SELECT nullif(item, 7), line FROM children WHERE parent < 30) s WHERE owner < 20 OR owner IS NULL;
+SELECT * FROM (SELECT owner, id % 2 AS r FROM parents WHERE id < 100 EXCEPT ALL SELECT nullif(item, 7), line FROM children WHERE parent < 30) s WHERE owner < 20 OR owner IS NULL;
+SELECT * FROM (SELECT owner, id % 2 AS r FROM parents WHERE id < 100 INTERSECT SELECT nullif(item, 7), line FROM children WHERE parent < 30) s WHERE owner < 20 OR owner IS NULL;
+SELECT * FROM (SELECT owner, id % 2 AS r FROM parents WHERE id < 100 INTERSECT ALL SELECT nullif(item, 7), line FROM children WHERE parent < 30) s WHERE owner < 20 OR owner IS NULL;
+SELECT id FROM no_rows EXCEPT SELECT id FROM parents UNION ALL (SELECT line FROM children EXCEPT SELECT v FROM no_rows);
+SELECT id, item, line FROM (SELECT * FROM parents WHERE id < 12) p FULL JOIN (SELECT * FROM children WHERE parent < 9) c ON item = owner AND line > 0;
+SELECT p.id, v FROM no_rows n FULL JOIN parents p USING (id) FULL JOIN (SELECT id k FROM no_rows) m ON k = p.id WHERE coalesce(v, p.id) < 4;
+SELECT id, item FROM parents p FULL JOIN children c ON parent = id WHERE abs(item) = ANY (ARRAY[3, 4]);
+SELECT id, item FROM children c RIGHT JOIN parents p ON parent = id WHERE concat(raw) = '' AND item <> ALL ('{}'::int[]);
+SELECT id, ntile(4) OVER w, ntile(50) OVER w, percent_rank() OVER p, cume_dist() OVER p FROM parents WHERE id < 60 WINDOW w AS (PARTITION BY id % 3 ORDER BY id), p AS (PARTITION BY id > 1 ORDER BY owner);
+SELECT ntile(0) OVER () FROM parents;
+SELECT line, stddev(price), var_pop(item), stddev_pop(DISTINCT parent), variance(item) FILTER (WHERE parent = 1) FROM children GROUP BY 1;

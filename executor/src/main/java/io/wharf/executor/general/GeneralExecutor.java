@@ -166,7 +166,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     }
 
     private boolean isLight(BoundQuery query) {
-        return query.getScannedRowCount() <= settings.maxLightRowCount()
+        return query.estimateScanCost() <= settings.maxLightRowCount()
                 && !query.callsSleep()
                 && !query.hasStreamedScan();
     }

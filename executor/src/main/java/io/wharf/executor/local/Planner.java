@@ -1,5 +1,9 @@
 package io.wharf.executor.local;
 
+import io.wharf.executor.local.runtime.TimeArithmetic;
+import io.wharf.executor.local.operator.FirstRowSearch;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.executor.local.operator.SetMatchOperator;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -229,7 +233,7 @@ final class Planner {
     }
 
     /** Runs {@code node} on the general executor. {@code pushed} are conditions on its inputs. */
-    Operator delegateNode(Plan node, List<Expression> pushed) {
+    private Operator delegateNode(Plan node, List<Expression> pushed) {
         List<Plan> nodes = new ArrayList<>();
         Plans.forEachNode(root, nodes::add);
         if (nodes.stream().noneMatch(Plan.TableScan.class::isInstance) || Plans.isVolatile(root)) {
@@ -354,7 +358,7 @@ final class Planner {
                 commonKeys,
                 conditions,
                 pushed -> window.calls().stream().allMatch(WindowOperator::isSupported)
-                        ? new WindowOperator(window, compilePlan(window.input(), pushed))
+                        ? new WindowOperator(window, conditions.stream().anyMatch(condition -> WindowOperator.selectsFirstRank(window, condition)) ? compileFirstRows(window.input(), pushed, window.calls().getFirst().partitionBy(), window.calls().getFirst().orderBy(), 1 + WindowOperator.SORT_COST) : compilePlan(window.input(), pushed))
                         : delegateNode(window, pushed));
     }
 
@@ -364,8 +368,16 @@ final class Planner {
                 distinct,
                 distinct.keys(),
                 conditions,
-                pushed -> new DistinctOnOperator(distinct, compilePlan(distinct.input(), pushed)));
-    }
+                pushed -> new DistinctOnOperator(distinct, compileFirstRows(distinct.input(), pushed, distinct.keys(), distinct.orderBy(), 1))); }
+
+/** Compiles {@code input} for a consumer that needs only the rows that sort first for each value of {@code keys}. */
+private Operator compileFirstRows(Plan input, List<Expression> conditions, List<Symbol> keys, List<SortKey> orderBy, int costPerRow) {
+Operator operator = compilePlan(input, conditions);
+SortKey order = orderBy.stream().filter(key -> !keys.contains(key.symbol())).findFirst().orElse(null);
+if (order == null || !(Vectors.isInteger(order.symbol().type()) || TimeArithmetic.isTemporal(order.symbol().type())) || !(operator instanceof Pipeline pipeline) || pipeline.isVolatile()) { return operator; }
+ColumnDefinition column = pipeline.findColumn(new Expression.Column(order.symbol()));
+Plan.Aggregate aggregate = FirstRowSearch.createAggregate(input, keys, order);
+return column == null ? operator : new FirstRowSearch(pipeline, column, aggregate, compileLocalAggregate(aggregate, pipeline), costPerRow); }
 
     /** Compiles a node that treats the rows of each value of {@code keys} separately, and pushes conditions on those below it. */
     private Operator compileByKeys(
@@ -419,7 +431,7 @@ final class Planner {
 
     private Operator compileSetOperation(Plan.SetOperation set, List<Expression> conditions) {
         if (set.operator() != Plan.SetOperator.UNION) {
-            return appendFilters(delegateNode(set, List.of()), conditions);
+            return set.getOutputTypes().stream().allMatch(Vectors::isComparable) ? compileByKeys(set, conditions.stream().anyMatch(condition -> hasCorrelatedSubquery(condition) || Fallibility.canFail(condition)) ? List.of() : set.outputs(), conditions, pushed -> new SetMatchOperator(set, compileBranch(set, set.left(), pushed), compileBranch(set, set.right(), pushed))) : appendFilters(delegateNode(set, List.of()), conditions);
         }
         if (!set.all()) {
             Plan all = new Plan.SetOperation(set.operator(), true, set.left(), set.right(), set.outputs());

@@ -36,7 +36,7 @@ final class JsonFunctions {
     }
 
     private void defineAccessors(Registry registry) {
-        defineAccessor(registry, "->", "->>", "text", call -> JsonValues.findMember(call.getText(0), call.getText(1)));
+        defineAccessor(registry, "->", "->>", "text", call -> type.equals("jsonb") ? JsonValues.findUniqueMember(call.getText(0), call.getText(1)) : JsonValues.findMember(call.getText(0), call.getText(1)));
         defineAccessor(
                 registry,
                 "->",

@@ -166,19 +166,10 @@ public final class JsonbFunctions {
     }
 
     private static boolean containsChild(String container, String key, String value) {
-        for (JsonCursor candidates = new JsonCursor(container); candidates.advanceChild(); ) {
-            if (!candidates.isObject()) {
-                if (containsValue(candidates.getValue(), value)) {
-                    return true;
-                }
-            } else if (candidates.hasKey(key)) {
-                return containsValue(candidates.getValue(), value);
-            }
-        }
-        return false;
-    }
+if (container.charAt(0) == '{') { String member = JsonValues.findUniqueMember(container, key); return member != null && containsValue(member, value); }
+return JsonValues.listChildren(container).stream().anyMatch(element -> containsValue(element.json(), value)); }
 
-    /** Returns the scalars that {@code json} has under object keys alone, by path. A document that contains {@code json} has equal ones. */
+/** Returns the scalars that {@code json} has under object keys alone, by path. A document that contains {@code json} has equal ones. */
     public static Map<List<String>, String> listScalarMembers(String json) {
         Map<List<String>, String> scalars = new LinkedHashMap<>();
         for (JsonCursor members = new JsonCursor(json); members.isObject() && members.advanceChild(); ) {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.sql.function.AggregateFunction;
@@ -39,7 +40,8 @@ final class Finishers {
                         arguments -> Arrays.asList(
                                 mapFractions(arguments.getFirst().getFirst(), fraction -> fraction),
                                 arguments.getLast()));
-            case "mode", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg" ->
+            case "var_samp", "variance", "var_pop", "stddev_samp", "stddev", "stddev_pop" -> function.resultType().kind() == TypeKind.NUMERIC ? applyForm(FunctionCatalog.resolveAggregate(function.name(), List.of(SqlType.NUMERIC)), List::copyOf) : null;
+case "mode", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg" ->
                 applyForm(function, List::copyOf);
             default -> null;
         };

@@ -1,5 +1,8 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.executor.local.runtime.LosslessCasts;
+import java.util.Set;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.Execution;
@@ -15,7 +18,7 @@ import java.util.stream.Stream;
 /** Window functions. The rows come out in the order of the last call's window. */
 public record WindowOperator(Plan.Window plan, Operator input) implements Operator {
     /** Sorting a row costs about as much as scanning this many. */
-    private static final int SORT_COST = 2;
+    public static final int SORT_COST = 2;
 
     @Override
     public Rows execute(Execution execution) {
@@ -48,4 +51,9 @@ public record WindowOperator(Plan.Window plan, Operator input) implements Operat
                 && WindowOrder.listSortKeys(call).stream()
                         .allMatch(key -> Vectors.isComparable(key.symbol().type()));
     }
+
+/** Returns whether the only call of {@code window} is a rank, of which {@code condition} accepts no value above 1. */
+public static boolean selectsFirstRank(Plan.Window window, Expression condition) {
+WindowCall call = window.calls().getFirst();
+return window.calls().size() == 1 && Set.of("row_number", "rank", "dense_rank").contains(call.function().name()) && condition instanceof Expression.Comparison(var operator, Expression.Column rank, Expression bound) && (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.LESS_OR_EQUAL) && rank.symbol().equals(call.symbol()) && LosslessCasts.stripCasts(bound) instanceof Expression.Constant(var _, Long maxRank) && maxRank == 1; }
 }
