@@ -86,9 +86,16 @@ SELECT region, string_agg(DISTINCT tier, '/' ORDER BY tier), array_agg(id ORDER 
 SELECT count(*) FROM orders WHERE note LIKE 'né\_1%' OR note ILIKE 'NÉ_2_\%' OR status = '';
 SELECT count(*) FROM orders WHERE NOT (status = 'paid' OR quantity > 5) AND is_paid IS NOT TRUE;
 SELECT count(*) FROM orders WHERE status > 'S' AND status <= 'paid' AND ordered_on < timestamp '2024-06-01 12:00';
-SELECT row_to_json(c) FROM customers c WHERE id < 4; -- refused
-SELECT json_agg(s) FROM (SELECT id, name FROM customers ORDER BY id LIMIT 1) s; -- refused
-SELECT to_jsonb(c) FROM customers c WHERE id < 4; -- refused
+SELECT row_to_json(c), to_jsonb(c.*), json_build_object('c', c, 'r', ROW(id, 'x')) FROM customers c WHERE id < 4;
+SELECT json_agg(t), jsonb_agg(t), json_object_agg(id, t) FROM (SELECT id, NULL::int AS "a""b", ARRAY[id] FROM customers ORDER BY id LIMIT 3) t;
+SELECT json_agg(t) FROM (SELECT id FROM customers WHERE false) t;
+SELECT to_json(t), to_json(g), to_json(a) FROM (SELECT NULL::int AS a) t, generate_series(1, 2) g, (SELECT 1) a;
+SELECT json_agg(d ORDER BY c.id), count(row_to_json(d)) FROM customers c LEFT JOIN customers d ON d.id = c.id AND d.id <> 2 WHERE c.id < 5;
+SELECT json_agg(d) FILTER (WHERE d.id IS NOT NULL) FROM customers c LEFT JOIN (SELECT 2 AS id) d ON d.id = c.id;
+SELECT to_json(d) FROM customers c LEFT JOIN (SELECT 2 AS id) d ON d.id = c.id; -- refused
+SELECT to_jsonb(c), (SELECT row_to_json(c)) FROM customers c WHERE id < 3 GROUP BY id;
+SELECT json_agg(s) FROM (SELECT id, name FROM customers ORDER BY id LIMIT 1) s;
+SELECT to_jsonb(c) FROM customers c WHERE id < 4;
 SELECT count(c.*), count(c) FROM orders o LEFT JOIN customers c ON c.id = o.customer_id; -- refused
 SELECT id FROM orders WHERE (ordered_on, ordered_on + 3) OVERLAPS (date '2024-01-01', date '2024-01-05'); -- refused
 SELECT quantity FROM orders WHERE id < 100 ORDER BY quantity FETCH FIRST 2 ROWS WITH TIES; -- refused

@@ -159,3 +159,27 @@ SELECT origin FROM shadowed;
 CREATE TABLE implicitly_temporary (n int); -- refused
 RESET search_path;
 RESET SESSION AUTHORIZATION;
+-- SELECT FOR UPDATE changes no value.
+CREATE TABLE locked (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, v int CHECK (v > 0));
+CREATE TABLE locked_heap (id int, note text);
+INSERT INTO locked (v) VALUES (5), (NULL), (7) RETURNING to_jsonb(locked);
+INSERT INTO locked_heap VALUES (1, 'a'), (1, 'a'), (NULL, NULL);
+SELECT * FROM locked WHERE id = 1 FOR UPDATE;
+BEGIN;
+SELECT * FROM locked WHERE id = 9 FOR UPDATE;
+SELECT * FROM locked WHERE id = $1 LIMIT $2 FOR NO KEY UPDATE; -- parameters: 2 | 21
+SELECT v AS w, * FROM public.locked l ORDER BY w DESC, 2 LIMIT 2 OFFSET 1 FOR UPDATE;
+SELECT * FROM locked_heap FOR UPDATE;
+WITH k AS (SELECT 1 AS id) SELECT * FROM k JOIN locked a USING (id) LEFT JOIN locked_heap USING (id), locked b WHERE b.v = 7 FOR UPDATE OF a, b;
+UPDATE locked SET v = v + 1 WHERE id = 1;
+COMMIT;
+PREPARE lock_row (int) AS SELECT v FROM locked WHERE id = $1 FOR UPDATE;
+EXECUTE lock_row (1);
+DEALLOCATE lock_row;
+SELECT count(*) FROM locked FOR UPDATE;
+SELECT DISTINCT v FROM locked FOR UPDATE;
+SELECT * FROM locked_heap LIMIT 1 FOR UPDATE; -- refused
+BEGIN READ ONLY;
+SELECT * FROM locked FOR UPDATE;
+ROLLBACK;
+SELECT * FROM locked FULL JOIN locked_heap USING (id);

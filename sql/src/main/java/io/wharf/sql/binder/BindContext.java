@@ -49,7 +49,7 @@ final class BindContext {
     private final ZonedLiterals zonedLiterals;
     private @Nullable String source;
     private long remainingNodeCount;
-    private int depth;
+    private int depth; private boolean mayLackRows;
     private int nationalLiteralCount;
     private boolean areNationalLiteralsTyped = true;
     private int nextSymbolId;
@@ -99,7 +99,12 @@ final class BindContext {
         return textForms;
     }
 
-    DerivedCollations getCollations() {
+    /** Records a construct that represents an absent row by NULLs: an outer join, or the old and new rows of a write. */
+void recordAbsentRows() { mayLackRows = true; }
+
+boolean mayLackRows() { return mayLackRows; }
+
+DerivedCollations getCollations() {
         return collations;
     }
 

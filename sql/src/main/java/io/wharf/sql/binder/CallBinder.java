@@ -124,10 +124,10 @@ final class CallBinder {
                                 SqlState.SYNTAX_ERROR,
                                 "MERGE_ACTION() can only be used in the RETURNING list of a MERGE command"));
             default -> {
-                List<Expression> arguments = coerceSubscripts(name, binder.bindAll(call.arguments()), call.offset());
+                List<Expression> arguments = coerceSubscripts(name, binder.getWholeRows().bindArguments(name, call.arguments()), call.offset());
                 CatalogCalls catalogCalls = new CatalogCalls(binder);
                 Expression result = createFunctionCall(
-                        CatalogVectors.selectFunction(name, arguments),
+                        CatalogVectors.selectFunction(binder.getWholeRows().selectFunction(name, call.arguments()), arguments),
                         TEXT_FUNCTIONS.contains(name) ? catalogCalls.convertToNames(arguments) : arguments);
                 yield catalogCalls.applyAliasType(result, CatalogCalls.getResultAliasName(name));
             }
@@ -212,12 +212,12 @@ final class CallBinder {
                         && call.arguments().size() == 1
                         && call.arguments().getFirst() instanceof ExpressionSyntax.Row row
                 ? List.of(encodeRow(argumentBinder.bindAll(row.fields())))
-                : argumentBinder.bindAll(call.arguments());
+                : argumentBinder.getWholeRows().bindArguments(name, call.arguments());
         List<SortExpression> orderBy = argumentBinder.bindSortItems(modifiers.orderBy());
         if (modifiers.withinGroup()) {
             orderBy.forEach(key -> arguments.add(key.expression()));
         }
-        AggregateFunction function = resolveAggregate(name, arguments, modifiers);
+        AggregateFunction function = resolveAggregate(binder.getWholeRows().selectFunction(name, call.arguments()), arguments, modifiers);
         List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
         if (modifiers.distinct()) {
             coerced.forEach(argument -> Comparisons.checkComparable(argument.type(), false));
@@ -311,7 +311,7 @@ final class CallBinder {
         }
         ExpressionBinder argumentBinder =
                 binder.withClause(clause.allowOnlyAggregates("the arguments or the window of a window function"));
-        List<Expression> arguments = argumentBinder.bindAll(call.arguments());
+        List<Expression> arguments = argumentBinder.getWholeRows().bindArguments(name, call.arguments());
         if (!FunctionCatalog.isAggregate(name) && !FunctionCatalog.isWindowFunction(name)) {
             createFunctionCall(name, arguments);
             throw new WharfException(
@@ -329,7 +329,7 @@ final class CallBinder {
                     (modifiers.distinct() ? "DISTINCT" : modifiers.orderBy().isEmpty() ? "FILTER" : "ORDER BY")
                             + " in a call of window function " + name);
         }
-        AggregateFunction function = resolveAggregate(name, arguments, modifiers);
+        AggregateFunction function = resolveAggregate(binder.getWholeRows().selectFunction(name, call.arguments()), arguments, modifiers);
         Expression filter = bindFilter(modifiers, argumentBinder);
         return clause.windows()
                 .addCall(

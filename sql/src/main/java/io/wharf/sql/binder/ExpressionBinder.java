@@ -131,7 +131,9 @@ final class ExpressionBinder {
         return fields;
     }
 
-    private Expression referenceField(Expression value, int offset) {
+    WholeRows getWholeRows() { return new WholeRows(this, scope); }
+
+Expression referenceField(Expression value, int offset) {
         context.repeatExpression(value);
         context.getRelations().getDependencies().recordUse(value);
         return value instanceof Expression.Column column
@@ -178,7 +180,7 @@ final class ExpressionBinder {
             case ExpressionSyntax.FieldSelection selection -> new CatalogCalls(this).bindFieldSelection(selection);
             case ExpressionSyntax.Row _ ->
                 throw WharfException.createUnsupported("a composite value outside a comparison");
-            case ExpressionSyntax.Star _ -> throw WharfException.createUnsupported("a whole-row reference");
+            case ExpressionSyntax.Star _ -> throw WharfException.createUnsupported("a whole-row reference outside a JSON function");
             case ExpressionSyntax.NamedArgument _ ->
                 throw WharfException.createUnsupported("a named argument of this function");
             case ExpressionSyntax.Default _ ->

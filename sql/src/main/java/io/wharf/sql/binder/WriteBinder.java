@@ -32,7 +32,7 @@ final class WriteBinder {
 
     private WriteBinder() {}
 
-    static Write bindWrite(BindContext context, WriteSyntax syntax) {
+    static Write bindWrite(BindContext context, WriteSyntax syntax) { context.recordAbsentRows();
         CommonTables commonTables = new CommonTables(context, syntax.with(), Scope.EMPTY);
         Scope scope = commonTables.getScope();
         WriteTarget target = new WriteTarget(
@@ -44,13 +44,13 @@ final class WriteBinder {
                 new InsertBinder(context, target, scope).bindInsert(insert, syntax.returning());
             case WriteSyntax.Merge merge ->
                 new MergeBinder(context, target, scope, merge).bindMerge(syntax.returning());
-            case WriteSyntax.Update update -> bindUpdateOrDelete(context, target, scope, update, syntax.returning());
+            case WriteSyntax.Update update -> bindUpdateOrDelete(context, target, scope, update, false, syntax.returning());
             case WriteSyntax.Delete delete ->
                 bindUpdateOrDelete(
                         context,
                         target,
                         scope,
-                        new WriteSyntax.Update(List.of(), delete.using(), delete.where()),
+                        new WriteSyntax.Update(List.of(), delete.using(), delete.where()), true,
                         syntax.returning());
         };
         return createWrite(context, target.getTable(), operation, commonTables::attachTo);
@@ -79,15 +79,14 @@ final class WriteBinder {
                 operation.replacesKeys());
     }
 
-    /** Binds {@code update}, which stands for a DELETE if it has no assignments. */
+    /** Binds {@code update}, which stands for a DELETE if {@code deletes}. */
     private static Operation bindUpdateOrDelete(
             BindContext context,
             WriteTarget target,
             Scope outer,
-            WriteSyntax.Update update,
-            List<QuerySyntax.SelectItem> returning) {
+            WriteSyntax.Update update, boolean deletes, List<QuerySyntax.SelectItem> returning) {
         TableDefinition table = target.getTable();
-        boolean deletes = update.assignments().isEmpty();
+        
         Plan.TableScan scan = context.createScan(table, true);
         List<Expression> oldRow = Field.referenceSymbols(scan.columns());
         FromBinder.Source others = new FromBinder(context, outer).bindTables(update.from());

@@ -58,7 +58,8 @@ class RefusalTest {
             CREATE DATABASE d TEMPLATE wharf | TEMPLATE wharf
             CREATE DATABASE d OWNER admin | other than ENCODING and TEMPLATE
             LOCK TABLE t | LOCK
-            SELECT * FROM t FOR UPDATE | FOR UPDATE
+            SELECT * FROM t FOR UPDATE SKIP LOCKED | SKIP LOCKED
+            SELECT * FROM (SELECT * FROM t FOR UPDATE) s | FOR UPDATE
             SELECT * FROM t TABLESAMPLE SYSTEM (1) | TABLESAMPLE
             SELECT t FROM t | whole-row
             SELECT a AS x, a AS y FROM t GROUP BY x, ROLLUP (y) | two output names
