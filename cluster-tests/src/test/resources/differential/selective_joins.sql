@@ -66,6 +66,8 @@ SELECT count(*), sum(id) FROM parents WHERE doc -> 'n' <> '1';
 SELECT count(*), sum(id) FROM parents WHERE doc -> 'n' IS DISTINCT FROM '1';
 SELECT count(*), sum(id) FROM parents WHERE doc = '{}';
 SELECT count(*), sum(id) FROM parents WHERE doc ? 's' OR doc -> 'tags' ?& ARRAY['x1'] OR doc ?| ARRAY['m'];
+INSERT INTO parents VALUES (707, 1, NULL, '{"": "\\", "a": {"code": "}\",", "b": [{}]}, "cod": "\"code\": 1", "codes": [], "é\t": null}');
+SELECT id, doc -> 'code', doc ->> 'code', doc ->> 'a', doc -> 'a' ->> 'b', doc -> 'a' -> 'b', doc ->> 'n', doc ->> 'q"', doc ->> '', doc -> E'é\t', doc ->> NULL::text, doc ->> name FROM parents WHERE id > 585;
 -- Arrays of percentiles.
 SELECT owner, percentile_cont(ARRAY[0.5, NULL, 0.25]) WITHIN GROUP (ORDER BY id + owner DESC), percentile_disc(ARRAY[0, NULL, 0.9]) WITHIN GROUP (ORDER BY id + owner) FROM parents WHERE id < 130 GROUP BY 1;
 SELECT percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY v), percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY v) FROM no_rows;

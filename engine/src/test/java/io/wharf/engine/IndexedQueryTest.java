@@ -64,8 +64,8 @@ class IndexedQueryTest extends EngineTestBase {
                 "SELECT * FROM orders JOIN " + groups + " USING (customer) WHERE id = 77",
                 "SELECT k FROM orders LEFT JOIN (SELECT id k FROM orders UNION ALL SELECT customer FROM orders) u ON k = customer WHERE id = 77",
                 "SELECT * FROM (SELECT DISTINCT ON (1) nullif(id % 3, 0), id FROM orders WHERE id > 5 ORDER BY 1, id DESC) s",
-"SELECT id FROM (SELECT id, rank() OVER (PARTITION BY id % 3 ORDER BY customer) r FROM orders WHERE id > 7) s WHERE r = 1",
-"WITH b AS (SELECT 299990 AS low) SELECT id FROM orders, b WHERE id > low",
+                "SELECT id FROM (SELECT id, rank() OVER (PARTITION BY id % 3 ORDER BY customer) r FROM orders WHERE id > 7) s WHERE r = 1",
+                "WITH b AS (SELECT 299990 AS low) SELECT id FROM orders, b WHERE id > low",
                 "SELECT id FROM unnest(ARRAY[5, 900]) g LEFT JOIN orders ON id >= g AND id < g + 3")) {
             assertAnswersLocally(sql + " ORDER BY 1");
         }

@@ -32,28 +32,35 @@ class IsolationTest extends EngineTestBase {
     }
 
     @Test
-void abortsSecondTransactionThatSelectsRowForUpdate() {
-for (String level : List.of("READ COMMITTED", "REPEATABLE READ")) { for (String clause : List.of("WHERE id = 1", "ORDER BY balance LIMIT 1")) {
-String start = "BEGIN ISOLATION LEVEL %s; SELECT id FROM accounts %s FOR UPDATE".formatted(level, clause);
-local.execute(start);
-remote.execute(start + "; COMMIT");
-local.expectError("COMMIT", "40001");
-local.execute(start);
-remote.execute("UPDATE accounts SET balance = balance + 1 WHERE id = 1");
-local.expectError("COMMIT", "40001");
-local.execute(start);
-remote.execute("UPDATE accounts SET balance = balance + 1 WHERE id = 2");
-local.execute("COMMIT"); } }
-assertThat(readAccounts()).containsExactly("1|104", "2|204"); }
+    void abortsSecondTransactionThatSelectsRowForUpdate() {
+        for (String level : List.of("READ COMMITTED", "REPEATABLE READ")) {
+            for (String clause : List.of("WHERE id = 1", "ORDER BY balance LIMIT 1")) {
+                String start =
+                        "BEGIN ISOLATION LEVEL %s; SELECT id FROM accounts %s FOR UPDATE".formatted(level, clause);
+                local.execute(start);
+                remote.execute(start + "; COMMIT");
+                local.expectError("COMMIT", "40001");
+                local.execute(start);
+                remote.execute("UPDATE accounts SET balance = balance + 1 WHERE id = 1");
+                local.expectError("COMMIT", "40001");
+                local.execute(start);
+                remote.execute("UPDATE accounts SET balance = balance + 1 WHERE id = 2");
+                local.execute("COMMIT");
+            }
+        }
+        assertThat(readAccounts()).containsExactly("1|104", "2|204");
+    }
 
-@Test
-void abortsIfOneOfSeveralRowsSelectedForUpdateChanges() {
-local.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
-assertThat(local.query("SELECT balance FROM accounts ORDER BY id FOR UPDATE")).containsExactly("100", "200");
-remote.execute("UPDATE accounts SET balance = 0 WHERE id = 2");
-local.expectError("UPDATE accounts SET balance = 201 WHERE id = 2; COMMIT", "40001"); }
+    @Test
+    void abortsIfOneOfSeveralRowsSelectedForUpdateChanges() {
+        local.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
+        assertThat(local.query("SELECT balance FROM accounts ORDER BY id FOR UPDATE"))
+                .containsExactly("100", "200");
+        remote.execute("UPDATE accounts SET balance = 0 WHERE id = 2");
+        local.expectError("UPDATE accounts SET balance = 201 WHERE id = 2; COMMIT", "40001");
+    }
 
-@Test
+    @Test
     void abortsSecondInserterOfAbsentKey() {
         remote.execute("BEGIN; INSERT INTO accounts VALUES (3, 1)");
         local.execute("INSERT INTO accounts VALUES (3, 2)");

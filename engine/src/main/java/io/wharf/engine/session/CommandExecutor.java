@@ -92,7 +92,10 @@ final class CommandExecutor {
         StatementRun run = new StatementRun(session, statement, parameters);
         session.activeStatement.activateRun(run);
         return switch (statement.getLastPlan().getCommand()) {
-            case Command.Query _ -> Results.createCounted("SELECT", startLockingQuery(run, statement.getSharedStatement().getRowLocks(), endsTransaction));
+            case Command.Query _ ->
+                Results.createCounted(
+                        "SELECT",
+                        startLockingQuery(run, statement.getSharedStatement().getRowLocks(), endsTransaction));
             case Command.CopyTo _ -> executeCopyTo(run);
             case Command.Explain explain -> executeExplain(run, explain);
             case Command.DeclareCursor _ -> declareCursor(run);
@@ -111,14 +114,21 @@ final class CommandExecutor {
     }
 
     /** Runs the writes {@code rowLocks} and then starts the query, all on one snapshot. */
-private RowStream startLockingQuery(StatementRun run, List<SharedStatement> rowLocks, boolean endsTransaction) {
-if (rowLocks.isEmpty()) { return startQuery(run, endsTransaction); }
-session.transactions.requireWritable("SELECT FOR UPDATE");
-StatementHandle lock = prepareStatement(rowLocks.getFirst(), run.getStatement().getParameterTypes());
-executeWrite(new StatementRun(session, lock, run.getParameters(), run.getCancellation()), false);
-return session.transactions.getTransaction().runOnCurrentSnapshot(() -> startLockingQuery(run, rowLocks.subList(1, rowLocks.size()), endsTransaction)); }
+    private RowStream startLockingQuery(StatementRun run, List<SharedStatement> rowLocks, boolean endsTransaction) {
+        if (rowLocks.isEmpty()) {
+            return startQuery(run, endsTransaction);
+        }
+        session.transactions.requireWritable("SELECT FOR UPDATE");
+        StatementHandle lock =
+                prepareStatement(rowLocks.getFirst(), run.getStatement().getParameterTypes());
+        executeWrite(new StatementRun(session, lock, run.getParameters(), run.getCancellation()), false);
+        return session.transactions
+                .getTransaction()
+                .runOnCurrentSnapshot(
+                        () -> startLockingQuery(run, rowLocks.subList(1, rowLocks.size()), endsTransaction));
+    }
 
-private RowStream startQuery(StatementRun run, boolean endsTransaction) {
+    private RowStream startQuery(StatementRun run, boolean endsTransaction) {
         Transaction transaction = session.transactions.getTransaction();
         DatabaseSnapshot snapshot = transaction.getStatementSnapshot(false);
         BoundPlan plan = run.bindPlan(snapshot.getCatalog());

@@ -51,7 +51,8 @@ public final class Transaction {
     private int openStreamCount;
     private int writeCount;
     private boolean triedCombining;
-    private boolean snapshotReused; private boolean snapshotFixed;
+    private boolean snapshotReused;
+    private boolean snapshotFixed;
     private boolean stagedOnlyAccessEdits = true;
     private boolean stagedAccessEdit;
     private @Nullable Workspace workspace;
@@ -139,12 +140,19 @@ public final class Transaction {
 
     /** Returns whether the next statement gets a new snapshot. */
     public boolean canAdvanceSnapshot() {
-        return pin == null || (!snapshotFixed && isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0); }
+        return pin == null || (!snapshotFixed && isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0);
+    }
 
-/** Runs a further part of the current statement, which gets no new snapshot at any isolation level. */
-public <T> T runOnCurrentSnapshot(Supplier<T> part) {
-boolean wasFixed = snapshotFixed; snapshotFixed = true;
-try { return part.get(); } finally { snapshotFixed = wasFixed; } }
+    /** Runs a further part of the current statement, which gets no new snapshot at any isolation level. */
+    public <T> T runOnCurrentSnapshot(Supplier<T> part) {
+        boolean wasFixed = snapshotFixed;
+        snapshotFixed = true;
+        try {
+            return part.get();
+        } finally {
+            snapshotFixed = wasFixed;
+        }
+    }
 
     /** Returns whether the current statement has the snapshot of an earlier one, which can be of any age. */
     public boolean reusesSnapshot() {

@@ -1,8 +1,8 @@
 package io.wharf.executor.general;
 
-import io.wharf.data.TypeKind;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.ExecutionContext;
@@ -43,9 +43,10 @@ final class BoundQuery {
     /** On fewer rows, the rewritten query would take longer to plan than it saves. */
     private static final int MIN_REWRITTEN_ROW_COUNT = 20_000;
 
-    /** A JSON function runs in Java, and takes as long as DuckDB needs for this many rows. */ private static final int JSON_ROW_COST = 10;
+    /** A JSON function runs in Java, and takes as long as DuckDB needs for this many rows. */
+    private static final int JSON_ROW_COST = 10;
 
-private final Plan plan;
+    private final Plan plan;
     private final SessionContext session;
     private final IdentityHashMap<Plan.TableScan, List<Segment>> segmentsByScan = new IdentityHashMap<>();
     private final Map<String, List<RowBatch>> inputsByName = new HashMap<>();
@@ -54,7 +55,8 @@ private final Plan plan;
     private final Map<String, TableDefinition> tablesByPath = new HashMap<>();
     private final DatabaseSnapshot snapshot;
     private double rowCount;
-    private boolean callsSleep; private boolean readsJson;
+    private boolean callsSleep;
+    private boolean readsJson;
 
     BoundQuery(Plan preparedPlan, ExecutionContext context) {
         session = context.session();
@@ -63,7 +65,8 @@ private final Plan plan;
         ScanConditions conditions = new ScanConditions(plan);
         Plans.forEachNode(plan, node -> {
             for (Expression expression : Plans.getExpressions(node)) {
-                readsJson |= Expressions.anyMatch(expression, BoundQuery::isJsonColumnFunction); callsSleep |= Expressions.anyMatch(
+                readsJson |= Expressions.anyMatch(expression, BoundQuery::isJsonColumnFunction);
+                callsSleep |= Expressions.anyMatch(
                         expression,
                         part -> part instanceof Expression.Call call
                                 && call.function().name().equals("pg_sleep"));
@@ -82,10 +85,17 @@ private final Plan plan;
     }
 
     private static boolean isJsonColumnFunction(Expression expression) {
-return expression instanceof Expression.Call call && call.arguments().stream().anyMatch(argument -> argument instanceof Expression.Column && (argument.type().kind() == TypeKind.JSONB || argument.type().kind() == TypeKind.JSON)); }
+        return expression instanceof Expression.Call call
+                && call.arguments().stream()
+                        .anyMatch(argument -> argument instanceof Expression.Column
+                                && (argument.type().kind() == TypeKind.JSONB
+                                        || argument.type().kind() == TypeKind.JSON));
+    }
 
-/** Returns the rows that the leaves of the plan produce, as far as they are known, weighted by their cost. */
-long estimateScanCost() { return (long) (rowCount * (readsJson ? JSON_ROW_COST : 1)); }
+    /** Returns the rows that the leaves of the plan produce, as far as they are known, weighted by their cost. */
+    long estimateScanCost() {
+        return (long) (rowCount * (readsJson ? JSON_ROW_COST : 1));
+    }
 
     /** Returns whether the query calls {@code pg_sleep}, which a restart would repeat. */
     boolean callsSleep() {

@@ -1,17 +1,16 @@
 package io.wharf.executor.local;
 
-import io.wharf.executor.local.runtime.Membership;
-import java.util.function.Predicate;
-import io.wharf.executor.local.operator.FullJoinOperator;
 import com.google.common.base.Suppliers;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.VectorKind;
 import io.wharf.executor.local.operator.BoundedQuery;
+import io.wharf.executor.local.operator.FullJoinOperator;
 import io.wharf.executor.local.operator.JoinStep;
 import io.wharf.executor.local.operator.LateralStep;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.vector.Vectors;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,28 +64,42 @@ final class JoinPlanner {
 
     /** An outer join is an inner one if a condition above it rejects the rows that it pads with NULLs. */
     private Plan.JoinKind simplifyKind(Plan.Join join) {
-        Predicate<Plan> allowsPadding = input -> conditions.stream().noneMatch(condition -> rejectsNulls(condition, input.outputs()));
-boolean isFull = join.kind() == Plan.JoinKind.FULL;
-boolean padsRight = (isFull || join.kind() == Plan.JoinKind.LEFT) && allowsPadding.test(join.right());
-boolean padsLeft = (isFull || join.kind() == Plan.JoinKind.RIGHT) && allowsPadding.test(join.left());
-if (padsLeft) { return padsRight ? Plan.JoinKind.FULL : Plan.JoinKind.RIGHT; }
-return padsRight ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER;
+        Predicate<Plan> allowsPadding =
+                input -> conditions.stream().noneMatch(condition -> rejectsNulls(condition, input.outputs()));
+        boolean isFull = join.kind() == Plan.JoinKind.FULL;
+        boolean padsRight = (isFull || join.kind() == Plan.JoinKind.LEFT) && allowsPadding.test(join.right());
+        boolean padsLeft = (isFull || join.kind() == Plan.JoinKind.RIGHT) && allowsPadding.test(join.left());
+        if (padsLeft) {
+            return padsRight ? Plan.JoinKind.FULL : Plan.JoinKind.RIGHT;
+        }
+        return padsRight ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER;
     }
 
     private static boolean rejectsNulls(Expression condition, List<Symbol> symbols) {
-Membership membership = Membership.findMembership(condition);
-return membership == null ? yieldsNull(condition, symbols) : !membership.negated() && membership.operands().stream().anyMatch(operand -> yieldsNull(operand, symbols)); }
+        Membership membership = Membership.findMembership(condition);
+        return membership == null
+                ? yieldsNull(condition, symbols)
+                : !membership.negated()
+                        && membership.operands().stream().anyMatch(operand -> yieldsNull(operand, symbols));
+    }
 
-/** Returns whether {@code expression} is NULL if all of {@code symbols} are. */
-private static boolean yieldsNull(Expression expression, List<Symbol> symbols) {
-boolean isStrict = switch (expression) {
-case Expression.Cast _ -> true;
-case Expression.Call call -> call.function().strict();
-case Expression.Comparison(var operator, var _, var _) -> operator != ComparisonOperator.DISTINCT && operator != ComparisonOperator.NOT_DISTINCT;
-default -> false; };
-return expression instanceof Expression.Column column ? symbols.contains(column.symbol()) : isStrict && Expressions.getOperands(expression).stream().anyMatch(operand -> yieldsNull(operand, symbols)); }
+    /** Returns whether {@code expression} is NULL if all of {@code symbols} are. */
+    private static boolean yieldsNull(Expression expression, List<Symbol> symbols) {
+        boolean isStrict = switch (expression) {
+            case Expression.Cast _ -> true;
+            case Expression.Call call -> call.function().strict();
+            case Expression.Comparison(var operator, var _, var _) ->
+                operator != ComparisonOperator.DISTINCT && operator != ComparisonOperator.NOT_DISTINCT;
+            default -> false;
+        };
+        return expression instanceof Expression.Column column
+                ? symbols.contains(column.symbol())
+                : isStrict
+                        && Expressions.getOperands(expression).stream()
+                                .anyMatch(operand -> yieldsNull(operand, symbols));
+    }
 
-private static boolean isCorrelated(Plan.Join join) {
+    private static boolean isCorrelated(Plan.Join join) {
         return join.lateral()
                 && (join.right() instanceof Plan.TableFunction
                         || !Collections.disjoint(
@@ -116,11 +130,22 @@ private static boolean isCorrelated(Plan.Join join) {
     }
 
     private Operator compileFullJoin(Plan.Join join) {
-if (!Expressions.isRepeatable(join.condition())) { throw new FallbackException("a subquery in the condition of a full join"); }
-// All right rows are needed, so the step sees them as a list that it cannot search by key.
-return new FullJoinOperator(planner.compilePlan(join.left(), List.of()), createJoinStep(join.left().outputs(), new Plan.Values(join.right().outputs(), List.of()), FullJoinOperator.numberRows(planner.compilePlan(join.right(), List.of())), true, Expressions.splitConjuncts(join.condition())), planner.listLiveOutputs(join)); }
+        if (!Expressions.isRepeatable(join.condition())) {
+            throw new FallbackException("a subquery in the condition of a full join");
+        }
+        // All right rows are needed, so the step sees them as a list that it cannot search by key.
+        return new FullJoinOperator(
+                planner.compilePlan(join.left(), List.of()),
+                createJoinStep(
+                        join.left().outputs(),
+                        new Plan.Values(join.right().outputs(), List.of()),
+                        FullJoinOperator.numberRows(planner.compilePlan(join.right(), List.of())),
+                        true,
+                        Expressions.splitConjuncts(join.condition())),
+                planner.listLiveOutputs(join));
+    }
 
-private Operator compileInnerJoins(Plan.Join join) {
+    private Operator compileInnerJoins(Plan.Join join) {
         // The conditions of ON precede those of WHERE, which they may guard.
         int outerConditionCount = conditions.size();
         collectJoin(join);

@@ -1,11 +1,8 @@
 package io.wharf.executor.local;
 
-import io.wharf.executor.local.runtime.TimeArithmetic;
-import io.wharf.executor.local.operator.FirstRowSearch;
-import io.wharf.data.ColumnDefinition;
-import io.wharf.executor.local.operator.SetMatchOperator;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.QueryExecutor;
@@ -14,10 +11,12 @@ import io.wharf.executor.local.operator.AggregateOperator;
 import io.wharf.executor.local.operator.BoundedQuery;
 import io.wharf.executor.local.operator.DelegatedOperator;
 import io.wharf.executor.local.operator.DistinctOnOperator;
+import io.wharf.executor.local.operator.FirstRowSearch;
 import io.wharf.executor.local.operator.LimitOperator;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.RowOrder;
 import io.wharf.executor.local.operator.SetFunctionOperator;
+import io.wharf.executor.local.operator.SetMatchOperator;
 import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.operator.WindowOperator;
 import io.wharf.executor.local.runtime.Evaluator;
@@ -26,6 +25,7 @@ import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.runtime.Subquery;
+import io.wharf.executor.local.runtime.TimeArithmetic;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.summary.SummaryCache;
 import io.wharf.executor.local.summary.SummaryPlanner;
@@ -358,7 +358,18 @@ final class Planner {
                 commonKeys,
                 conditions,
                 pushed -> window.calls().stream().allMatch(WindowOperator::isSupported)
-                        ? new WindowOperator(window, conditions.stream().anyMatch(condition -> WindowOperator.selectsFirstRank(window, condition)) ? compileFirstRows(window.input(), pushed, window.calls().getFirst().partitionBy(), window.calls().getFirst().orderBy(), 1 + WindowOperator.SORT_COST) : compilePlan(window.input(), pushed))
+                        ? new WindowOperator(
+                                window,
+                                conditions.stream()
+                                                .anyMatch(
+                                                        condition -> WindowOperator.selectsFirstRank(window, condition))
+                                        ? compileFirstRows(
+                                                window.input(),
+                                                pushed,
+                                                window.calls().getFirst().partitionBy(),
+                                                window.calls().getFirst().orderBy(),
+                                                1 + WindowOperator.SORT_COST)
+                                        : compilePlan(window.input(), pushed))
                         : delegateNode(window, pushed));
     }
 
@@ -368,16 +379,32 @@ final class Planner {
                 distinct,
                 distinct.keys(),
                 conditions,
-                pushed -> new DistinctOnOperator(distinct, compileFirstRows(distinct.input(), pushed, distinct.keys(), distinct.orderBy(), 1))); }
+                pushed -> new DistinctOnOperator(
+                        distinct, compileFirstRows(distinct.input(), pushed, distinct.keys(), distinct.orderBy(), 1)));
+    }
 
-/** Compiles {@code input} for a consumer that needs only the rows that sort first for each value of {@code keys}. */
-private Operator compileFirstRows(Plan input, List<Expression> conditions, List<Symbol> keys, List<SortKey> orderBy, int costPerRow) {
-Operator operator = compilePlan(input, conditions);
-SortKey order = orderBy.stream().filter(key -> !keys.contains(key.symbol())).findFirst().orElse(null);
-if (order == null || !(Vectors.isInteger(order.symbol().type()) || TimeArithmetic.isTemporal(order.symbol().type())) || !(operator instanceof Pipeline pipeline) || pipeline.isVolatile()) { return operator; }
-ColumnDefinition column = pipeline.findColumn(new Expression.Column(order.symbol()));
-Plan.Aggregate aggregate = FirstRowSearch.createAggregate(input, keys, order);
-return column == null ? operator : new FirstRowSearch(pipeline, column, aggregate, compileLocalAggregate(aggregate, pipeline), costPerRow); }
+    /** Compiles {@code input} for a consumer that needs only the rows that sort first for each value of {@code keys}. */
+    private Operator compileFirstRows(
+            Plan input, List<Expression> conditions, List<Symbol> keys, List<SortKey> orderBy, int costPerRow) {
+        Operator operator = compilePlan(input, conditions);
+        SortKey order = orderBy.stream()
+                .filter(key -> !keys.contains(key.symbol()))
+                .findFirst()
+                .orElse(null);
+        if (order == null
+                || !(Vectors.isInteger(order.symbol().type())
+                        || TimeArithmetic.isTemporal(order.symbol().type()))
+                || !(operator instanceof Pipeline pipeline)
+                || pipeline.isVolatile()) {
+            return operator;
+        }
+        ColumnDefinition column = pipeline.findColumn(new Expression.Column(order.symbol()));
+        Plan.Aggregate aggregate = FirstRowSearch.createAggregate(input, keys, order);
+        return column == null
+                ? operator
+                : new FirstRowSearch(
+                        pipeline, column, aggregate, compileLocalAggregate(aggregate, pipeline), costPerRow);
+    }
 
     /** Compiles a node that treats the rows of each value of {@code keys} separately, and pushes conditions on those below it. */
     private Operator compileByKeys(
@@ -431,7 +458,20 @@ return column == null ? operator : new FirstRowSearch(pipeline, column, aggregat
 
     private Operator compileSetOperation(Plan.SetOperation set, List<Expression> conditions) {
         if (set.operator() != Plan.SetOperator.UNION) {
-            return set.getOutputTypes().stream().allMatch(Vectors::isComparable) ? compileByKeys(set, conditions.stream().anyMatch(condition -> hasCorrelatedSubquery(condition) || Fallibility.canFail(condition)) ? List.of() : set.outputs(), conditions, pushed -> new SetMatchOperator(set, compileBranch(set, set.left(), pushed), compileBranch(set, set.right(), pushed))) : appendFilters(delegateNode(set, List.of()), conditions);
+            return set.getOutputTypes().stream().allMatch(Vectors::isComparable)
+                    ? compileByKeys(
+                            set,
+                            conditions.stream()
+                                            .anyMatch(condition ->
+                                                    hasCorrelatedSubquery(condition) || Fallibility.canFail(condition))
+                                    ? List.of()
+                                    : set.outputs(),
+                            conditions,
+                            pushed -> new SetMatchOperator(
+                                    set,
+                                    compileBranch(set, set.left(), pushed),
+                                    compileBranch(set, set.right(), pushed)))
+                    : appendFilters(delegateNode(set, List.of()), conditions);
         }
         if (!set.all()) {
             Plan all = new Plan.SetOperation(set.operator(), true, set.left(), set.right(), set.outputs());

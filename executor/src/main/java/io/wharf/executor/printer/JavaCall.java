@@ -2,9 +2,11 @@ package io.wharf.executor.printer;
 
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.local.runtime.JsonbMembers;
 import io.wharf.sql.plan.Expression;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public record JavaCall(Expression.Call body, List<SqlType> argumentTypes) {
     /** Evaluates the body for each row. The first argument is the column at {@code firstColumnIndex}. */
     public ColumnVector evaluateBatch(RowBatch rows, int firstColumnIndex, SessionContext session) {
+        ColumnVector vector = tryEvaluateVector(body, rows, firstColumnIndex);
+        if (vector != null) {
+            return vector;
+        }
         IntFunction<@Nullable Object> evaluator = compileExpression(body, rows, firstColumnIndex, session);
         VectorBuilder results = new VectorBuilder(body.type(), rows.rowCount());
         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
@@ -32,8 +38,9 @@ public record JavaCall(Expression.Call body, List<SqlType> argumentTypes) {
         if (expression instanceof Expression.Constant constant) {
             return _ -> constant.value();
         }
-        if (expression instanceof Expression.Parameter parameter) {
-            return rows.getColumn(firstColumnIndex + parameter.index())::getValue;
+        ColumnVector vector = tryEvaluateVector(expression, rows, firstColumnIndex);
+        if (vector != null) {
+            return vector::getValue;
         }
         Expression.Call call = (Expression.Call) expression;
         List<IntFunction<@Nullable Object>> operands = new ArrayList<>();
@@ -46,5 +53,19 @@ public record JavaCall(Expression.Call body, List<SqlType> argumentTypes) {
             }
             return call.function().applyFunction(values, session);
         };
+    }
+
+    /** Returns null unless {@code expression} is an argument or a jsonb member of one, which needs no boxing. */
+    private static @Nullable ColumnVector tryEvaluateVector(
+            Expression expression, RowBatch rows, int firstColumnIndex) {
+        if (expression instanceof Expression.Call(var function, var arguments)
+                && JsonbMembers.isAccessor(function)
+                && arguments.getLast() instanceof Expression.Constant(var _, String key)
+                && tryEvaluateVector(arguments.getFirst(), rows, firstColumnIndex) instanceof BytesVector documents) {
+            return JsonbMembers.extractMembers(function, documents, key);
+        }
+        return expression instanceof Expression.Parameter parameter
+                ? rows.getColumn(firstColumnIndex + parameter.index())
+                : null;
     }
 }

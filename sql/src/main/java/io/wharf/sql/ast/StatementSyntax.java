@@ -9,7 +9,9 @@ public sealed interface StatementSyntax
         permits QuerySyntax,
                 WriteSyntax,
                 SchemaSyntax,
-                StatementSyntax.UtilityStatement, StatementSyntax.LockingQuery, StatementSyntax.RowLock,
+                StatementSyntax.UtilityStatement,
+                StatementSyntax.LockingQuery,
+                StatementSyntax.RowLock,
                 StatementSyntax.ExplainStatement,
                 StatementSyntax.CopyStatement,
                 StatementSyntax.ExecuteStatement,
@@ -18,12 +20,12 @@ public sealed interface StatementSyntax
     record UtilityStatement(Command command) implements StatementSyntax {}
 
     /** {@code query FOR UPDATE OF tables}. The body of {@code query} is a SELECT. */
-record LockingQuery(QuerySyntax query, List<TableSyntax.NamedTable> tables) implements StatementSyntax {}
+    record LockingQuery(QuerySyntax query, List<TableSyntax.NamedTable> tables) implements StatementSyntax {}
 
-/** The write that marks the rows of {@code table} that {@code source} selects. */
-record RowLock(LockingQuery source, TableSyntax.NamedTable table) implements StatementSyntax {}
+    /** The write that marks the rows of {@code table} that {@code source} selects. */
+    record RowLock(LockingQuery source, TableSyntax.NamedTable table) implements StatementSyntax {}
 
-record ExplainStatement(StatementSyntax statement, boolean analyze) implements StatementSyntax {}
+    record ExplainStatement(StatementSyntax statement, boolean analyze) implements StatementSyntax {}
 
     /** An option of COPY or EXPLAIN, or a storage parameter. {@code values} is empty if only the name is given. */
     record Option(String name, List<String> values, int offset) {}

@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface TableSyntax {
     record Alias(String name, List<Identifier> columnNames) {}
 
-    record NamedTable(QualifiedName name, @Nullable Alias alias) implements TableSyntax { public String getVisibleName() { return alias == null ? name.getLastPart() : alias.name(); }}
+    record NamedTable(QualifiedName name, @Nullable Alias alias) implements TableSyntax {
+        public String getVisibleName() {
+            return alias == null ? name.getLastPart() : alias.name();
+        }
+    }
 
     /** A table AS OF {@code point}, which is a version or a time. */
     record PastTable(

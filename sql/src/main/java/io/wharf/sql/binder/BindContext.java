@@ -49,7 +49,8 @@ final class BindContext {
     private final ZonedLiterals zonedLiterals;
     private @Nullable String source;
     private long remainingNodeCount;
-    private int depth; private boolean mayLackRows;
+    private int depth;
+    private boolean mayLackRows;
     private int nationalLiteralCount;
     private boolean areNationalLiteralsTyped = true;
     private int nextSymbolId;
@@ -100,11 +101,15 @@ final class BindContext {
     }
 
     /** Records a construct that represents an absent row by NULLs: an outer join, or the old and new rows of a write. */
-void recordAbsentRows() { mayLackRows = true; }
+    void recordAbsentRows() {
+        mayLackRows = true;
+    }
 
-boolean mayLackRows() { return mayLackRows; }
+    boolean mayLackRows() {
+        return mayLackRows;
+    }
 
-DerivedCollations getCollations() {
+    DerivedCollations getCollations() {
         return collations;
     }
 

@@ -43,8 +43,8 @@ public final class Binder {
         return switch (syntax) {
             case QuerySyntax query -> bindQuery(context, query);
             case StatementSyntax.LockingQuery query -> new RowLockBinder(context, query).bindQuery();
-case StatementSyntax.RowLock lock -> new RowLockBinder(context, lock.source()).bindLock(lock.table());
-case WriteSyntax write -> WriteBinder.bindWrite(context, write);
+            case StatementSyntax.RowLock lock -> new RowLockBinder(context, lock.source()).bindLock(lock.table());
+            case WriteSyntax write -> WriteBinder.bindWrite(context, write);
             case StatementSyntax.UtilityStatement utility -> utility.command();
             case StatementSyntax.CopyStatement copy -> new CopyBinder(context, copy).bindCopy();
             case StatementSyntax.ExplainStatement explain ->

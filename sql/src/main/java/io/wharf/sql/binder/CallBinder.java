@@ -124,10 +124,12 @@ final class CallBinder {
                                 SqlState.SYNTAX_ERROR,
                                 "MERGE_ACTION() can only be used in the RETURNING list of a MERGE command"));
             default -> {
-                List<Expression> arguments = coerceSubscripts(name, binder.getWholeRows().bindArguments(name, call.arguments()), call.offset());
+                List<Expression> arguments = coerceSubscripts(
+                        name, binder.getWholeRows().bindArguments(name, call.arguments()), call.offset());
                 CatalogCalls catalogCalls = new CatalogCalls(binder);
                 Expression result = createFunctionCall(
-                        CatalogVectors.selectFunction(binder.getWholeRows().selectFunction(name, call.arguments()), arguments),
+                        CatalogVectors.selectFunction(
+                                binder.getWholeRows().selectFunction(name, call.arguments()), arguments),
                         TEXT_FUNCTIONS.contains(name) ? catalogCalls.convertToNames(arguments) : arguments);
                 yield catalogCalls.applyAliasType(result, CatalogCalls.getResultAliasName(name));
             }
@@ -217,7 +219,8 @@ final class CallBinder {
         if (modifiers.withinGroup()) {
             orderBy.forEach(key -> arguments.add(key.expression()));
         }
-        AggregateFunction function = resolveAggregate(binder.getWholeRows().selectFunction(name, call.arguments()), arguments, modifiers);
+        AggregateFunction function =
+                resolveAggregate(binder.getWholeRows().selectFunction(name, call.arguments()), arguments, modifiers);
         List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
         if (modifiers.distinct()) {
             coerced.forEach(argument -> Comparisons.checkComparable(argument.type(), false));
@@ -329,7 +332,8 @@ final class CallBinder {
                     (modifiers.distinct() ? "DISTINCT" : modifiers.orderBy().isEmpty() ? "FILTER" : "ORDER BY")
                             + " in a call of window function " + name);
         }
-        AggregateFunction function = resolveAggregate(binder.getWholeRows().selectFunction(name, call.arguments()), arguments, modifiers);
+        AggregateFunction function =
+                resolveAggregate(binder.getWholeRows().selectFunction(name, call.arguments()), arguments, modifiers);
         Expression filter = bindFilter(modifiers, argumentBinder);
         return clause.windows()
                 .addCall(

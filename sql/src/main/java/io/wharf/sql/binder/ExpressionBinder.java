@@ -131,9 +131,11 @@ final class ExpressionBinder {
         return fields;
     }
 
-    WholeRows getWholeRows() { return new WholeRows(this, scope); }
+    WholeRows getWholeRows() {
+        return new WholeRows(this, scope);
+    }
 
-Expression referenceField(Expression value, int offset) {
+    Expression referenceField(Expression value, int offset) {
         context.repeatExpression(value);
         context.getRelations().getDependencies().recordUse(value);
         return value instanceof Expression.Column column
@@ -180,7 +182,8 @@ Expression referenceField(Expression value, int offset) {
             case ExpressionSyntax.FieldSelection selection -> new CatalogCalls(this).bindFieldSelection(selection);
             case ExpressionSyntax.Row _ ->
                 throw WharfException.createUnsupported("a composite value outside a comparison");
-            case ExpressionSyntax.Star _ -> throw WharfException.createUnsupported("a whole-row reference outside a JSON function");
+            case ExpressionSyntax.Star _ ->
+                throw WharfException.createUnsupported("a whole-row reference outside a JSON function");
             case ExpressionSyntax.NamedArgument _ ->
                 throw WharfException.createUnsupported("a named argument of this function");
             case ExpressionSyntax.Default _ ->

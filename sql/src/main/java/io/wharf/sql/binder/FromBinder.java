@@ -220,7 +220,10 @@ final class FromBinder {
         return new Plan.TableFunction("unnest", arguments, withOrdinality, outputs);
     }
 
-    private Source bindJoin(TableSyntax.JoinedTable join, Namespace preceding) { if (join.kind() != Plan.JoinKind.INNER) { context.recordAbsentRows(); }
+    private Source bindJoin(TableSyntax.JoinedTable join, Namespace preceding) {
+        if (join.kind() != Plan.JoinKind.INNER) {
+            context.recordAbsentRows();
+        }
         context.enterNode();
         Source left = bindTable(join.left(), preceding);
         Source right = bindTable(join.right(), preceding.concatenate(left.namespace()));

@@ -96,15 +96,19 @@ record Scope(
     }
 
     /** Returns the relation whose whole row {@code name} stands for, or null if it names a column or nothing. */
-Namespace.@Nullable Relation findWholeRow(QualifiedName name) {
-boolean namesRelation = false;
-for (Scope scope = this; scope != null && name.getQualifier() == null; scope = scope.parent) {
-if (findField(scope.namespace.fields(), name.getLastPart()) != null) { return null; }
-namesRelation |= scope.namespace.hasRelation(name.getLastPart()); }
-Namespace.Relation relation = namesRelation ? resolveRelation(name.parts()) : null;
-return relation == null || relation.scalar() ? null : relation; }
+    Namespace.@Nullable Relation findWholeRow(QualifiedName name) {
+        boolean namesRelation = false;
+        for (Scope scope = this; scope != null && name.getQualifier() == null; scope = scope.parent) {
+            if (findField(scope.namespace.fields(), name.getLastPart()) != null) {
+                return null;
+            }
+            namesRelation |= scope.namespace.hasRelation(name.getLastPart());
+        }
+        Namespace.Relation relation = namesRelation ? resolveRelation(name.parts()) : null;
+        return relation == null || relation.scalar() ? null : relation;
+    }
 
-Namespace.Relation resolveRelation(List<String> qualifier) {
+    Namespace.Relation resolveRelation(List<String> qualifier) {
         String name = qualifier.getLast();
         String schemaName = qualifier.size() < 2 ? null : qualifier.get(qualifier.size() - 2);
         for (Scope scope = this; scope != null; scope = scope.parent) {

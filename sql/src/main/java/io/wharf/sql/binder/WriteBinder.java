@@ -32,7 +32,8 @@ final class WriteBinder {
 
     private WriteBinder() {}
 
-    static Write bindWrite(BindContext context, WriteSyntax syntax) { context.recordAbsentRows();
+    static Write bindWrite(BindContext context, WriteSyntax syntax) {
+        context.recordAbsentRows();
         CommonTables commonTables = new CommonTables(context, syntax.with(), Scope.EMPTY);
         Scope scope = commonTables.getScope();
         WriteTarget target = new WriteTarget(
@@ -44,13 +45,15 @@ final class WriteBinder {
                 new InsertBinder(context, target, scope).bindInsert(insert, syntax.returning());
             case WriteSyntax.Merge merge ->
                 new MergeBinder(context, target, scope, merge).bindMerge(syntax.returning());
-            case WriteSyntax.Update update -> bindUpdateOrDelete(context, target, scope, update, false, syntax.returning());
+            case WriteSyntax.Update update ->
+                bindUpdateOrDelete(context, target, scope, update, false, syntax.returning());
             case WriteSyntax.Delete delete ->
                 bindUpdateOrDelete(
                         context,
                         target,
                         scope,
-                        new WriteSyntax.Update(List.of(), delete.using(), delete.where()), true,
+                        new WriteSyntax.Update(List.of(), delete.using(), delete.where()),
+                        true,
                         syntax.returning());
         };
         return createWrite(context, target.getTable(), operation, commonTables::attachTo);
@@ -84,9 +87,11 @@ final class WriteBinder {
             BindContext context,
             WriteTarget target,
             Scope outer,
-            WriteSyntax.Update update, boolean deletes, List<QuerySyntax.SelectItem> returning) {
+            WriteSyntax.Update update,
+            boolean deletes,
+            List<QuerySyntax.SelectItem> returning) {
         TableDefinition table = target.getTable();
-        
+
         Plan.TableScan scan = context.createScan(table, true);
         List<Expression> oldRow = Field.referenceSymbols(scan.columns());
         FromBinder.Source others = new FromBinder(context, outer).bindTables(update.from());

@@ -1,11 +1,11 @@
 package io.wharf.sql.function;
 
-import java.util.StringJoiner;
 import io.wharf.common.WharfException;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.JsonText;
 import io.wharf.sql.function.AggregateForm.Part;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -31,29 +31,45 @@ final class JsonFunctions {
             functions.defineSetColumns(setColumns);
         }
         registry.define("array_to_json(anyarray) -> json").withTimeZone().withJava(call -> convertArgument(call, 0));
-registry.define("wharf_row_to_json(any...) -> json").withTimeZone().withNullArguments().withJava(JsonFunctions::convertRow);
-aggregates.define("wharf_json_row_agg(any) -> json").withParts(site -> List.of(AggregateFunctions.collectValues(site, 0))).withJava(call -> joinRows(call.getList(0))); }
+        registry.define("wharf_row_to_json(any...) -> json")
+                .withTimeZone()
+                .withNullArguments()
+                .withJava(JsonFunctions::convertRow);
+        aggregates
+                .define("wharf_json_row_agg(any) -> json")
+                .withParts(site -> List.of(AggregateFunctions.collectValues(site, 0)))
+                .withJava(call -> joinRows(call.getList(0)));
+    }
 
-/** The first argument tells whether NULLs may stand for an absent row. Names and values alternate after it. */
-private static String convertRow(Arguments call) {
-StringJoiner members = new StringJoiner(",", "{", "}");
-boolean mayBeAbsent = call.getBoolean(0);
-for (int index = 1; index < call.size(); index += 2) {
-mayBeAbsent &= call.findValue(index + 1) == null;
-members.add(JsonValues.quoteString(call.getText(index)) + ":" + convertArgument(call, index + 1)); }
-if (mayBeAbsent) { throw WharfException.createUnsupported("in an outer join or a write, a whole-row reference to a row of only NULLs").withHint("Write CASE WHEN t.column IS NOT NULL THEN to_json(t) END."); }
-return members.toString(); }
+    /** The first argument tells whether NULLs may stand for an absent row. Names and values alternate after it. */
+    private static String convertRow(Arguments call) {
+        StringJoiner members = new StringJoiner(",", "{", "}");
+        boolean mayBeAbsent = call.getBoolean(0);
+        for (int index = 1; index < call.size(); index += 2) {
+            mayBeAbsent &= call.findValue(index + 1) == null;
+            members.add(JsonValues.quoteString(call.getText(index)) + ":" + convertArgument(call, index + 1));
+        }
+        if (mayBeAbsent) {
+            throw WharfException.createUnsupported(
+                            "in an outer join or a write, a whole-row reference to a row of only NULLs")
+                    .withHint("Write CASE WHEN t.column IS NOT NULL THEN to_json(t) END.");
+        }
+        return members.toString();
+    }
 
-/** PostgreSQL starts a new line for each row but the first, unless it is NULL. */
-private static String joinRows(List<?> rows) {
-return IntStream.range(0, rows.size()).mapToObj(index -> (index > 0 && rows.get(index) != null ? "\n " : "") + rows.get(index)).collect(Collectors.joining(", ", "[", "]")); }
+    /** PostgreSQL starts a new line for each row but the first, unless it is NULL. */
+    private static String joinRows(List<?> rows) {
+        return IntStream.range(0, rows.size())
+                .mapToObj(index -> (index > 0 && rows.get(index) != null ? "\n " : "") + rows.get(index))
+                .collect(Collectors.joining(", ", "[", "]"));
+    }
 
     private static String convertArgument(Arguments call, int index) {
         return JsonValues.convertToJson(call.findValue(index), call.getType(index), call.getTimeZone());
     }
 
     private void defineAccessors(Registry registry) {
-        defineAccessor(registry, "->", "->>", "text", call -> type.equals("jsonb") ? JsonValues.findUniqueMember(call.getText(0), call.getText(1)) : JsonValues.findMember(call.getText(0), call.getText(1)));
+        defineAccessor(registry, "->", "->>", "text", call -> JsonValues.findMember(call.getText(0), call.getText(1)));
         defineAccessor(
                 registry,
                 "->",

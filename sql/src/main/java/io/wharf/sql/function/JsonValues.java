@@ -68,11 +68,16 @@ final class JsonValues {
     }
 
     /** Like {@link #findMember} for jsonb, whose keys are unique. */
-static @Nullable String findUniqueMember(String json, String key) {
-for (JsonCursor cursor = new JsonCursor(json); cursor.isObject() && cursor.advanceChild(); ) { if (cursor.hasKey(key)) { return cursor.getValue(); } }
-return null; }
+    static @Nullable String findUniqueMember(String json, String key) {
+        for (JsonCursor cursor = new JsonCursor(json); cursor.isObject() && cursor.advanceChild(); ) {
+            if (cursor.hasKey(key)) {
+                return cursor.getValue();
+            }
+        }
+        return null;
+    }
 
-/** A negative {@code index} counts from the end. */
+    /** A negative {@code index} counts from the end. */
     static @Nullable String findElement(String json, int index) {
         List<Child> elements = hasType(json, "array") ? listChildren(json) : List.of();
         int position = index < 0 ? elements.size() + index : index;

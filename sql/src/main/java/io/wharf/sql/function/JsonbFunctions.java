@@ -166,10 +166,14 @@ public final class JsonbFunctions {
     }
 
     private static boolean containsChild(String container, String key, String value) {
-if (container.charAt(0) == '{') { String member = JsonValues.findUniqueMember(container, key); return member != null && containsValue(member, value); }
-return JsonValues.listChildren(container).stream().anyMatch(element -> containsValue(element.json(), value)); }
+        if (container.charAt(0) == '{') {
+            String member = JsonValues.findUniqueMember(container, key);
+            return member != null && containsValue(member, value);
+        }
+        return JsonValues.listChildren(container).stream().anyMatch(element -> containsValue(element.json(), value));
+    }
 
-/** Returns the scalars that {@code json} has under object keys alone, by path. A document that contains {@code json} has equal ones. */
+    /** Returns the scalars that {@code json} has under object keys alone, by path. A document that contains {@code json} has equal ones. */
     public static Map<List<String>, String> listScalarMembers(String json) {
         Map<List<String>, String> scalars = new LinkedHashMap<>();
         for (JsonCursor members = new JsonCursor(json); members.isObject() && members.advanceChild(); ) {

@@ -40,7 +40,8 @@ public final class Parser {
         while (tokens.peek().kind() != TokenKind.END) {
             if (!tokens.accept(";")) {
                 int startOffset = tokens.getOffset();
-                StatementSyntax syntax = parser.queries.applyLockingClause(parser.queries.applyIntoClause(parser.parseStatement()));
+                StatementSyntax syntax =
+                        parser.queries.applyLockingClause(parser.queries.applyIntoClause(parser.parseStatement()));
                 if (!tokens.isAtStatementEnd()) {
                     throw tokens.createSyntaxError();
                 }
@@ -148,7 +149,8 @@ public final class Parser {
                 tokens.isAt("(") ? tokens.parseParenthesizedList(new TypeParser(tokens)::parseType) : List.of();
         tokens.expect("as");
         int offset = tokens.getOffset();
-        queries.applyLockingClause(new WriteParser(tokens, queries).parseWriteOrQuery()); return new UtilityStatement(new Command.Prepare(name, parameterTypes, tokens.getTextSince(offset)));
+        queries.applyLockingClause(new WriteParser(tokens, queries).parseWriteOrQuery());
+        return new UtilityStatement(new Command.Prepare(name, parameterTypes, tokens.getTextSince(offset)));
     }
 
     private StatementSyntax parseDeclare() {

@@ -34,7 +34,8 @@ final class QueryParser {
     private final ExpressionParser expressions;
     private final FromParser tables;
     private int lastRowLength;
-    private SchemaSyntax.@Nullable NewRelation intoTarget; private @Nullable LockingClause lockingClause;
+    private SchemaSyntax.@Nullable NewRelation intoTarget;
+    private @Nullable LockingClause lockingClause;
 
     QueryParser(TokenStream tokens) {
         this.tokens = tokens;
@@ -66,9 +67,13 @@ final class QueryParser {
     }
 
     /** Returns {@code statement}, which was just parsed, as a locking query if it has a FOR UPDATE clause. */
-StatementSyntax applyLockingClause(StatementSyntax statement) { LockingClause clause = lockingClause; lockingClause = null; return clause == null ? statement : clause.applyTo(statement); }
+    StatementSyntax applyLockingClause(StatementSyntax statement) {
+        LockingClause clause = lockingClause;
+        lockingClause = null;
+        return clause == null ? statement : clause.applyTo(statement);
+    }
 
-/** Returns whether the next parenthesis encloses a query, as opposed to an expression or join that starts with one. */
+    /** Returns whether the next parenthesis encloses a query, as opposed to an expression or join that starts with one. */
     boolean isAtParenthesizedQuery() {
         int leadingCount = 0;
         while (tokens.peek(leadingCount).matches("(") && leadingCount <= TokenStream.MAX_NESTING_DEPTH) {
@@ -140,10 +145,13 @@ StatementSyntax applyLockingClause(StatementSyntax statement) { LockingClause cl
             }
         }
         QuerySyntax query = new QuerySyntax(with != null ? with : inner.with(), inner.body(), orderBy, limit, skip);
-if (!tokens.accept("for", "read", "only") && tokens.accept("for")) {
-if (lockingClause != null) { throw LockingClause.createNestingError(); }
-lockingClause = LockingClause.parseClause(tokens, query); }
-return query;
+        if (!tokens.accept("for", "read", "only") && tokens.accept("for")) {
+            if (lockingClause != null) {
+                throw LockingClause.createNestingError();
+            }
+            lockingClause = LockingClause.parseClause(tokens, query);
+        }
+        return query;
     }
 
     private void rejectRepeat(boolean repeated, String clause) {

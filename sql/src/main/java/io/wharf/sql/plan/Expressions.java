@@ -32,7 +32,8 @@ public final class Expressions {
             "to_timestamp",
             "to_number",
             "jsonb_array_length",
-            "json_array_length", "wharf_row_to_json");
+            "json_array_length",
+            "wharf_row_to_json");
     private static final Set<TypeKind> PARSED_KINDS =
             Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.JSON, TypeKind.JSONB);
 

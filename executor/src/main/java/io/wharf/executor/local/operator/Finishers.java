@@ -40,8 +40,13 @@ final class Finishers {
                         arguments -> Arrays.asList(
                                 mapFractions(arguments.getFirst().getFirst(), fraction -> fraction),
                                 arguments.getLast()));
-            case "var_samp", "variance", "var_pop", "stddev_samp", "stddev", "stddev_pop" -> function.resultType().kind() == TypeKind.NUMERIC ? applyForm(FunctionCatalog.resolveAggregate(function.name(), List.of(SqlType.NUMERIC)), List::copyOf) : null;
-case "mode", "json_agg", "wharf_json_row_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg" ->
+            case "var_samp", "variance", "var_pop", "stddev_samp", "stddev", "stddev_pop" ->
+                function.resultType().kind() == TypeKind.NUMERIC
+                        ? applyForm(
+                                FunctionCatalog.resolveAggregate(function.name(), List.of(SqlType.NUMERIC)),
+                                List::copyOf)
+                        : null;
+            case "mode", "json_agg", "wharf_json_row_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg" ->
                 applyForm(function, List::copyOf);
             default -> null;
         };

@@ -1,27 +1,36 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.executor.local.runtime.FallbackException;
-import java.util.stream.IntStream;
-import java.util.function.IntToDoubleFunction;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.sql.plan.WindowCall;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Computes one window function over {@code rows}, which are sorted as {@code order} describes. */
 record WindowEvaluation(WindowCall call, Rows rows, WindowOrder order, Execution execution) {
-    static final Set<String> NAVIGATION_FUNCTIONS =
-            Set.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile", "lag", "lead", "first_value", "last_value");
+    static final Set<String> NAVIGATION_FUNCTIONS = Set.of(
+            "row_number",
+            "rank",
+            "dense_rank",
+            "percent_rank",
+            "cume_dist",
+            "ntile",
+            "lag",
+            "lead",
+            "first_value",
+            "last_value");
 
     ColumnVector computeValues() {
         int[] partitionStarts = order.getPartitions().starts();
@@ -29,10 +38,14 @@ record WindowEvaluation(WindowCall call, Rows rows, WindowOrder order, Execution
             case "row_number" -> createNumbers(index -> index - partitionStarts[index] + 1);
             case "rank" -> createNumbers(index -> order.getPeers().starts()[index] - partitionStarts[index] + 1);
             case "dense_rank" -> computeDenseRanks();
-            case "percent_rank" -> createFractions(index -> (order.getPeers().starts()[index] - partitionStarts[index]) / Math.max(1.0, getPartitionSize(index) - 1));
-case "cume_dist" -> createFractions(index -> (order.getPeers().ends()[index] - partitionStarts[index]) / (double) getPartitionSize(index));
-case "ntile" -> createNumbers(this::computeTile);
-case "lag" -> shiftValues(-1);
+            case "percent_rank" ->
+                createFractions(index -> (order.getPeers().starts()[index] - partitionStarts[index])
+                        / Math.max(1.0, getPartitionSize(index) - 1));
+            case "cume_dist" ->
+                createFractions(index ->
+                        (order.getPeers().ends()[index] - partitionStarts[index]) / (double) getPartitionSize(index));
+            case "ntile" -> createNumbers(this::computeTile);
+            case "lag" -> shiftValues(-1);
             case "lead" -> shiftValues(1);
             case "first_value" -> selectFromFrames(index -> order.findFrameStart(call.frame(), index));
             case "last_value" -> selectFromFrames(index -> order.findFrameEnd(call.frame(), index) - 1);
@@ -46,21 +59,38 @@ case "lag" -> shiftValues(-1);
         return new LongVector(SqlType.BIGINT, values.length, null, values);
     }
 
-    private ColumnVector createFractions(IntToDoubleFunction fraction) { return ColumnVector.of(SqlType.DOUBLE, IntStream.range(0, rows.getRowCount()).mapToObj(fraction::applyAsDouble).toList()); }
+    private ColumnVector createFractions(IntToDoubleFunction fraction) {
+        return ColumnVector.of(
+                SqlType.DOUBLE,
+                IntStream.range(0, rows.getRowCount())
+                        .mapToObj(fraction::applyAsDouble)
+                        .toList());
+    }
 
-private int getPartitionSize(int index) { return order.getPartitions().ends()[index] - order.getPartitions().starts()[index]; }
+    private int getPartitionSize(int index) {
+        return order.getPartitions().ends()[index] - order.getPartitions().starts()[index];
+    }
 
-/** If the tiles cannot have equal sizes, the first ones have one more row. */
-private int computeTile(int index) {
-ColumnVector argument = rows.getColumn(call.arguments().getFirst());
-int partitionStart = order.getPartitions().starts()[index];
-if (!(argument.getValue(index) instanceof Long tileCount && tileCount > 0 && tileCount.equals(argument.getValue(partitionStart)))) { throw new FallbackException("the argument of ntile is not one positive number"); }
-long smallSize = getPartitionSize(index) / tileCount;
-long largeCount = getPartitionSize(index) % tileCount;
-int position = index - partitionStart;
-return 1 + (int) (position < largeCount * (smallSize + 1) ? position / (smallSize + 1) : (position - largeCount) / smallSize); }
+    /** If the tiles cannot have equal sizes, the first ones have one more row. */
+    private int computeTile(int index) {
+        ColumnVector argument = rows.getColumn(call.arguments().getFirst());
+        int partitionStart = order.getPartitions().starts()[index];
+        if (!(argument.getValue(index) instanceof Long tileCount
+                && tileCount > 0
+                && tileCount.equals(argument.getValue(partitionStart)))) {
+            throw new FallbackException("the argument of ntile is not one positive number");
+        }
+        long smallSize = getPartitionSize(index) / tileCount;
+        long largeCount = getPartitionSize(index) % tileCount;
+        int position = index - partitionStart;
+        return 1
+                + (int)
+                        (position < largeCount * (smallSize + 1)
+                                ? position / (smallSize + 1)
+                                : (position - largeCount) / smallSize);
+    }
 
-private ColumnVector computeDenseRanks() {
+    private ColumnVector computeDenseRanks() {
         int[] ranks = new int[rows.getRowCount()];
         for (int index = 0; index < ranks.length; index++) {
             int previousRank = order.getPartitions().starts()[index] == index ? 0 : ranks[index - 1];

@@ -1,18 +1,18 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.executor.local.runtime.LosslessCasts;
-import java.util.Set;
-import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.LosslessCasts;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.vector.Vectors;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.WindowCall;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Window functions. The rows come out in the order of the last call's window. */
@@ -52,8 +52,16 @@ public record WindowOperator(Plan.Window plan, Operator input) implements Operat
                         .allMatch(key -> Vectors.isComparable(key.symbol().type()));
     }
 
-/** Returns whether the only call of {@code window} is a rank, of which {@code condition} accepts no value above 1. */
-public static boolean selectsFirstRank(Plan.Window window, Expression condition) {
-WindowCall call = window.calls().getFirst();
-return window.calls().size() == 1 && Set.of("row_number", "rank", "dense_rank").contains(call.function().name()) && condition instanceof Expression.Comparison(var operator, Expression.Column rank, Expression bound) && (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.LESS_OR_EQUAL) && rank.symbol().equals(call.symbol()) && LosslessCasts.stripCasts(bound) instanceof Expression.Constant(var _, Long maxRank) && maxRank == 1; }
+    /** Returns whether the only call of {@code window} is a rank, of which {@code condition} accepts no value above 1. */
+    public static boolean selectsFirstRank(Plan.Window window, Expression condition) {
+        WindowCall call = window.calls().getFirst();
+        return window.calls().size() == 1
+                && Set.of("row_number", "rank", "dense_rank")
+                        .contains(call.function().name())
+                && condition instanceof Expression.Comparison(var operator, Expression.Column rank, Expression bound)
+                && (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.LESS_OR_EQUAL)
+                && rank.symbol().equals(call.symbol())
+                && LosslessCasts.stripCasts(bound) instanceof Expression.Constant(var _, Long maxRank)
+                && maxRank == 1;
+    }
 }

@@ -3,6 +3,7 @@ package io.wharf.executor.local.runtime;
 import io.wharf.common.WharfException;
 import io.wharf.data.Casts;
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
@@ -191,6 +192,11 @@ public final class Evaluator {
     private static ColumnVector evaluateCall(Call call, Rows rows, Execution execution) {
         ScalarFunction function = call.function();
         ColumnVector[] operands = evaluateOperands(call.arguments(), rows, execution);
+        if (JsonbMembers.isAccessor(function)
+                && operands[1].size() == 1
+                && operands[1].getValue(0) instanceof String key) {
+            return JsonbMembers.extractMembers(function, (BytesVector) operands[0], key);
+        }
         ColumnVector result = TimeArithmetic.isTemporal(call.type())
                 ? TimeArithmetic.tryCall(
                         function, operands, execution.getContext().session().getTimeZone())

@@ -135,9 +135,11 @@ public final class Execution {
         budget.remainingRowCount += budget.isFixed ? 0 : rowCount;
     }
 
-    public boolean hasBudget(long rowCount) { return rowCount <= budget.remainingRowCount; }
+    public boolean hasBudget(long rowCount) {
+        return rowCount <= budget.remainingRowCount;
+    }
 
-/** Falls back at once if work on {@code rowCount} rows would exceed the budget. */
+    /** Falls back at once if work on {@code rowCount} rows would exceed the budget. */
     public void requireBudget(long rowCount) {
         if (!hasBudget(rowCount)) {
             throw FallbackException.createCostLimit("the query reads too many rows");
