@@ -33,6 +33,39 @@ In the realistic profile, 15 minutes are 36 million rows at the reference load, 
 
 A program without a server ran the model at about the rate of 20x, from 100 to 343 million rows, on a busy 32-core machine. Generating and indexing rows took 1.0 to 1.2 cores, 40,000 checks a second an estimated 3.2 to 6.5, and the heap reached 4.6 GB. It omitted JDBC and the upserts, but it built blocks from few queries, which overstates the checks. So 8 cores are marginal for that load.
 
+## Higher loads
+
+At 5x the client used 3.1 cores, a quarter of them for checks on the connections' own threads. It had 20 insert connections at any load,
+because the search is exponential in the concurrent commits. At 20x, that would have required a mean latency under 12 ms.
+
+| Option for 140 concurrent commits | Verdict |
+|---|---|
+| Search all subsets | Infeasible, and 2^140 subsets would explain any 64-bit fingerprint |
+| Ask the server for each commit's position | Neither server returns it with the acknowledgement |
+| **Wait for the acknowledgements, and search near their order** | Chosen. A set is accepted only if it is possible, so the check is as strict. It is incomplete above 30 concurrent commits, where it can report a right answer as wrong |
+
+Checks now run in batches, by shape, and the same thread updates the indexes. Blocks are flat arrays, and expired rows are dropped. Without
+a server, a model of 100 million loaded and 240 million inserted rows, with every customer and carrier block, took 3.9 GB. Its indexes took 150 ns
+a row, and its reconciliation 18 s on 4 cores of a busy machine.
+
+Single runs on an 8-core virtual machine, with the baseline profile and no scans:
+
+| Client | Load | Cores |
+|---|---|---|
+| Background checks | 5x | 2.9; checks fell from 26% to 10% |
+| Also virtual threads for the dashboards | 5x | 2.9; a third is still sleeping and waking |
+| The same with 2 carrier threads | 5x | 2.6. Not kept, because it would limit bursts |
+| Also G1 with huge pages; or pollers on virtual threads and default trap limits; or Shenandoah | 5x | 2.5; 2.5; 3.0. Not kept |
+| Final, which also skips pgjdbc's parser (INSERT fell from 9% to about 1%) | 5x | 2.85 |
+| | 12x of dashboards, 1x of ingest | 3.6 |
+| | 10x of ingest, 1x of dashboards | 1.9 |
+| Final, confined to 4 cores | 10x | 3.5, at the full rates; dashboard p99 70 ms, ingest 245 ms |
+| The same, realistic profile | 5x | 2.7 |
+| | 10x | Saturated. 7 answers were not explained, and others were not checked in time |
+
+The first guess, that the checks were the main cost, was wrong. Waking threads costs less for each request as the cores fill, so CPU grows
+slower than the load. A schedule for each connection was not built: a connection already sleeps until its own send time, and there is no queue.
+
 ## What went wrong
 
 - **The "ad-hoc" scans were not scans.** The first version repeated two queries, and Wharf answered them from cached partial aggregates in 0.6 ms, so the science group put no load on anything. Each scan now multiplies one column by a new constant, which the client can still check by linearity.

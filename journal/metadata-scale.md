@@ -108,7 +108,7 @@ first.
    11 to 17 s before the recording began, and took their leases during it. In another run, two nodes registered during the recording,
    without a refusal.
 
-Left open:
+Left open at that time:
 
 - **The collector is the first limit.** It warned about a database that had been dropped 75 s earlier, so one round took at least
   that long. The benchmark drops its 40 databases before each run, which added to the round. Eight deletes in flight at about 10 ms
@@ -119,3 +119,23 @@ Left open:
   only on nodes and live databases.
 - Shares are as uneven as the hash: 0 to 7 of 41 databases on 12 nodes.
 - The collector's hourly listing of all data objects was not measured at a million files, since the benchmark's files do not exist.
+
+## Splitting the topology
+
+Every change made each node read all records, and repeat rendezvous hashing for each database that it follows. The sizes below are computed
+for 1,000 nodes and 1,000 databases at 200 bytes a record, not measured.
+
+| Option | Read by a node for one changed record | Verdict |
+|---|---|---|
+| One object | 400 KB | Replaced |
+| An object for each record | 200 bytes | An eviction is no longer atomic, and nodes need a way to learn of changes |
+| A head that lists 64 immutable pages | About 8 KB | A failover of 40 leases writes about 30 pages |
+| **A head with the differences from an immutable base** | About 13 KB on average | Chosen. A change is one conditional write, or two writes with a new base |
+
+With a new base after d differences, a change costs d/2 + n/d records on average, which is lowest at d = √(2n). A stored topology of the earlier
+format is a head without a base, so it needs no conversion. `NodeChooser` compares each choice only with the nodes that joined, and repeats only
+those whose node left.
+
+The collector removes a node after an hour down. Incarnations then start above the highest removed one, or else a paused process could
+mistake a new registration for its own. The last node of a group stays, so that a group that is scaled to zero can still be named in `GRANT`.
+The balancer's wait now depends only on its own group's nodes and leases.

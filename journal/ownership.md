@@ -271,3 +271,23 @@ lost storage made each write wait 5 s for its own storage request, even 20 s int
 
 For a node without storage, a deadline shared by the waiters of each refresh would miss idle databases, the access policy and counters. A circuit
 breaker around the whole store covers them all. It counts timer ticks and not elapsed time, so that a paused process does not open it on waking.
+
+## Overload that looked like a failure
+
+At 12x on saturated links, a working owner was evicted as unreachable. Each pair of nodes had one connection, so pings and commit responses
+waited behind up to 64 MiB of pushed entries, and a ping timed out after 0.5 s. The runs below used 8-core virtual machines, with `85ce54b` as the old build.
+
+| Fault | Change | Old | New |
+|---|---|---|---|
+| Four followers share 60 Mbit/s for 90 s, at 1x | Three connections: control, commits and subscriptions. A late ping response counts | The owner was evicted twice, and followers three times, as unreachable | No such eviction |
+| The owner has 20 Mbit/s, at 1x | Ping responses report the running probe, since heartbeats waited behind the slow puts | Handover after 6.4 and 5.7 s | 3.8 and 2.4 s |
+| Total packet loss moves between two storage nodes, after 7, 14 and 8 s | `TCP_USER_TIMEOUT` of 4 s. The cause was retransmission backoff | Write gaps of 4.9 s, and 10.4 s over the last two moves | 2.1, 1.9 and 2.1 s |
+
+- In the first row, both builds evicted followers whose heartbeats did not reach storage. They held no lease.
+- A commit response can now overtake its entry. `bench commits` did not get slower: 11,700 and 12,300 commits/s, against 10,500 and 11,200 with a shared connection.
+- A probe also waits behind an overloaded owner's own puts. So the owner reports at most the time in which it commits 256 KiB. Only a unit test covers this.
+- A lower limit on a connection's silence was rejected: it would end every long call to a briefly paused peer.
+
+An owner without storage held its commits for the whole resolution timeout. Reporting 40003 as soon as storage is lost would be safe, but would
+turn each short outage of all storage into unknown outcomes. Instead the node asks its successor, which has the fence and the log, and gives up
+early only if its peers are silent too. `UnknownOutcomeTest` covers the three results; the time was not measured on real processes.
