@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import io.wharf.common.ThreadScheduling;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -58,7 +59,7 @@ public final class CommitService implements AutoCloseable {
 
     /** Its threads end when idle, so an idle database has none. */
     private final ExecutorService executor = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("commit-", 0).daemon().factory());
+            ThreadScheduling.LOW_LATENCY.wrapFactory(Thread.ofPlatform().name("commit-", 0).daemon().factory()));
 
     private final Map<String, Database> databases = new ConcurrentHashMap<>();
     private final Catalog catalog;

@@ -1,5 +1,6 @@
 package io.wharf.common.rpc;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -63,9 +64,10 @@ public final class RpcClient implements AutoCloseable {
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean closed;
 
-    // The remaining fields are confined to the event loop.
-    private final Map<Long, Call> calls = new LinkedHashMap<>();
-    private @Nullable Session session;
+    private final Map<Long, Call> calls = new ConcurrentSkipListMap<>();
+
+/** Only the event loop assigns it. */
+private volatile @Nullable Session session;
 
     RpcClient(
             RpcTransport transport, EventLoop eventLoop, InetSocketAddress address, Listener listener, boolean isBulk) {
@@ -91,10 +93,14 @@ public final class RpcClient implements AutoCloseable {
         long callId = nextCallId.incrementAndGet();
         Call call = new Call();
         ByteBuf buffer = new Frame(Frame.Kind.REQUEST, methodId, callId, request).encodeFrame(ByteBufAllocator.DEFAULT);
-        call.unsentRequest = buffer;
-        queuedBytes.addAndGet(buffer.readableBytes());
-        try {
-            eventLoop.execute(() -> startCall(callId, call, timeout));
+        Session current = transport.writesDirectly() && !closed && queuedBytes.get() == 0 ? session : null;
+FrameWriter writer = current == null ? null : current.writer;
+try {
+if (current == null || writer == null) {
+call.unsentRequest = buffer; queuedBytes.addAndGet(buffer.readableBytes()); eventLoop.execute(() -> startCall(callId, call, timeout));
+} else {
+calls.put(callId, call); writer.writeFrame(buffer); eventLoop.execute(() -> current.awaitResponse(callId, call, timeout));
+}
         } catch (RejectedExecutionException e) {
             failCall(call, Reason.CONNECTION_LOST, "the transport is closed");
         }
@@ -132,15 +138,18 @@ public final class RpcClient implements AutoCloseable {
             return;
         }
         calls.put(callId, call);
-        call.timeoutTask =
-                eventLoop.schedule(() -> expireCall(callId, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
+        scheduleTimeout(callId, call, timeout);
         if (session == null) {
             session = new Session();
             session.openChannel();
-        } else if (session.authenticated) {
+        } else {
             session.writeRequest(call);
         }
     }
+
+    private void scheduleTimeout(long callId, Call call, Duration timeout) {
+call.timeoutTask = eventLoop.schedule(() -> expireCall(callId, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
+}
 
     private void expireCall(long callId, Duration timeout) {
         Call call = calls.remove(callId);
@@ -176,7 +185,9 @@ public final class RpcClient implements AutoCloseable {
     /** One connection attempt and, if it succeeds, the connection. */
     private final class Session extends SimpleChannelInboundHandler<Frame> {
         private @Nullable Channel channel;
-        private boolean authenticated;
+        /** Null until the connection is authenticated. */
+private volatile @Nullable FrameWriter writer;
+
         private boolean awaitingResponse;
         private long silenceStartNanos;
 
@@ -195,18 +206,19 @@ public final class RpcClient implements AutoCloseable {
 
         void writeRequest(Call call) {
             ByteBuf request = call.unsentRequest;
-            if (request == null || channel == null) {
+            if (request == null || writer == null) {
                 return;
             }
             call.unsentRequest = null;
-            if (!awaitingResponse) {
-                awaitingResponse = true;
-                silenceStartNanos = System.nanoTime();
-            }
-            int byteCount = request.readableBytes();
-            transport.countSentBytes(byteCount);
-            var _ = channel.writeAndFlush(request).addListener(future -> queuedBytes.addAndGet(-byteCount));
-        }
+            recordRequest(); int byteCount = request.readableBytes(); writer.writeFrame(request); queuedBytes.addAndGet(-byteCount); }
+
+/** Continues a call whose thread has written the request. */
+void awaitResponse(long callId, Call call, Duration timeout) {
+if (!equals(session)) { calls.remove(callId); failCall(call, Reason.CONNECTION_LOST, "the connection closed"); }
+else if (calls.containsKey(callId)) { recordRequest(); scheduleTimeout(callId, call, timeout); }
+}
+
+private void recordRequest() { if (!awaitingResponse) { awaitingResponse = true; silenceStartNanos = System.nanoTime(); } }
 
         void closeSession(Reason reason, String message) {
             if (!equals(session)) {
@@ -219,7 +231,7 @@ public final class RpcClient implements AutoCloseable {
                 var _ = channel.close();
             }
             pendingCalls.forEach(call -> failCall(call, reason, message));
-            if (authenticated) {
+            if (writer != null) {
                 listener.handleDisconnect();
             }
         }
@@ -227,7 +239,7 @@ public final class RpcClient implements AutoCloseable {
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (event instanceof Handshake.Event) {
-                authenticated = true;
+                writer = new FrameWriter(transport, context.channel(), queuedBytes);
                 List.copyOf(calls.values()).forEach(this::writeRequest);
             }
         }

@@ -9,12 +9,12 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The server's end of an authenticated connection. It is thread-safe and usable as a map key. */
 public final class RpcConnection {
-    private final RpcTransport transport;
+    private final FrameWriter writer;
     private final Channel channel;
     private final AtomicLong queuedBytes = new AtomicLong();
 
     RpcConnection(RpcTransport transport, Channel channel) {
-        this.transport = transport;
+        this.writer = new FrameWriter(transport, channel, queuedBytes);
         this.channel = channel;
     }
 
@@ -57,12 +57,7 @@ public final class RpcConnection {
             closeConnection();
             return false;
         }
-        ByteBuf buffer = frame.encodeFrame(channel.alloc());
-        int byteCount = buffer.readableBytes();
-        queuedBytes.addAndGet(byteCount);
-        transport.countSentBytes(byteCount);
-        var _ = channel.writeAndFlush(
-                buffer, channel.newPromise().addListener(future -> queuedBytes.addAndGet(-byteCount)));
+        writer.writeFrame(frame.encodeFrame(channel.alloc()));
         return true;
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.common.rpc;
 
+import io.wharf.common.ThreadScheduling;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.netty.bootstrap.Bootstrap;
@@ -47,6 +48,7 @@ public final class RpcTransport implements AutoCloseable {
 
     private final EventLoopGroup eventLoops;
     private final String clusterSecret;
+    private final boolean writesDirectly;
     private final HashFunction hmac;
     private final @Nullable RpcTls tls;
     private final LongAdder receivedBytes = new LongAdder();
@@ -58,18 +60,32 @@ public final class RpcTransport implements AutoCloseable {
     }
 
     public RpcTransport(String threadName, int threadCount, String clusterSecret, @Nullable RpcTls tls) {
+this(threadName, threadCount, clusterSecret, tls, ThreadScheduling.LOW_LATENCY, false);
+}
+
+private RpcTransport(String threadName, int threadCount, String clusterSecret, @Nullable RpcTls tls, ThreadScheduling scheduling, boolean writesDirectly) {
+this.writesDirectly = writesDirectly;
         this.clusterSecret = clusterSecret;
         this.hmac = Hashing.hmacSha256(clusterSecret.getBytes(StandardCharsets.UTF_8));
         this.tls = tls;
         this.eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount,
-                new DefaultThreadFactory(threadName, true),
+                scheduling.wrapFactory(new DefaultThreadFactory(threadName, true)),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     /** Creates a transport with the same credentials and its own threads, for traffic of another priority. */
     public RpcTransport createSibling(String threadName, int threadCount) {
-        return new RpcTransport(threadName, threadCount, clusterSecret, tls);
+        return createSibling(threadName, threadCount, ThreadScheduling.DEFAULT);
+}
+
+public RpcTransport createSibling(String threadName, int threadCount, ThreadScheduling scheduling) {
+return new RpcTransport(threadName, threadCount, clusterSecret, tls, scheduling, false);
+    }
+
+    /** Like {@link #createSibling}, but without TLS each sender writes to the socket itself, which saves a thread hand-off. */
+    public RpcTransport createLowLatencySibling(String threadName, int threadCount) {
+        return new RpcTransport(threadName, threadCount, clusterSecret, tls, ThreadScheduling.LOW_LATENCY, tls == null);
     }
 
     /** Creates a server that accepts connections after {@link RpcServer#bindAddress}. */
@@ -104,6 +120,8 @@ public final class RpcTransport implements AutoCloseable {
     public long getSentBytes() {
         return sentBytes.sum();
     }
+
+    boolean writesDirectly() { return writesDirectly; }
 
     void countSentBytes(int byteCount) {
         sentBytes.add(byteCount);

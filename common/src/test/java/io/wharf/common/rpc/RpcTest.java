@@ -1,5 +1,8 @@
 package io.wharf.common.rpc;
 
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Gatherers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class RpcTest {
     private static final int ECHO = 1;
     private static final int NEVER_RESPOND = 2;
@@ -30,10 +35,16 @@ class RpcTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
     private static final ByteString PAYLOAD = ByteString.copyFromUtf8("payload");
 
-    private final RpcTransport transport = new RpcTransport("rpc-test", 2, "secret");
+    private final RpcTransport transport;
     private final AtomicInteger echoCount = new AtomicInteger();
     private RpcServer server;
     private InetSocketAddress address;
+
+    RpcTest(boolean writesDirectly) {
+try (RpcTransport parent = new RpcTransport("rpc-parent", 1, "secret")) {
+transport = writesDirectly ? parent.createLowLatencySibling("rpc-test", 2) : parent.createSibling("rpc-test", 2);
+}
+}
 
     @BeforeEach
     void startServerOnEphemeralPort() {
@@ -79,6 +90,20 @@ class RpcTest {
         responses.forEach((request, response) ->
                 assertThat(request.equals(response.join())).isTrue());
         assertThat(transport.getReceivedBytes()).isGreaterThanOrEqualTo(transport.getSentBytes());
+    }
+
+    @Test
+    void keepsPartlyWrittenFramesOfConcurrentSendersIntact() {
+        RpcClient client = transport.createClient(address);
+        List<Boolean> matches = IntStream.range(0, 200).boxed()
+                .gather(Gatherers.mapConcurrent(4, seed -> {
+                    byte[] bytes = new byte[seed % 20 == 19 ? 8 << 20 : 100 * seed];
+                    new Random(seed).nextBytes(bytes);
+                    ByteString request = ByteString.copyFrom(bytes);
+                    return request.equals(client.callMethodAndWait(ECHO, request, TIMEOUT));
+                }))
+                .toList();
+        assertThat(matches).containsOnly(true);
     }
 
     @Test

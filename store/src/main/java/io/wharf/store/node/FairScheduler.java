@@ -1,5 +1,7 @@
 package io.wharf.store.node;
 
+import io.wharf.common.ThreadScheduling;
+import java.util.concurrent.ThreadFactory;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,9 +37,11 @@ final class FairScheduler implements AutoCloseable {
     private long virtualTime;
     private boolean closed;
 
-    FairScheduler(String threadName, int threadCount) {
+    FairScheduler(String threadName, int threadCount, ThreadScheduling scheduling) {
+ThreadFactory factory = scheduling.wrapFactory(Thread.ofPlatform().daemon().name(threadName + "-", 0).factory());
         for (int i = 0; i < threadCount; i++) {
-            threads.add(Thread.ofPlatform().daemon().name(threadName + "-" + i).start(this::runTasks));
+            threads.add(factory.newThread(this::runTasks));
+threads.getLast().start();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.store.node;
 
+import io.wharf.common.ThreadScheduling;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
@@ -29,11 +30,11 @@ final class RequestRouter implements AutoCloseable {
     private final NodeReplicas replicas;
     private final Consumer<Throwable> failureHandler;
     private final WriteLoop writeLoop;
-    private final FairScheduler queries = new FairScheduler("store-query", 4);
-    private final FairScheduler bulkReads = new FairScheduler("store-bulk-read", 3);
+    private final FairScheduler queries = new FairScheduler("store-query", 4, ThreadScheduling.DEFAULT);
+    private final FairScheduler bulkReads = new FairScheduler("store-bulk-read", 3, ThreadScheduling.BULK);
 
     /** Each thread has one chunk between its write and its sync, which bounds the data ahead of a commit's sync. */
-    private final FairScheduler bulkWrites = new FairScheduler("store-bulk-write", 2);
+    private final FairScheduler bulkWrites = new FairScheduler("store-bulk-write", 2, ThreadScheduling.BULK);
 
     private final Map<Request.OperationCase, LongAdder> requestCounts = new EnumMap<>(Request.OperationCase.class);
 

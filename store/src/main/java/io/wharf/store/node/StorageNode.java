@@ -1,5 +1,6 @@
 package io.wharf.store.node;
 
+import io.wharf.common.ThreadScheduling;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.store.StorageNodeStatus;
@@ -37,8 +38,8 @@ public final class StorageNode implements AutoCloseable {
         this.config = config;
         directory = new NodeDirectory(config);
         environment = new RpcEnvironment(config.nodeAddresses(), transport);
-        voteTransport = transport.createSibling("store-server", 2);
-        bulkTransport = transport.createSibling("store-server-bulk", 2);
+        voteTransport = transport.createLowLatencySibling("store-server", 2);
+        bulkTransport = transport.createSibling("store-server-bulk", 2, ThreadScheduling.BULK);
         try {
             runtime = openRuntime();
         } catch (IOException | RuntimeException e) {

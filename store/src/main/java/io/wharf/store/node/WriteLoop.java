@@ -1,5 +1,6 @@
 package io.wharf.store.node;
 
+import io.wharf.common.ThreadScheduling;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
@@ -32,7 +33,8 @@ final class WriteLoop implements AutoCloseable {
     WriteLoop(NodeReplicas replicas, Consumer<Throwable> failureHandler) {
         this.replicas = replicas;
         this.failureHandler = failureHandler;
-        this.thread = Thread.ofPlatform().daemon().name("store-write").start(this::processBatches);
+        this.thread = ThreadScheduling.LOW_LATENCY.wrapFactory(Thread.ofPlatform().daemon().name("store-write").factory()).newThread(this::processBatches);
+thread.start();
     }
 
     /** Queues the request, or returns false if the queue is full. */

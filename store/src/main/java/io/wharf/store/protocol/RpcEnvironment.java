@@ -47,7 +47,7 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
     /** Uses only the credentials of {@code transport}. */
     public RpcEnvironment(Map<Integer, InetSocketAddress> nodeAddresses, RpcTransport transport) {
         configuredAddresses = Map.copyOf(nodeAddresses);
-        voteTransport = transport.createSibling("store-client", 1);
+        voteTransport = transport.createLowLatencySibling("store-client", 1);
         bulkTransport = transport.createSibling("store-client-bulk", 2);
         nodeAddresses.forEach((node, address) -> connectionsByNode.put(node, createConnections(address)));
     }

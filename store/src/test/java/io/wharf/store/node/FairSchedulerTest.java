@@ -1,5 +1,6 @@
 package io.wharf.store.node;
 
+import io.wharf.common.ThreadScheduling;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,7 +16,7 @@ class FairSchedulerTest {
         List<String> servedGroups = new CopyOnWriteArrayList<>();
         CompletableFuture<Void> started = new CompletableFuture<>();
         CompletableFuture<Void> release = new CompletableFuture<>();
-        try (FairScheduler scheduler = new FairScheduler("test", 1)) {
+        try (FairScheduler scheduler = new FairScheduler("test", 1, ThreadScheduling.DEFAULT)) {
             assertThat(scheduler.submitTask("blocker", 1, () -> {
                         started.complete(null);
                         release.join();

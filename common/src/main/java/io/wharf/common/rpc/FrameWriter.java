@@ -1,0 +1,89 @@
+package io.wharf.common.rpc;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the encoded frames of an authenticated connection in order, without waiting for the peer. Thread-safe. */
+final class FrameWriter {
+    private static final MethodHandle DUP = Linker.nativeLinker()
+            .downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow("dup"), FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+    private final RpcTransport transport;
+    private final Channel channel;
+    private final AtomicLong queuedBytes;
+
+    /** For writes on the sender's thread. It is a duplicate, because the event loop may close its own at any time. */
+    private final @Nullable FileDescriptor socket;
+
+    /** Call it on the event loop. {@code queuedBytes} counts the bytes that the socket has not accepted yet. */
+    FrameWriter(RpcTransport transport, Channel channel, AtomicLong queuedBytes) {
+        this.transport = transport;
+        this.channel = channel;
+        this.queuedBytes = queuedBytes;
+        this.socket = transport.writesDirectly() && channel.isOpen() && channel instanceof UnixChannel unixChannel
+                ? duplicateDescriptor(unixChannel.fd())
+                : null;
+        var _ = channel.closeFuture().addListener(_ -> closeSocket());
+    }
+
+    /** Releases {@code frame}. A failed write closes the connection. */
+    void writeFrame(ByteBuf frame) {
+        transport.countSentBytes(frame.readableBytes());
+        if (socket == null) {
+            queuedBytes.addAndGet(frame.readableBytes());
+            writeThroughPipeline(frame);
+            return;
+        }
+        try {
+            writeDirectly(socket, frame);
+        } catch (IOException | RejectedExecutionException e) {
+            frame.release();
+            var _ = channel.close();
+        }
+    }
+
+    private synchronized void writeDirectly(FileDescriptor descriptor, ByteBuf frame) throws IOException {
+        if (descriptor.isOpen() && queuedBytes.get() == 0) {
+            ByteBuffer bytes = frame.nioBuffer();
+            frame.skipBytes(descriptor.write(bytes, bytes.position(), bytes.limit()));
+        }
+        if (frame.isReadable()) {
+            queuedBytes.addAndGet(frame.readableBytes());
+            // Even the event loop must use its task queue, which may hold the rest of a partly written frame.
+            channel.eventLoop().execute(() -> writeThroughPipeline(frame));
+        } else {
+            frame.release();
+        }
+    }
+
+    private void writeThroughPipeline(ByteBuf frame) {
+        int byteCount = frame.readableBytes();
+        var _ = channel.writeAndFlush(frame, channel.newPromise().addListener(_ -> queuedBytes.addAndGet(-byteCount)));
+    }
+
+    private synchronized void closeSocket() throws IOException {
+        if (socket != null) {
+            socket.close();
+        }
+    }
+
+    private static FileDescriptor duplicateDescriptor(FileDescriptor descriptor) {
+        try {
+            return new FileDescriptor((int) DUP.invokeExact(descriptor.intValue()));
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot duplicate socket descriptor " + descriptor.intValue(), failure);
+        }
+    }
+}
