@@ -1,6 +1,5 @@
 package io.wharf.table.encoding;
 
-import io.wharf.table.parquet.BitPacking;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;

@@ -2,7 +2,6 @@ package io.wharf.table.encoding;
 
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.BytesVector;
-import io.wharf.table.parquet.Dictionary;
 import org.jspecify.annotations.Nullable;
 
 /** The strings of a row batch: lengths and bytes, either of all values or of the entries of a dictionary. */

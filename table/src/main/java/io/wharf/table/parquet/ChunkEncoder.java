@@ -1,5 +1,6 @@
 package io.wharf.table.parquet;
 
+import io.wharf.table.encoding.Dictionary;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;

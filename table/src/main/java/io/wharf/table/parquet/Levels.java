@@ -1,5 +1,6 @@
 package io.wharf.table.parquet;
 
+import io.wharf.table.encoding.BitPacking;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.table.encoding.ByteReader;
 import io.wharf.table.encoding.ByteWriter;

@@ -1,5 +1,6 @@
 package io.wharf.table.parquet;
 
+import io.wharf.table.encoding.BitPacking;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;

@@ -1,5 +1,6 @@
 package io.wharf.table.parquet;
 
+import io.wharf.table.encoding.BitPacking;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;

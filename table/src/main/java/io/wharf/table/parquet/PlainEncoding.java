@@ -1,5 +1,6 @@
 package io.wharf.table.parquet;
 
+import io.wharf.table.encoding.BitPacking;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;

@@ -1,7 +1,5 @@
-package io.wharf.table.parquet;
+package io.wharf.table.encoding;
 
-import io.wharf.table.encoding.ByteReader;
-import io.wharf.table.encoding.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -58,7 +56,7 @@ public final class BitPacking {
     }
 
     /** Stores the first {@code count} of the values that begin at byte {@code offset} in {@code output}, from {@code start}. */
-    static void unpackValues(ByteBuffer input, int offset, int width, long[] output, int start, int count) {
+    public static void unpackValues(ByteBuffer input, int offset, int width, long[] output, int start, int count) {
         byte[] bytes = input.array();
         long mask = computeMask(width);
         long bitOffset = (long) Byte.SIZE * (input.arrayOffset() + offset);
@@ -69,14 +67,14 @@ public final class BitPacking {
     }
 
     /** Writes the values as a single bit-packed run of the RLE hybrid encoding, which allows random access. */
-    static void writeRun(long[] values, int start, int end, int width, ByteWriter writer) {
+    public static void writeRun(long[] values, int start, int end, int width, ByteWriter writer) {
         int groupCount = Math.ceilDiv(end - start, Byte.SIZE);
         writer.writeVarint((long) groupCount << 1 | 1);
         packValues(values, start, end, width, groupCount * Byte.SIZE, writer);
     }
 
     /** Skips a run of {@link #writeRun}, and returns the offset of its first value. */
-    static int skipRun(ByteReader reader, int width) {
+    public static int skipRun(ByteReader reader, int width) {
         return reader.skipBytes((int) (reader.readVarint() >>> 1) * width);
     }
 

@@ -1,11 +1,10 @@
-package io.wharf.table.parquet;
+package io.wharf.table.encoding;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
-import io.wharf.table.encoding.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +57,12 @@ public final class Dictionary {
         return entryCount;
     }
 
-    int getWidth() {
+    public int getWidth() {
         return Math.max(1, BitPacking.computeWidth(entryCount - 1));
     }
 
     /** Writes the values in {@code [start, end)} in the RLE_DICTIONARY encoding. */
-    void encodeValues(int start, int end, ByteWriter writer) {
+    public void encodeValues(int start, int end, ByteWriter writer) {
         writer.writeByte(getWidth());
         BitPacking.writeRun(getEntryNumbers(start, end), 0, end - start, getWidth(), writer);
     }
