@@ -72,8 +72,8 @@ We had guessed that decoding and encoding took the cores from the commit path. I
 safepoint while its heap first grew, and 51 ms with a touched heap. Lowering the priority of the bulk threads later in that run
 gave 21 to 31 ms, but the heap had grown by then. It was not adopted, because flushes use the same threads.
 
-The last flood breaks the isolation promise. It commits up to 900,000 rows a second, and the rest is refused. The `etl` node gets
-"storage gave no answer within 5000 ms". We think that it cannot apply the log at that rate on one core, but did not profile it.
+The last flood broke the isolation promise. It commits up to 900,000 rows a second, and the rest is refused. The `etl` node gets
+"storage gave no answer within 5000 ms". It could not apply the log at that rate on one core; see [lazy-tails.md](lazy-tails.md).
 
 ## Not done
 

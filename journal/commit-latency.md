@@ -47,3 +47,55 @@ the 6,000 reads and the key lookups put its floor near 1.5 ms in a columnar layo
   58 ms raised the p99 to 23 ms.
 - **Short gather loops**, so that cache misses overlap: 3.2 to 3.0 ms, within the noise.
 - **No core pinning.** The two scans then share the cores with ingest, and its p99 rose from about 18 to 32 ms.
+
+## The tail of a put
+
+Timers at 1x, with all nodes on one 8-core virtual machine, in ms. The disk's synced overwrite of 20 KB took 0.3 to 0.4.
+
+| Stage | p50 | p99 |
+|---|---|---|
+| The owner validates a batch | 0.23 | 1.1 |
+| The put | 1.8 | 5.3 |
+| Of which in a storage node | 1.1 | 4.1 |
+| Of which RocksDB's synced write | 0.8 | 3.0 |
+| Publishing and pushing | 0.09 | 0.6 |
+| The whole commit, with its wait for the previous put | 2.6 | 9.4 |
+
+Slow puts came in bursts, and flushes, compactions and checkpoints upload during several percent of the time. We guessed that a commit's sync
+waited behind theirs. Sequential runs could not tell, because the hosts' load changed the median put from 1.8 to 5.6 ms. So one run
+switched among all variants each second. Three storage nodes shared 3 cores and a disk. These are the puts of 16 KB that began during an
+upload or download of 6 MiB, on two machines, in ms:
+
+| Variant | p90 | p99 | The upload's median |
+|---|---|---|---|
+| No transfer | 3.2; 3.0 | 5.6; 5.0 | |
+| Unchanged | 10.0; 9.3 | 15.6; 14.9 | 64; 56 |
+| One chunk at a time instead of two | 8.1; 7.5 | 11.7; 12.5 | 72; 61 |
+| A sync for each 256 KiB | 7.7; 7.5 | 11.4; 11.3 | 79; 69 |
+| Both | 5.9; 5.1 | 9.5; 8.8 | 93; 79 |
+| **Time slices of 0.3 ms for the threads of votes** | 6.3; 5.3 | 8.9; 7.9 | 68; 55 |
+| **Bulk threads at nice 10** | 6.1; 5.7 | 11.9; 10.1 | 57; 54 |
+| Bulk threads under `SCHED_IDLE` | 5.2; 4.2 | 8.3; 7.1 | 57; 57 |
+
+So much of the wait was for a core, and scheduling removes as much of it as pacing does, without slowing the upload. `SCHED_IDLE` would
+starve flushes on shared cores. Unlike the earlier trial of short slices, only the threads of the commit path get them.
+
+Then `bench mixed` at 1x, switching every 250 ms for a minute, on four machines. The p99 of the put and of the whole commit, in ms:
+
+| Variant | Put | Commit |
+|---|---|---|
+| Unchanged | 15.7; 11.2; 12.9; 7.7 | 23; 24; 19; 13 |
+| Short slices, on the owner too | 11.9; 7.8; 10.7; 8.0 | 23; 16; 17; 16 |
+| **And storage's bulk threads at nice 7** | 10.8; 7.1; 8.5; 6.3 | 22; 15; 15; 12 |
+
+| Other change | Gain by itself |
+|---|---|
+| The sender of a vote or of its reply writes to the socket itself, which removes two hand-offs. Not with TLS | The median put fell by 0.12 to 0.36 ms (6 to 15%) in all six windows of two clusters that ran side by side. That prototype used the JDK's sockets |
+| A delete does not read the object. Trimming read each entry of up to 16 KiB on the write thread of all three replicas | Not measured. All prepares took 2% of a storage node's CPU |
+
+## Not built
+
+- **Validation during the put.** With [encoded tails](lazy-tails.md), validation is a ninth of the loop at 1x and at 10x (1.1 ms beside a
+  put of 8.8 ms between machines). That did not justify a speculative state that a failed put must discard.
+- **A content log instead of RocksDB's.** It would save the second write of each entry: RocksDB's flushes are 12% of a storage node's CPU at 10x.
+- **More insert commits in flight from each node.** Switching among 1, 2, 3, 4 and 8 every 0.5 s in `bench commits` showed no consistent difference.

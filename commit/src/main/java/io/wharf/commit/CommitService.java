@@ -1,6 +1,5 @@
 package io.wharf.commit;
 
-import io.wharf.common.ThreadScheduling;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -25,6 +24,7 @@ import io.wharf.commit.replica.Relay;
 import io.wharf.commit.replica.Replicas;
 import io.wharf.commit.replica.Subscriptions;
 import io.wharf.common.SqlState;
+import io.wharf.common.ThreadScheduling;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.store.StoreUnavailableException;
@@ -58,8 +58,8 @@ public final class CommitService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CommitService.class);
 
     /** Its threads end when idle, so an idle database has none. */
-    private final ExecutorService executor = Executors.newCachedThreadPool(
-            ThreadScheduling.LOW_LATENCY.wrapFactory(Thread.ofPlatform().name("commit-", 0).daemon().factory()));
+    private final ExecutorService executor = Executors.newCachedThreadPool(ThreadScheduling.LOW_LATENCY.wrapFactory(
+            Thread.ofPlatform().name("commit-", 0).daemon().factory()));
 
     private final Map<String, Database> databases = new ConcurrentHashMap<>();
     private final Catalog catalog;

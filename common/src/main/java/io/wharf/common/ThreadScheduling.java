@@ -28,12 +28,14 @@ public enum ThreadScheduling {
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadScheduling.class);
 
     /** The number of sched_setattr, which glibc wraps only from 2.41. sched_getattr has the next number. */
-    private static final ImmutableMap<String, Long> SCHED_SETATTR_BY_ARCHITECTURE = ImmutableMap.of("amd64", 314L, "aarch64", 274L);
+    private static final ImmutableMap<String, Long> SCHED_SETATTR_BY_ARCHITECTURE =
+            ImmutableMap.of("amd64", 314L, "aarch64", 274L);
 
-    private static final MethodHandle SYSCALL = Linker.nativeLinker().downcallHandle(
-            Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
-            Linker.Option.firstVariadicArg(1));
+    private static final MethodHandle SYSCALL = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+                    FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+                    Linker.Option.firstVariadicArg(1));
 
     // The layout of struct sched_attr.
     private static final long ATTRIBUTES_BYTES = 48;
@@ -52,10 +54,12 @@ public enum ThreadScheduling {
     }
 
     public ThreadFactory wrapFactory(ThreadFactory platformFactory) {
-        return this == DEFAULT ? platformFactory : task -> platformFactory.newThread(() -> {
-            setThreadAttributes();
-            task.run();
-        });
+        return this == DEFAULT
+                ? platformFactory
+                : task -> platformFactory.newThread(() -> {
+                    setThreadAttributes();
+                    task.run();
+                });
     }
 
     private void setThreadAttributes() {

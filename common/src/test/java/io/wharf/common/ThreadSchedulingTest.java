@@ -14,7 +14,10 @@ class ThreadSchedulingTest {
     void lowersThePriorityOfOnlyTheBulkThread() throws Exception {
         int initialNice = readNiceValue();
         FutureTask<Integer> bulkNice = new FutureTask<>(ThreadSchedulingTest::readNiceValue);
-        ThreadScheduling.BULK.wrapFactory(Thread.ofPlatform().factory()).newThread(bulkNice).start();
+        ThreadScheduling.BULK
+                .wrapFactory(Thread.ofPlatform().factory())
+                .newThread(bulkNice)
+                .start();
 
         assertThat(bulkNice.get()).isEqualTo(Math.min(initialNice + 7, 19));
         assertThat(readNiceValue()).isEqualTo(initialNice);
@@ -22,6 +25,8 @@ class ThreadSchedulingTest {
 
     private static int readNiceValue() throws IOException {
         String status = Files.readString(Path.of("/proc/thread-self/stat"));
-        return Integer.parseInt(Splitter.on(' ').splitToList(status.substring(status.lastIndexOf(')'))).get(17));
+        return Integer.parseInt(Splitter.on(' ')
+                .splitToList(status.substring(status.lastIndexOf(')')))
+                .get(17));
     }
 }

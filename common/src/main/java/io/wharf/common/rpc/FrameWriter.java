@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Writes the encoded frames of an authenticated connection in order, without waiting for the peer. Thread-safe. */
 final class FrameWriter {
     private static final MethodHandle DUP = Linker.nativeLinker()
-            .downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow("dup"), FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("dup"),
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
     private final RpcTransport transport;
     private final Channel channel;

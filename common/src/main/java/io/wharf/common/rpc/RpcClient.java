@@ -1,6 +1,5 @@
 package io.wharf.common.rpc;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -15,11 +14,11 @@ import io.wharf.common.rpc.RpcException.Reason;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -66,8 +65,8 @@ public final class RpcClient implements AutoCloseable {
 
     private final Map<Long, Call> calls = new ConcurrentSkipListMap<>();
 
-/** Only the event loop assigns it. */
-private volatile @Nullable Session session;
+    /** Only the event loop assigns it. */
+    private volatile @Nullable Session session;
 
     RpcClient(
             RpcTransport transport, EventLoop eventLoop, InetSocketAddress address, Listener listener, boolean isBulk) {
@@ -94,13 +93,17 @@ private volatile @Nullable Session session;
         Call call = new Call();
         ByteBuf buffer = new Frame(Frame.Kind.REQUEST, methodId, callId, request).encodeFrame(ByteBufAllocator.DEFAULT);
         Session current = transport.writesDirectly() && !closed && queuedBytes.get() == 0 ? session : null;
-FrameWriter writer = current == null ? null : current.writer;
-try {
-if (current == null || writer == null) {
-call.unsentRequest = buffer; queuedBytes.addAndGet(buffer.readableBytes()); eventLoop.execute(() -> startCall(callId, call, timeout));
-} else {
-calls.put(callId, call); writer.writeFrame(buffer); eventLoop.execute(() -> current.awaitResponse(callId, call, timeout));
-}
+        FrameWriter writer = current == null ? null : current.writer;
+        try {
+            if (current == null || writer == null) {
+                call.unsentRequest = buffer;
+                queuedBytes.addAndGet(buffer.readableBytes());
+                eventLoop.execute(() -> startCall(callId, call, timeout));
+            } else {
+                calls.put(callId, call);
+                writer.writeFrame(buffer);
+                eventLoop.execute(() -> current.awaitResponse(callId, call, timeout));
+            }
         } catch (RejectedExecutionException e) {
             failCall(call, Reason.CONNECTION_LOST, "the transport is closed");
         }
@@ -148,8 +151,9 @@ calls.put(callId, call); writer.writeFrame(buffer); eventLoop.execute(() -> curr
     }
 
     private void scheduleTimeout(long callId, Call call, Duration timeout) {
-call.timeoutTask = eventLoop.schedule(() -> expireCall(callId, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
-}
+        call.timeoutTask =
+                eventLoop.schedule(() -> expireCall(callId, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
 
     private void expireCall(long callId, Duration timeout) {
         Call call = calls.remove(callId);
@@ -186,7 +190,7 @@ call.timeoutTask = eventLoop.schedule(() -> expireCall(callId, timeout), timeout
     private final class Session extends SimpleChannelInboundHandler<Frame> {
         private @Nullable Channel channel;
         /** Null until the connection is authenticated. */
-private volatile @Nullable FrameWriter writer;
+        private volatile @Nullable FrameWriter writer;
 
         private boolean awaitingResponse;
         private long silenceStartNanos;
@@ -210,15 +214,29 @@ private volatile @Nullable FrameWriter writer;
                 return;
             }
             call.unsentRequest = null;
-            recordRequest(); int byteCount = request.readableBytes(); writer.writeFrame(request); queuedBytes.addAndGet(-byteCount); }
+            recordRequest();
+            int byteCount = request.readableBytes();
+            writer.writeFrame(request);
+            queuedBytes.addAndGet(-byteCount);
+        }
 
-/** Continues a call whose thread has written the request. */
-void awaitResponse(long callId, Call call, Duration timeout) {
-if (!equals(session)) { calls.remove(callId); failCall(call, Reason.CONNECTION_LOST, "the connection closed"); }
-else if (calls.containsKey(callId)) { recordRequest(); scheduleTimeout(callId, call, timeout); }
-}
+        /** Continues a call whose thread has written the request. */
+        void awaitResponse(long callId, Call call, Duration timeout) {
+            if (!equals(session)) {
+                calls.remove(callId);
+                failCall(call, Reason.CONNECTION_LOST, "the connection closed");
+            } else if (calls.containsKey(callId)) {
+                recordRequest();
+                scheduleTimeout(callId, call, timeout);
+            }
+        }
 
-private void recordRequest() { if (!awaitingResponse) { awaitingResponse = true; silenceStartNanos = System.nanoTime(); } }
+        private void recordRequest() {
+            if (!awaitingResponse) {
+                awaitingResponse = true;
+                silenceStartNanos = System.nanoTime();
+            }
+        }
 
         void closeSession(Reason reason, String message) {
             if (!equals(session)) {

@@ -2,7 +2,6 @@ package io.wharf.common.rpc;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.SocketAddress;
 import java.util.concurrent.atomic.AtomicLong;

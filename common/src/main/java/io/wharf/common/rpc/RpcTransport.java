@@ -1,6 +1,5 @@
 package io.wharf.common.rpc;
 
-import io.wharf.common.ThreadScheduling;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.netty.bootstrap.Bootstrap;
@@ -23,6 +22,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.wharf.common.ThreadScheduling;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
@@ -60,11 +60,17 @@ public final class RpcTransport implements AutoCloseable {
     }
 
     public RpcTransport(String threadName, int threadCount, String clusterSecret, @Nullable RpcTls tls) {
-this(threadName, threadCount, clusterSecret, tls, ThreadScheduling.LOW_LATENCY, false);
-}
+        this(threadName, threadCount, clusterSecret, tls, ThreadScheduling.LOW_LATENCY, false);
+    }
 
-private RpcTransport(String threadName, int threadCount, String clusterSecret, @Nullable RpcTls tls, ThreadScheduling scheduling, boolean writesDirectly) {
-this.writesDirectly = writesDirectly;
+    private RpcTransport(
+            String threadName,
+            int threadCount,
+            String clusterSecret,
+            @Nullable RpcTls tls,
+            ThreadScheduling scheduling,
+            boolean writesDirectly) {
+        this.writesDirectly = writesDirectly;
         this.clusterSecret = clusterSecret;
         this.hmac = Hashing.hmacSha256(clusterSecret.getBytes(StandardCharsets.UTF_8));
         this.tls = tls;
@@ -77,10 +83,10 @@ this.writesDirectly = writesDirectly;
     /** Creates a transport with the same credentials and its own threads, for traffic of another priority. */
     public RpcTransport createSibling(String threadName, int threadCount) {
         return createSibling(threadName, threadCount, ThreadScheduling.DEFAULT);
-}
+    }
 
-public RpcTransport createSibling(String threadName, int threadCount, ThreadScheduling scheduling) {
-return new RpcTransport(threadName, threadCount, clusterSecret, tls, scheduling, false);
+    public RpcTransport createSibling(String threadName, int threadCount, ThreadScheduling scheduling) {
+        return new RpcTransport(threadName, threadCount, clusterSecret, tls, scheduling, false);
     }
 
     /** Like {@link #createSibling}, but without TLS each sender writes to the socket itself, which saves a thread hand-off. */
@@ -121,7 +127,9 @@ return new RpcTransport(threadName, threadCount, clusterSecret, tls, scheduling,
         return sentBytes.sum();
     }
 
-    boolean writesDirectly() { return writesDirectly; }
+    boolean writesDirectly() {
+        return writesDirectly;
+    }
 
     void countSentBytes(int byteCount) {
         sentBytes.add(byteCount);

@@ -1,8 +1,5 @@
 package io.wharf.common.rpc;
 
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Gatherers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
@@ -20,10 +17,13 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
@@ -41,10 +41,12 @@ class RpcTest {
     private InetSocketAddress address;
 
     RpcTest(boolean writesDirectly) {
-try (RpcTransport parent = new RpcTransport("rpc-parent", 1, "secret")) {
-transport = writesDirectly ? parent.createLowLatencySibling("rpc-test", 2) : parent.createSibling("rpc-test", 2);
-}
-}
+        try (RpcTransport parent = new RpcTransport("rpc-parent", 1, "secret")) {
+            transport = writesDirectly
+                    ? parent.createLowLatencySibling("rpc-test", 2)
+                    : parent.createSibling("rpc-test", 2);
+        }
+    }
 
     @BeforeEach
     void startServerOnEphemeralPort() {
@@ -95,7 +97,8 @@ transport = writesDirectly ? parent.createLowLatencySibling("rpc-test", 2) : par
     @Test
     void keepsPartlyWrittenFramesOfConcurrentSendersIntact() {
         RpcClient client = transport.createClient(address);
-        List<Boolean> matches = IntStream.range(0, 200).boxed()
+        List<Boolean> matches = IntStream.range(0, 200)
+                .boxed()
                 .gather(Gatherers.mapConcurrent(4, seed -> {
                     byte[] bytes = new byte[seed % 20 == 19 ? 8 << 20 : 100 * seed];
                     new Random(seed).nextBytes(bytes);

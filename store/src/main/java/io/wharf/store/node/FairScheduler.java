@@ -1,14 +1,14 @@
 package io.wharf.store.node;
 
-import io.wharf.common.ThreadScheduling;
-import java.util.concurrent.ThreadFactory;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.common.ThreadScheduling;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +38,11 @@ final class FairScheduler implements AutoCloseable {
     private boolean closed;
 
     FairScheduler(String threadName, int threadCount, ThreadScheduling scheduling) {
-ThreadFactory factory = scheduling.wrapFactory(Thread.ofPlatform().daemon().name(threadName + "-", 0).factory());
+        ThreadFactory factory = scheduling.wrapFactory(
+                Thread.ofPlatform().daemon().name(threadName + "-", 0).factory());
         for (int i = 0; i < threadCount; i++) {
             threads.add(factory.newThread(this::runTasks));
-threads.getLast().start();
+            threads.getLast().start();
         }
     }
 

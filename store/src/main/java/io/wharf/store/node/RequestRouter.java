@@ -1,7 +1,7 @@
 package io.wharf.store.node;
 
-import io.wharf.common.ThreadScheduling;
 import com.google.protobuf.ByteString;
+import io.wharf.common.ThreadScheduling;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.protocol.BlobFormat;

@@ -1,7 +1,7 @@
 package io.wharf.store.node;
 
-import io.wharf.common.ThreadScheduling;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.common.ThreadScheduling;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.replica.NodeReplicas;
@@ -33,8 +33,10 @@ final class WriteLoop implements AutoCloseable {
     WriteLoop(NodeReplicas replicas, Consumer<Throwable> failureHandler) {
         this.replicas = replicas;
         this.failureHandler = failureHandler;
-        this.thread = ThreadScheduling.LOW_LATENCY.wrapFactory(Thread.ofPlatform().daemon().name("store-write").factory()).newThread(this::processBatches);
-thread.start();
+        this.thread = ThreadScheduling.LOW_LATENCY
+                .wrapFactory(Thread.ofPlatform().daemon().name("store-write").factory())
+                .newThread(this::processBatches);
+        thread.start();
     }
 
     /** Queues the request, or returns false if the queue is full. */

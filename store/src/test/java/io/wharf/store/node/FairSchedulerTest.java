@@ -1,9 +1,9 @@
 package io.wharf.store.node;
 
-import io.wharf.common.ThreadScheduling;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.wharf.common.ThreadScheduling;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;

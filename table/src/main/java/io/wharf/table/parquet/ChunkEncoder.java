@@ -1,11 +1,11 @@
 package io.wharf.table.parquet;
 
-import io.wharf.table.encoding.Dictionary;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.table.encoding.ByteWriter;
+import io.wharf.table.encoding.Dictionary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.wharf.table.parquet;
 
-import io.wharf.table.encoding.BitPacking;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.encoding.ByteReader;
 import io.wharf.table.encoding.ByteWriter;
 import java.nio.ByteBuffer;

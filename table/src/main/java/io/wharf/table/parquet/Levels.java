@@ -1,7 +1,7 @@
 package io.wharf.table.parquet;
 
-import io.wharf.table.encoding.BitPacking;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.encoding.ByteReader;
 import io.wharf.table.encoding.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,6 +1,5 @@
 package io.wharf.table.parquet;
 
-import io.wharf.table.encoding.BitPacking;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -9,6 +8,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
+import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.encoding.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package io.wharf.table.parquet;
 
-import io.wharf.table.encoding.BitPacking;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -11,6 +10,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.encoding.ByteReader;
 import java.io.ByteArrayInputStream;

@@ -1,12 +1,12 @@
 package io.wharf.table.parquet;
 
-import io.wharf.table.encoding.BitPacking;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.encoding.ByteReader;
 import io.wharf.table.encoding.ByteWriter;
 import java.nio.ByteBuffer;
