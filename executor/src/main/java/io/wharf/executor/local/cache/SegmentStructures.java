@@ -1,5 +1,7 @@
 package io.wharf.executor.local.cache;
 
+import com.google.common.collect.Interners;
+import com.google.common.collect.Interner;
 import io.wharf.data.ColumnDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +14,10 @@ abstract class SegmentStructures<C extends ColumnStructures> {
     private record Entry<C>(
             ColumnDefinition column, C structures, @Nullable Entry<C> next) {}
 
-    /** Indexed by column id, and copied on write. */
+    /** Each announced file comes with its own copy of the definitions, whose comparison would miss the CPU cache. */
+private static final Interner<ColumnDefinition> DEFINITIONS = Interners.newWeakInterner();
+
+/** Indexed by column id, and copied on write. */
     private volatile List<@Nullable Entry<C>> columns = new ArrayList<>();
 
     static SegmentStructures<BufferColumn> createForBuffer() {
@@ -71,7 +76,7 @@ abstract class SegmentStructures<C extends ColumnStructures> {
             structures = createColumn(column);
             List<@Nullable Entry<C>> extended = new ArrayList<>(columns);
             extended.addAll(Collections.nCopies(Math.max(0, column.id() + 1 - extended.size()), null));
-            extended.set(column.id(), new Entry<>(column, structures, extended.get(column.id())));
+            extended.set(column.id(), new Entry<>(DEFINITIONS.intern(column), structures, extended.get(column.id())));
             columns = extended;
         }
         return structures;

@@ -43,7 +43,9 @@ final class PackedBytesColumn extends PackedColumn {
         long[] slots = new long[entries.length];
         if (codes != null) {
             codes.gatherLongs(entries, 0, entries.length, 0, slots);
-            Arrays.setAll(entries, index -> (int) slots[index]);
+            for (int index = 0; index < entries.length; index++) {
+entries[index] = (int) slots[index];
+}
         }
         offsets.gatherLongs(entries, 0, entries.length, 0, slots);
         for (int index = 0; index < entries.length; index++) {

@@ -163,7 +163,9 @@ final class TopRowSearch {
 
     private Result selectFirstRows(TableRows rows, Execution execution) {
         long[] ordinals = new long[rows.getRowCount()];
-        Arrays.setAll(ordinals, index -> index);
+        for (int index = 0; index < ordinals.length; index++) {
+ordinals[index] = index;
+}
         Rows numbered = Rows.of(
                 List.of(ORDINAL),
                 new RowBatch(

@@ -165,11 +165,7 @@ public final class TableAccess {
 
     /** Passes the matching rows of {@code zones} to {@code consumer}, a chunk at a time. */
     public void readChunks(List<ZoneScan> zones, Execution execution, Consumer<TableRows> consumer) {
-        long cost = 0;
-        for (ZoneScan zone : zones) {
-            cost += zone.estimateCost();
-        }
-        execution.requireBudget(cost);
+        execution.requireBudget(ZoneScan.sumCosts(zones));
         TableRows.Builder chunk = createBuilder();
         for (ZoneScan zone : zones) {
             int start = zone.zone().getStart();

@@ -20,19 +20,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows of a table, held as positions in segments until a column is read. */
 public final class TableRows extends Rows {
-    /** Collects rows. It is not used after {@link #build}. */
+    /** Collects rows, whose positions must not change before {@link #build}. It is not used after that. */
     public static final class Builder {
         private final TableAccess access;
         private final List<SegmentReader> readers = new ArrayList<>();
         private final IntArrayList runEnds = new IntArrayList();
-        private final IntArrayList positions = new IntArrayList();
+        private final List<Slice> slices = new ArrayList<>();
+private int rowCount;
+
+@SuppressWarnings("ArrayRecordComponent") // Slices are never compared.
+private record Slice(int[] positions, int start, int end) {}
 
         Builder(TableAccess access) {
             this.access = access;
         }
 
         public int getRowCount() {
-            return positions.size();
+            return rowCount;
         }
 
         @CanIgnoreReturnValue
@@ -50,7 +54,13 @@ public final class TableRows extends Rows {
         }
 
         public TableRows build() {
-            return new TableRows(access, readers, runEnds.elements(), positions.elements(), positions.size());
+            int[] positions = new int[rowCount];
+int nextIndex = 0;
+for (Slice slice : slices) {
+System.arraycopy(slice.positions, slice.start, positions, nextIndex, slice.end - slice.start);
+nextIndex += slice.end - slice.start;
+}
+return new TableRows(access, readers, runEnds.elements(), positions, rowCount);
         }
 
         @SuppressWarnings("ReferenceEquality") // A scan opens one reader for each segment.
@@ -58,12 +68,13 @@ public final class TableRows extends Rows {
             if (start == end) {
                 return;
             }
-            positions.addElements(positions.size(), source, start, end - start);
+            slices.add(new Slice(source, start, end));
+rowCount += end - start;
             if (!readers.isEmpty() && readers.getLast() == reader) {
-                runEnds.set(runEnds.size() - 1, positions.size());
+                runEnds.set(runEnds.size() - 1, rowCount);
             } else {
                 readers.add(reader);
-                runEnds.add(positions.size());
+                runEnds.add(rowCount);
             }
         }
     }

@@ -1,5 +1,8 @@
 package io.wharf.executor.local.vector;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
@@ -44,7 +47,13 @@ public final class GroupTable {
 
     /** Returns the group id of each row, and adds the groups that are new. */
     public int[] addGroups(RowBatch rows) {
-        return probeRows(rows, true);
+        IntArrayList newRows = new IntArrayList();
+int[] groupIds = probeRows(rows, newRows);
+for (int keyIndex = 0; keyIndex < keys.length && !newRows.isEmpty(); keyIndex++) {
+builders[keyIndex].appendSelected(rows.getColumn(keyIndex), newRows.elements(), 0, newRows.size());
+keys[keyIndex] = builders[keyIndex].build();
+}
+return groupIds;
     }
 
     /** Like {@link #addGroups(RowBatch)}, with one lookup for each entry. */
@@ -54,10 +63,11 @@ public final class GroupTable {
 
     /** Returns the group id of each row, or {@link #ABSENT}. */
     public int[] findGroups(RowBatch rows) {
-        return probeRows(rows, false);
+        return probeRows(rows, null);
     }
 
-    private int[] probeRows(RowBatch rows, boolean addMissing) {
+    /** Unless {@code newRows} is null, it gets the first row of each new group, whose key is not in {@code keys} yet. */
+private int[] probeRows(RowBatch rows, @Nullable IntArrayList newRows) {
         int[] groupIds = new int[rows.rowCount()];
         if (keys.length == 0) {
             return groupIds;
@@ -68,7 +78,7 @@ public final class GroupTable {
                 && columns[0].getNulls() == null
                 && keys[0] instanceof LongVector
                 && keys[0].getNulls() == null) {
-            probeLongs(columns, addMissing, groupIds);
+            probeLongs(((LongVector) columns[0]).getValues(), newRows, groupIds);
             return groupIds;
         }
         int[] hashes = new int[groupIds.length];
@@ -80,50 +90,56 @@ public final class GroupTable {
             int mask = slots.length - 1;
             int slot = hash & mask;
             while (slots[slot] != 0
-                    && !(groupHashes[slots[slot] - 1] == hash && hasKey(slots[slot] - 1, columns, rowIndex))) {
+                    && !(groupHashes[slots[slot] - 1] == hash && hasKey(slots[slot] - 1, columns, rowIndex, newRows))) {
                 slot = (slot + 1) & mask;
             }
             groupIds[rowIndex] =
-                    slots[slot] == 0 && addMissing ? addGroup(slot, hash, columns, rowIndex) : slots[slot] - 1;
+                    slots[slot] == 0 && newRows != null ? addGroup(slot, hash, rowIndex, newRows) : slots[slot] - 1;
         }
         return groupIds;
     }
 
-    private void probeLongs(ColumnVector[] columns, boolean addMissing, int[] groupIds) {
-        long[] values = ((LongVector) columns[0]).getValues();
-        long[] groupKeys = ((LongVector) keys[0]).getValues();
-        int[] table = slots;
-        for (int rowIndex = 0; rowIndex < groupIds.length; rowIndex++) {
-            long value = values[rowIndex];
-            int hash = Vectors.hashLong(value);
-            int slot = hash & (table.length - 1);
-            while (table[slot] != 0 && groupKeys[table[slot] - 1] != value) {
-                slot = (slot + 1) & (table.length - 1);
-            }
-            groupIds[rowIndex] = table[slot] - 1;
-            if (table[slot] == 0 && addMissing) {
-                groupIds[rowIndex] = addGroup(slot, hash, columns, rowIndex);
-                groupKeys = ((LongVector) keys[0]).getValues();
-                table = slots;
-            }
-        }
-    }
+    private void probeLongs(long[] values, @Nullable IntArrayList newRows, int[] groupIds) {
+long[] storedKeys = ((LongVector) keys[0]).getValues();
+int storedCount = keys[0].size();
+int[] newRowIndexes = IntArrays.EMPTY_ARRAY;
+int[] table = slots;
+for (int rowIndex = 0; rowIndex < groupIds.length; rowIndex++) {
+long value = values[rowIndex];
+int hash = Vectors.hashLong(value);
+int slot = hash & (table.length - 1);
+int groupId = table[slot] - 1;
+while (groupId != ABSENT && value != (groupId < storedCount ? storedKeys[groupId] : values[newRowIndexes[groupId - storedCount]])) {
+slot = (slot + 1) & (table.length - 1);
+groupId = table[slot] - 1;
+}
+if (groupId == ABSENT && newRows != null) {
+groupId = addGroup(slot, hash, rowIndex, newRows);
+newRowIndexes = newRows.elements();
+table = slots;
+}
+groupIds[rowIndex] = groupId;
+}
+}
 
-    private boolean hasKey(int groupId, ColumnVector[] columns, int rowIndex) {
-        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-            if (!Vectors.areNotDistinct(keys[keyIndex], groupId, columns[keyIndex], rowIndex)) {
-                return false;
-            }
-        }
-        return true;
-    }
+private boolean hasKey(int groupId, ColumnVector[] columns, int rowIndex, @Nullable IntArrayList newRows) {
+ColumnVector[] groupKeys = keys;
+int groupIndex = groupId;
+if (newRows != null && groupId >= keys[0].size()) {
+groupKeys = columns;
+groupIndex = newRows.getInt(groupId - keys[0].size());
+}
+for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+if (!Vectors.areNotDistinct(groupKeys[keyIndex], groupIndex, columns[keyIndex], rowIndex)) {
+return false;
+}
+}
+return true;
+}
 
-    private int addGroup(int slot, int hash, ColumnVector[] columns, int rowIndex) {
-        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-            builders[keyIndex].appendFrom(columns[keyIndex], rowIndex);
-            keys[keyIndex] = builders[keyIndex].build();
-        }
-        groupHashes[groupCount++] = hash;
+private int addGroup(int slot, int hash, int rowIndex, IntArrayList newRows) {
+newRows.add(rowIndex);
+groupHashes[groupCount++] = hash;
         slots[slot] = groupCount;
         if (groupCount == groupHashes.length) {
             growSlots();
