@@ -46,6 +46,22 @@ What follows from it:
 - The handler looks at the message after an Execute. If it is a Sync, the engine knows that the statement is the whole
   transaction, and can run it again after a conflict. If the Sync has not arrived yet, only that retry is lost.
 
+## Carriers poll the sockets
+
+With option 4, a request cost a failed read, an `epoll_ctl`, and the wake-ups of the poller and of a carrier. Each socket is now
+registered once, edge-triggered, in an epoll instance in which the idle carriers wait. A `Selector` would not do, since only one
+thread can wait in it. After a short read, a session parks until the next event. It then reads from an ordinary blocking socket, so TLS
+and a spurious event need no further code. Busy carriers poll every 0.5 ms, so that admission still sees the queue.
+
+| 8-core virtual machine, one run each | Before | After |
+|---|---|---|
+| Key lookups a second, 8 connections on loopback, 3 cores | 33,257 | 66,570 |
+| CPU time of the node for each, µs | 54 | 40 |
+| The same in `BEGIN` and `COMMIT`, a second | 14,255 | 28,027 |
+
+Together with the [executor's changes](dashboard-queries.md), the dashboards' median at 1x fell from 3.3 to 2.0 ms between machines, and
+the p99 of six bursts from 102 to 73 ms.
+
 ## COPY
 
 The decoder finds the fields of a row in one pass, removes quotes in place, and parses the usual spellings of integers, numerics,
