@@ -24,6 +24,7 @@ final class FileColumn implements ColumnStructures {
     /** A linked list with an entry for each index through which this column was read. */
     private record CopyEntry(
             ColumnDefinition indexedColumn,
+            int bucketCount,
             IndexOrderCopy copy,
             @Nullable CopyEntry next) {}
 
@@ -110,16 +111,17 @@ final class FileColumn implements ColumnStructures {
         return decoded.getStructure().values();
     }
 
-    IndexOrderCopy getCopy(ColumnDefinition indexedColumn) {
+    /** A copy outlives the eviction of its index. */
+    IndexOrderCopy getCopy(ColumnDefinition indexedColumn, int bucketCount) {
         while (true) {
             CopyEntry first = copies.get();
             for (CopyEntry entry = first; entry != null; entry = entry.next()) {
-                if (entry.indexedColumn().hasSameValues(indexedColumn)) {
+                if (entry.bucketCount() == bucketCount && entry.indexedColumn().hasSameValues(indexedColumn)) {
                     return entry.copy();
                 }
             }
             IndexOrderCopy copy = new IndexOrderCopy(decoded.getStructure().values(), allocation, copyBuilders);
-            copies.compareAndSet(first, new CopyEntry(indexedColumn, copy, first));
+            copies.compareAndSet(first, new CopyEntry(indexedColumn, bucketCount, copy, first));
         }
     }
 

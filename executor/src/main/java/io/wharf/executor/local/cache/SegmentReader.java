@@ -90,7 +90,7 @@ public final class SegmentReader {
                 ? structures.getColumn(column).getValues(data)
                 : ((FileStructures) structures)
                         .getColumn(column)
-                        .getCopy(order.column)
+                        .getCopy(order.column, order.bucket.getBucketCount())
                         .getValues(order.bucket);
     }
 

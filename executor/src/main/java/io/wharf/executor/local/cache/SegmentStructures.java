@@ -1,7 +1,7 @@
 package io.wharf.executor.local.cache;
 
-import com.google.common.collect.Interners;
 import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.wharf.data.ColumnDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,9 +15,9 @@ abstract class SegmentStructures<C extends ColumnStructures> {
             ColumnDefinition column, C structures, @Nullable Entry<C> next) {}
 
     /** Each announced file comes with its own copy of the definitions, whose comparison would miss the CPU cache. */
-private static final Interner<ColumnDefinition> DEFINITIONS = Interners.newWeakInterner();
+    private static final Interner<ColumnDefinition> DEFINITIONS = Interners.newWeakInterner();
 
-/** Indexed by column id, and copied on write. */
+    /** Indexed by column id, and copied on write. */
     private volatile List<@Nullable Entry<C>> columns = new ArrayList<>();
 
     static SegmentStructures<BufferColumn> createForBuffer() {

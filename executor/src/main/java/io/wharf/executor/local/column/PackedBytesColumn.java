@@ -44,8 +44,8 @@ final class PackedBytesColumn extends PackedColumn {
         if (codes != null) {
             codes.gatherLongs(entries, 0, entries.length, 0, slots);
             for (int index = 0; index < entries.length; index++) {
-entries[index] = (int) slots[index];
-}
+                entries[index] = (int) slots[index];
+            }
         }
         offsets.gatherLongs(entries, 0, entries.length, 0, slots);
         for (int index = 0; index < entries.length; index++) {

@@ -33,7 +33,7 @@ final class PositionBuckets {
     }
 
     Positions getBucket(int bucketId) {
-        return new Positions(positions, offsets.getInt(bucketId), offsets.getInt(bucketId + 1));
+        return new Positions(positions, bucketCount, offsets.getInt(bucketId), offsets.getInt(bucketId + 1));
     }
 
     /** Returns the positions in the buckets from {@code firstId} to {@code lastId}, or null if they exceed {@code maxCount}. */

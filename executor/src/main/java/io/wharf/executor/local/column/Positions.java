@@ -23,23 +23,27 @@ public final class Positions {
     private final int start;
     private final int end;
 
-    private Positions(int[] array, @Nullable PackedLongs packed, int start, int end) {
+    /** The number of buckets of the index, or 0 for a slice of an array. */
+    private final int bucketCount;
+
+    private Positions(int[] array, @Nullable PackedLongs packed, int bucketCount, int start, int end) {
         this.array = array;
+        this.bucketCount = bucketCount;
         this.packed = packed;
         this.start = start;
         this.end = end;
     }
 
-    Positions(PackedLongs packed, int start, int end) {
-        this(NO_POSITIONS, packed, start, end);
+    Positions(PackedLongs packed, int bucketCount, int start, int end) {
+        this(NO_POSITIONS, packed, bucketCount, start, end);
     }
 
     public static Positions of(int[] positions) {
-        return new Positions(positions, null, 0, positions.length);
+        return new Positions(positions, null, 0, 0, positions.length);
     }
 
     public static Positions of(IntArrayList positions) {
-        return new Positions(positions.elements(), null, 0, positions.size());
+        return new Positions(positions.elements(), null, 0, 0, positions.size());
     }
 
     /** Sorts {@code positions}, which are below {@code rowCount}, and removes their duplicates, in place. */
@@ -55,7 +59,7 @@ public final class Positions {
                 array[distinctCount++] = array[index];
             }
         }
-        return new Positions(array, null, 0, distinctCount);
+        return new Positions(array, null, 0, 0, distinctCount);
     }
 
     private static Positions sortByBitmap(int[] array, int count, int rowCount) {
@@ -107,7 +111,8 @@ public final class Positions {
         if (start == end || (getEntry(start) >= startPosition && getEntry(end - 1) < endPosition)) {
             return this;
         }
-        return new Positions(array, packed, findFirstAtLeast(startPosition), findFirstAtLeast(endPosition));
+        return new Positions(
+                array, packed, bucketCount, findFirstAtLeast(startPosition), findFirstAtLeast(endPosition));
     }
 
     /** Returns the numbers of these positions' entries in their index. */
@@ -118,6 +123,11 @@ public final class Positions {
     /** Returns the positions in the index's entries {@code entries[fromIndex]} up to {@code entries[toIndex]}. */
     public int[] resolveEntries(int[] entries, int fromIndex, int toIndex) {
         return getIndexEntries().gatherInts(entries, fromIndex, toIndex);
+    }
+
+    /** Together with the indexed values, it determines the order of the index's entries. */
+    public int getBucketCount() {
+        return bucketCount;
     }
 
     PackedLongs getIndexEntries() {

@@ -27,17 +27,18 @@ record RowPairs(Rows left, Rows rightRows, IntArrayList leftIndexes, IntArrayLis
 
     private Rows combineRows() {
         return Rows.combineColumns(
-                hasEachLeftRowOnce() ? left : left.selectRows(leftIndexes.elements(), leftIndexes.size()), rightRows.selectRows(rightIndexes.elements(), rightIndexes.size()));
-}
+                hasEachLeftRowOnce() ? left : left.selectRows(leftIndexes.elements(), leftIndexes.size()),
+                rightRows.selectRows(rightIndexes.elements(), rightIndexes.size()));
+    }
 
-private boolean hasEachLeftRowOnce() {
-int[] indexes = leftIndexes.elements();
-int differingBits = leftIndexes.size() ^ left.getRowCount();
-for (int index = leftIndexes.size() - 1; index >= 0; index--) {
-differingBits |= indexes[index] ^ index;
-}
-return differingBits == 0;
-}
+    private boolean hasEachLeftRowOnce() {
+        int[] indexes = leftIndexes.elements();
+        int differingBits = leftIndexes.size() ^ left.getRowCount();
+        for (int index = leftIndexes.size() - 1; index >= 0; index--) {
+            differingBits |= indexes[index] ^ index;
+        }
+        return differingBits == 0;
+    }
 
     private Rows addUnmatched(IntArrayList matches) {
         IntArrayList outputLeft = new IntArrayList(left.getRowCount());

@@ -22,7 +22,6 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -164,8 +163,8 @@ final class TopRowSearch {
     private Result selectFirstRows(TableRows rows, Execution execution) {
         long[] ordinals = new long[rows.getRowCount()];
         for (int index = 0; index < ordinals.length; index++) {
-ordinals[index] = index;
-}
+            ordinals[index] = index;
+        }
         Rows numbered = Rows.of(
                 List.of(ORDINAL),
                 new RowBatch(

@@ -26,10 +26,10 @@ public final class TableRows extends Rows {
         private final List<SegmentReader> readers = new ArrayList<>();
         private final IntArrayList runEnds = new IntArrayList();
         private final List<Slice> slices = new ArrayList<>();
-private int rowCount;
+        private int rowCount;
 
-@SuppressWarnings("ArrayRecordComponent") // Slices are never compared.
-private record Slice(int[] positions, int start, int end) {}
+        @SuppressWarnings("ArrayRecordComponent") // Slices are never compared.
+        private record Slice(int[] positions, int start, int end) {}
 
         Builder(TableAccess access) {
             this.access = access;
@@ -55,12 +55,12 @@ private record Slice(int[] positions, int start, int end) {}
 
         public TableRows build() {
             int[] positions = new int[rowCount];
-int nextIndex = 0;
-for (Slice slice : slices) {
-System.arraycopy(slice.positions, slice.start, positions, nextIndex, slice.end - slice.start);
-nextIndex += slice.end - slice.start;
-}
-return new TableRows(access, readers, runEnds.elements(), positions, rowCount);
+            int nextIndex = 0;
+            for (Slice slice : slices) {
+                System.arraycopy(slice.positions, slice.start, positions, nextIndex, slice.end - slice.start);
+                nextIndex += slice.end - slice.start;
+            }
+            return new TableRows(access, readers, runEnds.elements(), positions, rowCount);
         }
 
         @SuppressWarnings("ReferenceEquality") // A scan opens one reader for each segment.
@@ -69,7 +69,7 @@ return new TableRows(access, readers, runEnds.elements(), positions, rowCount);
                 return;
             }
             slices.add(new Slice(source, start, end));
-rowCount += end - start;
+            rowCount += end - start;
             if (!readers.isEmpty() && readers.getLast() == reader) {
                 runEnds.set(runEnds.size() - 1, rowCount);
             } else {

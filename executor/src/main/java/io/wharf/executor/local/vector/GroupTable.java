@@ -1,15 +1,15 @@
 package io.wharf.executor.local.vector;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct key tuples from 0, in order of first appearance. NULLs are equal. With no key there is one group. */
 public final class GroupTable {
@@ -48,12 +48,12 @@ public final class GroupTable {
     /** Returns the group id of each row, and adds the groups that are new. */
     public int[] addGroups(RowBatch rows) {
         IntArrayList newRows = new IntArrayList();
-int[] groupIds = probeRows(rows, newRows);
-for (int keyIndex = 0; keyIndex < keys.length && !newRows.isEmpty(); keyIndex++) {
-builders[keyIndex].appendSelected(rows.getColumn(keyIndex), newRows.elements(), 0, newRows.size());
-keys[keyIndex] = builders[keyIndex].build();
-}
-return groupIds;
+        int[] groupIds = probeRows(rows, newRows);
+        for (int keyIndex = 0; keyIndex < keys.length && !newRows.isEmpty(); keyIndex++) {
+            builders[keyIndex].appendSelected(rows.getColumn(keyIndex), newRows.elements(), 0, newRows.size());
+            keys[keyIndex] = builders[keyIndex].build();
+        }
+        return groupIds;
     }
 
     /** Like {@link #addGroups(RowBatch)}, with one lookup for each entry. */
@@ -67,7 +67,7 @@ return groupIds;
     }
 
     /** Unless {@code newRows} is null, it gets the first row of each new group, whose key is not in {@code keys} yet. */
-private int[] probeRows(RowBatch rows, @Nullable IntArrayList newRows) {
+    private int[] probeRows(RowBatch rows, @Nullable IntArrayList newRows) {
         int[] groupIds = new int[rows.rowCount()];
         if (keys.length == 0) {
             return groupIds;
@@ -100,46 +100,50 @@ private int[] probeRows(RowBatch rows, @Nullable IntArrayList newRows) {
     }
 
     private void probeLongs(long[] values, @Nullable IntArrayList newRows, int[] groupIds) {
-long[] storedKeys = ((LongVector) keys[0]).getValues();
-int storedCount = keys[0].size();
-int[] newRowIndexes = IntArrays.EMPTY_ARRAY;
-int[] table = slots;
-for (int rowIndex = 0; rowIndex < groupIds.length; rowIndex++) {
-long value = values[rowIndex];
-int hash = Vectors.hashLong(value);
-int slot = hash & (table.length - 1);
-int groupId = table[slot] - 1;
-while (groupId != ABSENT && value != (groupId < storedCount ? storedKeys[groupId] : values[newRowIndexes[groupId - storedCount]])) {
-slot = (slot + 1) & (table.length - 1);
-groupId = table[slot] - 1;
-}
-if (groupId == ABSENT && newRows != null) {
-groupId = addGroup(slot, hash, rowIndex, newRows);
-newRowIndexes = newRows.elements();
-table = slots;
-}
-groupIds[rowIndex] = groupId;
-}
-}
+        long[] storedKeys = ((LongVector) keys[0]).getValues();
+        int storedCount = keys[0].size();
+        int[] newRowIndexes = IntArrays.EMPTY_ARRAY;
+        int[] table = slots;
+        for (int rowIndex = 0; rowIndex < groupIds.length; rowIndex++) {
+            long value = values[rowIndex];
+            int hash = Vectors.hashLong(value);
+            int slot = hash & (table.length - 1);
+            int groupId = table[slot] - 1;
+            while (groupId != ABSENT
+                    && value
+                            != (groupId < storedCount
+                                    ? storedKeys[groupId]
+                                    : values[newRowIndexes[groupId - storedCount]])) {
+                slot = (slot + 1) & (table.length - 1);
+                groupId = table[slot] - 1;
+            }
+            if (groupId == ABSENT && newRows != null) {
+                groupId = addGroup(slot, hash, rowIndex, newRows);
+                newRowIndexes = newRows.elements();
+                table = slots;
+            }
+            groupIds[rowIndex] = groupId;
+        }
+    }
 
-private boolean hasKey(int groupId, ColumnVector[] columns, int rowIndex, @Nullable IntArrayList newRows) {
-ColumnVector[] groupKeys = keys;
-int groupIndex = groupId;
-if (newRows != null && groupId >= keys[0].size()) {
-groupKeys = columns;
-groupIndex = newRows.getInt(groupId - keys[0].size());
-}
-for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-if (!Vectors.areNotDistinct(groupKeys[keyIndex], groupIndex, columns[keyIndex], rowIndex)) {
-return false;
-}
-}
-return true;
-}
+    private boolean hasKey(int groupId, ColumnVector[] columns, int rowIndex, @Nullable IntArrayList newRows) {
+        ColumnVector[] groupKeys = keys;
+        int groupIndex = groupId;
+        if (newRows != null && groupId >= keys[0].size()) {
+            groupKeys = columns;
+            groupIndex = newRows.getInt(groupId - keys[0].size());
+        }
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+            if (!Vectors.areNotDistinct(groupKeys[keyIndex], groupIndex, columns[keyIndex], rowIndex)) {
+                return false;
+            }
+        }
+        return true;
+    }
 
-private int addGroup(int slot, int hash, int rowIndex, IntArrayList newRows) {
-newRows.add(rowIndex);
-groupHashes[groupCount++] = hash;
+    private int addGroup(int slot, int hash, int rowIndex, IntArrayList newRows) {
+        newRows.add(rowIndex);
+        groupHashes[groupCount++] = hash;
         slots[slot] = groupCount;
         if (groupCount == groupHashes.length) {
             growSlots();
