@@ -1,5 +1,8 @@
 package io.wharf.executor.local.cache;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -21,6 +24,11 @@ final class ColdLookups {
     /** While the cache has spare room, loads may take this many times as long as the lookups that they will speed up. */
     private static final int SPARE_ROOM_CREDIT_FACTOR = 8;
 
+    /** Other threads, storage and the collector spend about as much CPU time on a read as its own thread. */
+    private static final int READ_CPU_FACTOR = 2;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     /** Bounds the wait of a lookup for a queued load. */
     private static final int MAX_QUEUED_LOAD_COUNT = 64;
 
@@ -30,6 +38,9 @@ final class ColdLookups {
     private static final long MAX_QUEUE_NANOS = Duration.ofMillis(50).toNanos();
 
     private static final long CONGESTION_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** Reads that wait for loads empty the queue, so congestion is assumed to last this much longer. */
+    private static final long CONGESTION_HOLD_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final ColumnCache cache;
 
@@ -76,15 +87,18 @@ final class ColdLookups {
         return tasks.stream().map(LoaderPools::awaitResult).toList();
     }
 
-    /** While range reads cannot keep up, further ones would only delay the loads, so the read waits for that of its file. */
+    /** While reads cannot keep up, further ones would only delay the loads, so a read waits for its file's download or repaid load. */
     private CompletableFuture<TableCache.SegmentRows> startRead(
             FileStructures file, TableCache.SegmentRows rows, ColumnDemand demand, long queueNanos) {
-        if (detectCongestion(queueNanos) && !cache.getFiles().isCached(file.getFile())) {
-            recordReadTime(file, demand, System.nanoTime() - queueNanos);
+        if (detectCongestion(queueNanos)) {
+            boolean isRepaid = recordRead(file, demand, System.nanoTime() - queueNanos, 0);
             CompletableFuture<Void> transfer = transfers.get(file);
-            if (transfer != null) {
-                return transfer.thenApplyAsync(
-                        _ -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
+            if (transfer != null && !cache.getFiles().isCached(file.getFile())) {
+                return transfer.thenApplyAsync(_ -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
+            }
+            if (transfer != null && isRepaid) {
+                return file.requestStructures(demand.uses(), file.estimateMissingBytes(demand.uses()))
+                        .handleAsync((_, _) -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
             }
         }
         return CompletableFuture.completedFuture(readFileRows(file, rows, demand));
@@ -95,7 +109,7 @@ final class ColdLookups {
         longQueueStartNanos = isQueueLong ? longQueueStartNanos : nowNanos;
         isQueueLong = nowNanos - queueNanos > MAX_QUEUE_NANOS;
         if (isQueueLong && nowNanos - longQueueStartNanos > CONGESTION_PERIOD_NANOS) {
-            congestionEndNanos = nowNanos + 4 * CONGESTION_PERIOD_NANOS;
+            congestionEndNanos = nowNanos + CONGESTION_HOLD_NANOS;
         }
         return congestionEndNanos - nowNanos > 0;
     }
@@ -105,8 +119,9 @@ final class ColdLookups {
             return rows;
         }
         long startNanos = System.nanoTime();
+        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
         TableCache.SegmentRows gathered = gatherRows(file, rows, demand.uses());
-        recordReadTime(file, demand, System.nanoTime() - startNanos);
+        recordRead(file, demand, System.nanoTime() - startNanos, THREADS.getCurrentThreadCpuTime() - startCpuNanos);
         return gathered;
     }
 
@@ -135,9 +150,10 @@ final class ColdLookups {
                 IntArrayList.wrap(Vectors.createIndexes(positions.length)));
     }
 
-    /** A load that may evict others must be repaid by the reads of its own file. */
-    private void recordReadTime(FileStructures file, ColumnDemand demand, long readNanos) {
-        long fileReadNanos = file.addColdReadTime(readNanos);
+    /** Returns whether the CPU time of the file's own reads has repaid its load, which a load that may evict others requires. */
+    @CanIgnoreReturnValue
+    private boolean recordRead(FileStructures file, ColumnDemand demand, long readNanos, long cpuNanos) {
+        long fileReadNanos = file.addColdReadTime(READ_CPU_FACTOR * cpuNanos);
         long tableCreditNanos = creditNanos.addAndGet(SPARE_ROOM_CREDIT_FACTOR * readNanos);
         long missingBytes = file.estimateMissingBytes(demand.uses());
         long loadNanos = missingBytes * ColumnUse.LOAD_NANOS_PER_BYTE;
@@ -150,6 +166,7 @@ final class ColdLookups {
                 && tryStartLoad(file, demand.uses(), isWorthwhile)) {
             creditNanos.updateAndGet(credit -> Math.max(0, credit - loadNanos));
         }
+        return fileReadNanos >= loadNanos;
     }
 
     /** Downloads the file if the lookups need much of it, and then builds {@code uses} if that is still worthwhile. A failure is dropped. */

@@ -1,5 +1,7 @@
 package io.wharf.executor.local.cache;
 
+import java.util.concurrent.CompletableFuture;
+import io.wharf.table.RowIdSpace;
 import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.data.ColumnDefinition;
@@ -43,6 +45,8 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         this.file = file;
         this.cache = cache;
         this.lastUseSeconds = ColumnCache.getClockSeconds();
+        // Compaction can replace a file before any sweep. Only a bulk write announces files long before its commit.
+        this.lastListedSeconds = RowIdSpace.findSpace(file.getFirstRowId()) == RowIdSpace.STAGED ? 0 : lastUseSeconds;
     }
 
     @Override
@@ -144,6 +148,15 @@ final class FileStructures extends SegmentStructures<FileColumn> {
             loadedLookupMask = loadedMask | demand.mask();
         }
         return isLoaded;
+    }
+
+    /** Calls {@link LazyStructure#requestBuild} for the missing structures. */
+    CompletableFuture<Void> requestStructures(List<ColumnUse> uses, long awaitedBytes) {
+        return CompletableFuture.allOf(uses.stream()
+                .map(this::getLazyStructure)
+                .filter(structure -> !structure.isBuilt())
+                .map(structure -> structure.requestBuild(awaitedBytes))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Builds the missing structures on the calling thread. */

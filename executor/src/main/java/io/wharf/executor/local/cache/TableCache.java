@@ -246,9 +246,7 @@ public final class TableCache {
                 .mapToLong(file -> file.estimateSizeBytes(uses, structure -> !structure.isBuilt()))
                 .sum();
         CompletableFuture<Void> loaded = CompletableFuture.allOf(coldFiles.reversed().stream()
-                .flatMap(file -> uses.stream().map(file::getLazyStructure))
-                .filter(structure -> !structure.isBuilt())
-                .map(structure -> structure.requestBuild(awaitedBytes))
+.map(file -> file.requestStructures(uses, awaitedBytes))
                 .toArray(CompletableFuture<?>[]::new));
         try (Cancellation.Registration _ = cancellation.addListener(() -> loaded.complete(null))) {
             LoaderPools.awaitResult(loaded);
