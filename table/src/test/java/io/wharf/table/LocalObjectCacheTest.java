@@ -21,6 +21,18 @@ class LocalObjectCacheTest {
     Path directory;
 
     @Test
+    void evictsANamedObjectUnlessItIsPinned() {
+        LocalObjectCache cache = new LocalObjectCache(directory, Long.MAX_VALUE);
+        try (LocalObjectCache.Pin pin = cache.downloadObject("object", 0, this::writeObject)) {
+            cache.evictObject("object");
+            assertThat(pin.getPath()).exists();
+        }
+        cache.evictObject("object");
+        assertThat(directory).isEmptyDirectory();
+        assertThat(cache.getSizeBytes()).isZero();
+    }
+
+    @Test
     void evictsObjectsWhenTheDiskIsFull() {
         LocalObjectCache cache = new LocalObjectCache(directory, Long.MAX_VALUE);
         for (int index = 0; index < 10; index++) {

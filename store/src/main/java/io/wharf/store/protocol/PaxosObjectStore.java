@@ -37,6 +37,9 @@ public class PaxosObjectStore implements ObjectStore {
 
     private static final int MAX_KEY_BYTES = 1024;
 
+    /** Bounds the number of short reads in flight, which share a storage node's queue with those of their group. */
+    private static final int MIN_SHORT_READ_PERMIT_COUNT = 8;
+
     /** Reads a live record's content, or returns null if no replica served its blob. */
     private interface ContentReader<T> {
         @Nullable
@@ -50,10 +53,10 @@ public class PaxosObjectStore implements ObjectStore {
     private final ShardLister lister;
 
     // These limits keep the chunks in flight on a connection below its queue limit. Short reads have their own, so
-    // that they never wait for a whole file.
+    // that they never wait for a whole file. Theirs counts blocks, since one row needs a small read for each column.
     private final Semaphore uploadPermits = new Semaphore(6, true);
     private final Semaphore downloadPermits = new Semaphore(6, true);
-    private final Semaphore shortReadPermits = new Semaphore(16, true);
+    private final Semaphore shortReadPermits = new Semaphore(16 * BlobFormat.CHUNK_BLOCK_COUNT, true);
 
     /** Creates a client whose bulk traffic counts against the share of {@code group}. */
     public PaxosObjectStore(ShardRouter router, String group) {
@@ -254,14 +257,15 @@ public class PaxosObjectStore implements ObjectStore {
     }
 
     private boolean downloadBlob(Chosen chosen, long offset, long length, Consumer<BlobBlocks> sink) {
-        Semaphore permits =
-                length <= BlobFormat.CHUNK_BLOCK_COUNT * BlobFormat.BLOCK_BYTES ? shortReadPermits : downloadPermits;
-        permits.acquireUninterruptibly();
+        boolean isShort = length <= BlobFormat.CHUNK_BLOCK_COUNT * BlobFormat.BLOCK_BYTES;
+        Semaphore permits = isShort ? shortReadPermits : downloadPermits;
+        int permitCount = isShort ? Math.max(MIN_SHORT_READ_PERMIT_COUNT, (int) BlobFormat.countBlocks(length)) : 1;
+        permits.acquireUninterruptibly(permitCount);
         try {
             return new BlobDownload(chosen.shard(), group, chosen.record(), chosen.node())
                     .readRange(offset, length, sink);
         } finally {
-            permits.release();
+            permits.release(permitCount);
         }
     }
 

@@ -1,13 +1,13 @@
 package io.wharf.executor.local.cache;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,11 +94,14 @@ final class ColdLookups {
             boolean isRepaid = recordRead(file, demand, System.nanoTime() - queueNanos, 0);
             CompletableFuture<Void> transfer = transfers.get(file);
             if (transfer != null && !cache.getFiles().isCached(file.getFile())) {
-                return transfer.thenApplyAsync(_ -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
+                return transfer.thenApplyAsync(
+                        _ -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
             }
             if (transfer != null && isRepaid) {
                 return file.requestStructures(demand.uses(), file.estimateMissingBytes(demand.uses()))
-                        .handleAsync((_, _) -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
+                        .handleAsync(
+                                (_, _) -> readFileRows(file, rows, demand),
+                                cache.getPools().getRowReaders());
             }
         }
         return CompletableFuture.completedFuture(readFileRows(file, rows, demand));

@@ -1,14 +1,14 @@
 package io.wharf.executor.local.cache;
 
-import java.util.concurrent.CompletableFuture;
-import io.wharf.table.RowIdSpace;
 import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.executor.local.column.ColumnPacker;
 import io.wharf.table.ColumnSource;
 import io.wharf.table.DataFile;
+import io.wharf.table.RowIdSpace;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 

@@ -246,7 +246,7 @@ public final class TableCache {
                 .mapToLong(file -> file.estimateSizeBytes(uses, structure -> !structure.isBuilt()))
                 .sum();
         CompletableFuture<Void> loaded = CompletableFuture.allOf(coldFiles.reversed().stream()
-.map(file -> file.requestStructures(uses, awaitedBytes))
+                .map(file -> file.requestStructures(uses, awaitedBytes))
                 .toArray(CompletableFuture<?>[]::new));
         try (Cancellation.Registration _ = cancellation.addListener(() -> loaded.complete(null))) {
             LoaderPools.awaitResult(loaded);
