@@ -1,5 +1,7 @@
 # Windows whose cost does not grow with their rows
 
+[The cost of keeping summaries current](summary-update-costs.md) continues this entry.
+
 ## Problem
 
 Summaries were kept for zones of consecutive rows, and served a window only where a zone's bounds lay inside it. One late row in

@@ -11,6 +11,17 @@ class SummaryEvictionTest {
     private static final int SHAPE_COUNT = 24;
 
     @Test
+    void joinsCorrectlyWhenTheJoinKeysExceedTheirSizeLimit(@TempDir Path directory) {
+        String query =
+                "SELECT c.tier, count(*), sum(price) FROM facts f JOIN customers c ON c.id = customer AND c.tier < f.id GROUP BY 1";
+        try (SummaryFixture fixture = new SummaryFixture(directory, 1, new SummaryCache.Settings(4 << 20, 512))) {
+            fixture.repeatQuery(query);
+            fixture.getDatabase().updateFacts(100, 200);
+            assertThat(fixture.checkQuery(query)).isBetween(100L, 200L);
+        }
+    }
+
+    @Test
     void evictsSummariesAtTheCapacity(@TempDir Path directory) {
         try (SummaryFixture fixture =
                 new SummaryFixture(directory, 1, new SummaryCache.Settings(CAPACITY_BYTES, 512))) {
