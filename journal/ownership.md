@@ -284,7 +284,7 @@ waited behind up to 64 MiB of pushed entries, and a ping timed out after 0.5 s. 
 | Total packet loss moves between two storage nodes, after 7, 14 and 8 s | `TCP_USER_TIMEOUT` of 4 s. The cause was retransmission backoff | Write gaps of 4.9 s, and 10.4 s over the last two moves | 2.1, 1.9 and 2.1 s |
 
 - In the first row, both builds evicted followers whose heartbeats did not reach storage. They held no lease.
-- A commit response can now overtake its entry. `bench commits` did not get slower: 11,700 and 12,300 commits/s, against 10,500 and 11,200 with a shared connection.
+- A commit response can now overtake its entry. `bench commits` had 11,700, 12,300 and 5,000 commits/s on three machines, against 10,500, 11,200 and 5,500 with a shared connection.
 - A probe also waits behind an overloaded owner's own puts. So the owner reports at most the time in which it commits 256 KiB. Only a unit test covers this.
 - A lower limit on a connection's silence was rejected: it would end every long call to a briefly paused peer.
 

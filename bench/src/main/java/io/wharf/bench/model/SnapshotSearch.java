@@ -32,8 +32,11 @@ final class SnapshotSearch {
      */
     private record Neighborhood(int width, int outlierCount) {}
 
-    private static final List<Neighborhood> NARROW_NEIGHBORHOODS = List.of(new Neighborhood(8, 32));
-    private static final List<Neighborhood> ALL_NEIGHBORHOODS = List.of(
+    private static final int FIRST_SEARCH_DEPTH = 128;
+    private static final int SEARCH_DEPTH_FACTOR = 8;
+
+    private static final Neighborhood NARROW_NEIGHBORHOOD = new Neighborhood(8, 32);
+    private static final List<Neighborhood> WIDE_NEIGHBORHOODS = List.of(
             new Neighborhood(8, 256), new Neighborhood(16, 128), new Neighborhood(SubsetSums.MAX_VALUE_COUNT, 0));
 
     private record Candidate(Commit commit, long sendTime, long acknowledgementTime, long contribution) {}
@@ -74,20 +77,37 @@ final class SnapshotSearch {
         if (prefixExcess == 0) {
             return createResult(candidates.subList(prefixEnd, candidates.size()));
         }
-        for (Neighborhood neighborhood : mode == Mode.QUICK ? NARROW_NEIGHBORHOODS : ALL_NEIGHBORHOODS) {
-            List<Candidate> missing = searchNeighborhood(neighborhood, excess);
-            if (missing != null) {
-                return createResult(missing);
+        List<Candidate> missing = searchNeighborhood(NARROW_NEIGHBORHOOD, 0, excess);
+        if (missing == null && mode == Mode.QUICK) {
+            return createFailure("the quick search found no snapshot");
+        }
+        if (missing == null) {
+            missing = searchWideNeighborhoods(excess);
+        }
+        return missing == null ? searchAllSets(excess) : createResult(missing);
+    }
+
+    /** Most snapshots are recent, so every neighborhood covers the newest commits before any covers the older ones. */
+    private @Nullable List<Candidate> searchWideNeighborhoods(long excess) {
+        for (int depth = FIRST_SEARCH_DEPTH; ; depth *= SEARCH_DEPTH_FACTOR) {
+            for (Neighborhood neighborhood : WIDE_NEIGHBORHOODS) {
+                List<Candidate> missing =
+                        searchNeighborhood(neighborhood, Math.max(0, candidates.size() - depth), excess);
+                if (missing != null) {
+                    return missing;
+                }
+            }
+            if (depth >= candidates.size()) {
+                return null;
             }
         }
-        return mode == Mode.QUICK ? createFailure("the quick search found no snapshot") : searchAllSets(excess);
     }
 
     /** Returns the commits that a possible snapshot lacks, if their contributions add up to {@code excess}. */
-    private @Nullable List<Candidate> searchNeighborhood(Neighborhood neighborhood, long excess) {
+    private @Nullable List<Candidate> searchNeighborhood(Neighborhood neighborhood, int minEnd, long excess) {
         int stride = neighborhood.width() / 4;
         for (int end = candidates.size();
-                end > 0;
+                end > minEnd;
                 excess -= candidates.get(--end).contribution()) {
             if ((candidates.size() - end) % stride != 0) {
                 continue;
