@@ -75,8 +75,17 @@ gave 21 to 31 ms, but the heap had grown by then. It was not adopted, because fl
 The last flood broke the isolation promise. It commits up to 900,000 rows a second, and the rest is refused. The `etl` node gets
 "storage gave no answer within 5000 ms". It could not apply the log at that rate on one core; see [lazy-tails.md](lazy-tails.md).
 
+## Point writes
+
+A transaction used to leave its table's `WriteCombiner` after 1 s and run alone, where it conflicts with all others. It now leaves
+only after 1 s without a commit. The queue's delay is estimated from its rows and the last batch's time for each row. The age of
+its first request would admit every client that arrives within the target.
+
+In one run of 25 s, 400 always-busy clients upserted 500 hot keys each. They committed 400 statements/s, against 540 from 16
+clients, and got 18,098 refusals. The median was 142 ms, and p99 1.1 s over the whole run, whose first 2 s refuse nothing. Goodput misses
+90%. A refused statement has already been received and decoded, and the client shared the node's 8 cores.
+
 ## Not done
 
-- A write that waits in `WriteCombiner` is not refused by this rule.
 - The wait for a core before a request is read does not count towards `statement_timeout`, and parsing, binding and execution
   each get the whole timeout.

@@ -69,8 +69,30 @@ at 100 files, the reference ingest with random keys takes about half a core.
   before and 1.14 ms in 105 files after. The Bloom probes dominate, not the final search.
 - **Cold indexes are deferred**, then downloaded eight at a time and only if a key in their range is still unfound. Not timed.
 
+## Shared filters
+
+With random keys, each insert probed every file and tail chunk. Now a node adds a segment's keys to a Bloom filter that many
+segments share, once searches for absent keys have cost about as much as that. A search probes each shared filter once, and gives a
+member only the keys that passed.
+
+- A filter only gains bits, so it is right for every snapshot, and no stored format changes.
+- Keys that a flush or compaction moves within one filter's lifetime use no more of it. Increasing keys never cause a filter.
+- Each filter is four times as large as all earlier ones, up to 256 MiB. They are outside the heap, because its growth can stall a node.
+- Rejected by reasoning: a hash table from keys to blocks of row ids. It would also direct the search for an existing key, but takes
+  two to three times the memory, and a fenced owner's state can give one id to two rows.
+
+| 500 new random keys, 300 files of 100,000 rows, alternating on a busy 32-core machine | Median, ms |
+|---|---|
+| Each file's own filter | 13.6, 11.6, 10.6 |
+| Shared filters | 0.47, 0.48, 0.48 |
+
+With uuid keys at 280,000 rows/s and 24 million rows, the searches took 12% of the ingest node, and adding keys 3.6%.
+
+A search also used to probe each file's filter for the keys that it had already found. It now iterates over a bit set of the
+pending keys. That was not timed by itself.
+
 ## Not done
 
 - Lookups download a whole index. The layout allows range reads of a filter block or of 128 entries, but nothing uses them.
-- Compaction keeps row order, so it cannot make key ranges disjoint. Random keys in thousands of files need one filter for a
-  group of files, or filters on huge pages.
+- A search still visits each overlapping segment, and probes it for the false positives of its shared filter. An existing key that
+  was not updated recently is probed in about half of that filter's members.
