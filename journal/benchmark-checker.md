@@ -63,6 +63,9 @@ Single runs on an 8-core virtual machine, with the baseline profile and no scans
 | The same, realistic profile | 5x | 2.7 |
 | | 10x | Saturated. 7 answers were not explained, and others were not checked in time |
 
+On 8 cores, the realistic profile at 10x got few answers from its server, and the search took 58% of the client's 6.7 cores. Slow queries have
+thousands of candidate commits, so the search now begins near the query's send and response times. That change has not been measured.
+
 The first guess, that the checks were the main cost, was wrong. Waking threads costs less for each request as the cores fill, so CPU grows
 slower than the load. A schedule for each connection was not built: a connection already sleeps until its own send time, and there is no queue.
 

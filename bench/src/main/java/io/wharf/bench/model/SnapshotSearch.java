@@ -77,7 +77,8 @@ final class SnapshotSearch {
         if (prefixExcess == 0) {
             return createResult(candidates.subList(prefixEnd, candidates.size()));
         }
-        List<Candidate> missing = searchNeighborhood(NARROW_NEIGHBORHOOD, 0, excess);
+        List<Candidate> missing = searchNearQuery(
+                NARROW_NEIGHBORHOOD, mode == Mode.QUICK ? FIRST_SEARCH_DEPTH : candidates.size(), excess);
         if (missing == null && mode == Mode.QUICK) {
             return createFailure("the quick search found no snapshot");
         }
@@ -87,12 +88,11 @@ final class SnapshotSearch {
         return missing == null ? searchAllSets(excess) : createResult(missing);
     }
 
-    /** Most snapshots are recent, so every neighborhood covers the newest commits before any covers the older ones. */
+    /** Every neighborhood covers the most probable snapshots before any covers the others. */
     private @Nullable List<Candidate> searchWideNeighborhoods(long excess) {
         for (int depth = FIRST_SEARCH_DEPTH; ; depth *= SEARCH_DEPTH_FACTOR) {
             for (Neighborhood neighborhood : WIDE_NEIGHBORHOODS) {
-                List<Candidate> missing =
-                        searchNeighborhood(neighborhood, Math.max(0, candidates.size() - depth), excess);
+                List<Candidate> missing = searchNearQuery(neighborhood, depth, excess);
                 if (missing != null) {
                     return missing;
                 }
@@ -103,13 +103,28 @@ final class SnapshotSearch {
         }
     }
 
+    /** Searches within {@code depth} commits of the query's response and of its send time, where most snapshots end. */
+    private @Nullable List<Candidate> searchNearQuery(Neighborhood neighborhood, int depth, long excess) {
+        int minEnd = Math.max(0, candidates.size() - depth);
+        List<Candidate> missing = searchNeighborhood(neighborhood, minEnd, candidates.size(), excess);
+        if (missing != null) {
+            return missing;
+        }
+        int sendIndex = (int) candidates.stream()
+                .filter(candidate -> candidate.acknowledgementTime() <= observation.sendTime())
+                .count();
+        return searchNeighborhood(
+                neighborhood, Math.max(0, sendIndex - depth), Math.min(minEnd, sendIndex + depth), excess);
+    }
+
     /** Returns the commits that a possible snapshot lacks, if their contributions add up to {@code excess}. */
-    private @Nullable List<Candidate> searchNeighborhood(Neighborhood neighborhood, int minEnd, long excess) {
+    private @Nullable List<Candidate> searchNeighborhood(
+            Neighborhood neighborhood, int minEnd, int maxEnd, long excess) {
         int stride = neighborhood.width() / 4;
         for (int end = candidates.size();
                 end > minEnd;
                 excess -= candidates.get(--end).contribution()) {
-            if ((candidates.size() - end) % stride != 0) {
+            if (end > maxEnd || (candidates.size() - end) % stride != 0) {
                 continue;
             }
             List<Candidate> window = candidates.subList(Math.max(0, end - neighborhood.width()), end);
