@@ -1,9 +1,11 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.data.FloatAggregate;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.FloatAggregates;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import java.util.Arrays;
@@ -48,8 +50,24 @@ final class Finishers {
                         : null;
             case "mode", "json_agg", "wharf_json_row_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg" ->
                 applyForm(function, List::copyOf);
-            default -> null;
+            default -> {
+                FloatAggregate aggregate = FloatAggregates.findAggregate(function);
+                yield aggregate != null && aggregate.getArgumentCount() == 2
+                        ? (arguments, _) -> aggregatePairs(aggregate, arguments.getFirst(), arguments.getLast())
+                        : null;
+            }
         };
+    }
+
+    private static @Nullable Double aggregatePairs(
+            FloatAggregate aggregate, List<@Nullable Object> firstValues, List<@Nullable Object> secondValues) {
+        double[] state = new double[aggregate.getStateLength()];
+        for (int index = 0; index < firstValues.size(); index++) {
+            if (firstValues.get(index) instanceof Double first && secondValues.get(index) instanceof Double second) {
+                aggregate.addRow(state, 0, first, second);
+            }
+        }
+        return aggregate.computeResult(state, 0);
     }
 
     /** Reuses the Java function with which the general executor finishes the lists that DuckDB has collected. */

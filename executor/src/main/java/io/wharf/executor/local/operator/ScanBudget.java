@@ -1,8 +1,11 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.data.SqlType;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.JsonbMembers;
 import io.wharf.executor.local.scan.BoundScan;
 import io.wharf.executor.local.scan.ZoneScan;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import java.util.List;
@@ -19,6 +22,7 @@ record ScanBudget(long nanosPerRow, long chargePerRow) {
     private static final long MAX_SCAN_NANOS = 100_000_000;
     private static final long SCAN_NANOS = 8;
     private static final long CALL_NANOS = 10;
+    private static final long JSON_CALL_NANOS = 400;
     private static final long JOIN_NANOS = 50;
     private static final long SUBQUERY_NANOS = 1000;
 
@@ -37,7 +41,9 @@ record ScanBudget(long nanosPerRow, long chargePerRow) {
                             node -> nanos.add(
                                     Expressions.getSubquery(node) != null
                                             ? SUBQUERY_NANOS
-                                            : node instanceof Expression.Call ? CALL_NANOS : 0));
+                                            : node instanceof Expression.Call call
+                                                    ? estimateCallNanos(call.function())
+                                                    : 0));
                 }
             }
         }
@@ -45,6 +51,12 @@ record ScanBudget(long nanosPerRow, long chargePerRow) {
                 pipeline.access().hasEqualityCondition() || pipeline.access().hasRangeCondition();
         return new ScanBudget(
                 SCAN_NANOS + JOIN_NANOS * joinCount + nanos.sum(), isFiltered ? 1 + JOIN_CHARGE * joinCount : 0);
+    }
+
+    private static long estimateCallNanos(ScalarFunction function) {
+        boolean readsJson = function.argumentTypes().contains(SqlType.JSONB)
+                || function.argumentTypes().contains(SqlType.JSON);
+        return readsJson && !JsonbMembers.isAccessor(function) ? JSON_CALL_NANOS : CALL_NANOS;
     }
 
     /** Returns the zones of {@code scan}, and extends the budget of {@code execution} for them. */

@@ -47,8 +47,8 @@ record WindowEvaluation(WindowCall call, Rows rows, WindowOrder order, Execution
             case "ntile" -> createNumbers(this::computeTile);
             case "lag" -> shiftValues(-1);
             case "lead" -> shiftValues(1);
-            case "first_value" -> selectFromFrames(index -> order.findFrameStart(call.frame(), index));
-            case "last_value" -> selectFromFrames(index -> order.findFrameEnd(call.frame(), index) - 1);
+            case "first_value" -> selectFromFrames(false);
+            case "last_value" -> selectFromFrames(true);
             default -> aggregateFrames();
         };
     }
@@ -120,18 +120,31 @@ record WindowEvaluation(WindowCall call, Rows rows, WindowOrder order, Execution
         return builder.build();
     }
 
-    private ColumnVector selectFromFrames(IntUnaryOperator source) {
+    private int[] findFrameBounds(boolean isEnd) {
+        WindowCall.Frame frame = call.frame();
+        WindowCall.Bound bound = isEnd ? frame.end() : frame.start();
+        if (frame.unit() == WindowCall.FrameUnit.RANGE && bound.offset() != null) {
+            return new RangeBounds(call.orderBy().getFirst(), rows, order, execution)
+                    .findIndexes(bound.kind(), bound.offset(), isEnd);
+        }
+        int[] indexes = new int[rows.getRowCount()];
+        Arrays.setAll(indexes, index -> isEnd ? order.findFrameEnd(frame, index) : order.findFrameStart(frame, index));
+        return indexes;
+    }
+
+    private ColumnVector selectFromFrames(boolean selectsLast) {
+        int[] starts = findFrameBounds(false);
+        int[] ends = findFrameBounds(true);
         int[] sources = new int[rows.getRowCount()];
         Arrays.setAll(
-                sources,
-                index -> order.findFrameStart(call.frame(), index) < order.findFrameEnd(call.frame(), index)
-                        ? source.applyAsInt(index)
-                        : -1);
+                sources, index -> starts[index] < ends[index] ? (selectsLast ? ends[index] - 1 : starts[index]) : -1);
         return rows.getColumns(call.arguments()).getColumn(0).gather(sources, sources.length);
     }
 
     /** A frame with the same start as the previous one extends that one's state. */
     private ColumnVector aggregateFrames() {
+        int[] starts = findFrameBounds(false);
+        int[] ends = findFrameBounds(true);
         Supplier<Accumulator> factory = Objects.requireNonNull(Accumulator.findFactory(call.function()));
         ColumnVector values = selectAggregatedValues();
         VectorBuilder builder = new VectorBuilder(call.symbol().type(), rows.getRowCount());
@@ -139,8 +152,8 @@ record WindowEvaluation(WindowCall call, Rows rows, WindowOrder order, Execution
         int stateStart = 0;
         int stateEnd = 0;
         for (int index = 0; index < rows.getRowCount(); index++) {
-            int start = order.findFrameStart(call.frame(), index);
-            int end = Math.max(start, order.findFrameEnd(call.frame(), index));
+            int start = starts[index];
+            int end = Math.max(start, ends[index]);
             if (state == null || start != stateStart || end < stateEnd) {
                 state = factory.get();
                 state.reserveGroups(1);

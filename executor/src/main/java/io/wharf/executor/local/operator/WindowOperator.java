@@ -44,6 +44,13 @@ public record WindowOperator(Plan.Window plan, Operator input) implements Operat
                 && frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
                 && Stream.of(frame.start(), frame.end())
                         .allMatch(bound -> bound.offset() == null
+                                || (frame.unit() == WindowCall.FrameUnit.RANGE
+                                        && RangeBounds.isSupported(
+                                                call.orderBy()
+                                                        .getFirst()
+                                                        .symbol()
+                                                        .type(),
+                                                bound.offset()))
                                 || (frame.unit() == WindowCall.FrameUnit.ROWS
                                         && bound.offset() instanceof Expression.Constant(var _, Long offset)
                                         && offset >= 0))
