@@ -64,20 +64,6 @@ final class DownloadPolicy {
                 && (cache.findEntry(cacheKey) != null || tryReserveRoom(kind, sizeBytes));
     }
 
-    /**
-     * Like {@link #admitDownload} for a key index. Credit that the background downloads are too slow to spend counts too, at the
-     * real cost of its reads, so that further range reads do not delay those downloads.
-     */
-    boolean admitIndexDownload(ObjectReference object, long readBytes) {
-        long creditBytes = indexCreditBytes.get() / SPARE_ROOM_CREDIT_FACTOR;
-        boolean admitted =
-                admitDownload(ObjectKind.KEY_INDEX, object.getKey(), object.getSizeBytes(), readBytes + creditBytes);
-        if (admitted && cache.findEntry(object.getKey()) == null) {
-            spendIndexCredit(object);
-        }
-        return admitted;
-    }
-
     /** Counts a read of {@code readBytes} by range, and starts {@code download} once the recent reads justify it. */
     void recordRead(ObjectKind kind, ObjectReference object, long readBytes, Runnable download) {
         AtomicLong recentBytes = readBytesByKey.get(object.getKey(), _ -> new AtomicLong());
@@ -94,7 +80,7 @@ final class DownloadPolicy {
         }
         recentBytes.set(0);
         if (kind == ObjectKind.KEY_INDEX) {
-            spendIndexCredit(object);
+            indexCreditBytes.updateAndGet(credit -> Math.max(0, credit - object.getSizeBytes() / RANGE_COST_FACTOR));
         }
         // After a failure, the reads continue by range.
         var _ = workers.submitTask(() -> {
@@ -102,10 +88,6 @@ final class DownloadPolicy {
                     return object;
                 })
                 .whenComplete((_, _) -> downloadPermits.release());
-    }
-
-    private void spendIndexCredit(ObjectReference object) {
-        indexCreditBytes.updateAndGet(credit -> Math.max(0, credit - object.getSizeBytes() / RANGE_COST_FACTOR));
     }
 
     private synchronized boolean tryReserveRoom(ObjectKind kind, long sizeBytes) {
