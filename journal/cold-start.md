@@ -14,19 +14,19 @@ thread dumps showed what requests waited for:
 - Their garbage grew the heap from 4 to 14 GB. These virtual machines back new memory at about 250 MB/s for each thread, and ZGC
   commits on one thread at a time, so the node used 2.5 of 8 cores for 40 s.
 
-The cache also decided by nine fixed counts and sizes, such as the third query or the 16th lookup.
+The cache also decided by fixed counts and sizes, such as the third query or the 16th lookup.
 
 ## Roofline
 
-The table has 2.3 GB of Parquet, and 4.6 GB of structures. The tunnels between the machines gave a node about 100 MB/s, so a node without
-a local replica needs over 20 s for the transfer alone. With a local replica, the first touch of 6.9 GB of page cache takes 28
-core-seconds, decoding 27, and the JIT compiler 40: 12 s of 8 cores before any query. Decoding at 3 ns a value would take 5 core-seconds.
+The table has 2.3 GB of Parquet, and 3.3 GB of structures. The tunnels between the machines gave a node about 100 MB/s, so a node without
+a local replica needs over 20 s for the transfer alone. With a local replica, the first touch of 5.6 GB of page cache takes 22
+core-seconds, decoding 27, and the JIT compiler 40: 11 s of 8 cores before any query. Decoding at 3 ns a value would take 5 core-seconds.
 
 ## Design
 
 | Question | Chosen | Rejected, and not built unless stated |
 |---|---|---|
-| Input of a load | The column's own pages, streamed into a packer with their dictionary codes | A vector of the column, as before. Scratch buffers for each thread: 600 MB on 8 cores |
+| Input of a load | The column's own pages, streamed into a packer with their dictionary codes | A vector of the column, as before. Scratch buffers for each thread: an estimated 600 MB on 8 cores |
 | A scan of cold files | One inequality: wait if the load costs less than the general executor with its queue and downloads. Otherwise load in the background once fallbacks have cost as much | Loading only the filter's columns and reading the matches from Parquet: good for one user, but 900 queries/s would each read 100 files |
 | A lookup in a cold file | Credit in measured time, pooled over the table while there is room. Download first, and decode on a quarter of the cores | Credit for each file only: uniform lookups pay for every file before the first one loads |
 | Reads that cannot keep up | They wait for their file's download, or for its load once that is repaid | Always reading by range: built, see below |
@@ -60,11 +60,13 @@ other changes of the same hour. A cell is the worst p99 of a measured second, an
 
 | Node | Warm-up | Before | After |
 |---|---|---|---|
-| Dashboards beside two storage nodes, heap of 4.6 GB | Default | 26 s, after 59 s | 98 ms, within the warm-up |
-| Ingest beside the client and one storage node | Default | 64 s, never | 11 s, after 39 s |
+| Dashboards beside two storage nodes, heap of 4.6 GB | Default | 26 s, after 59 s | 98 and 30 ms, within the warm-up |
+| Ingest beside the client and one storage node | Default | 64 s, never | 11 s, after 39 s; 3.5 s, after 29 s |
 | Ingest beside storage (one node before, two after) | None | 18 s, after 34 s | 10 s, after 17 s |
 | Dashboards beside two storage nodes | None | Not run | 23 s, after 28 s |
 | Dashboards behind a tunnel, heap of 14 GB | None | Never in 75 s | **Never in 75 s** |
+
+Between the two default runs, the limit on short reads from the store changed from 16 requests to 16 MB: one cold row had taken all 16.
 
 **Small caches and restarts.** One such machine ran all nodes and the client, on 40 million rows with uuid keys (2 GB). The p99 of each 2 s, in ms.
 
@@ -93,4 +95,6 @@ other changes of the same hour. A cell is the worst p99 of a measured second, an
 - Awaited loads and key index reads share a connection with background downloads, without priority.
 - A load still takes 11 ns a value. A third of it packs values twice, since their bounds are not known in advance.
 - Decoded columns do not survive a restart.
-- When the columns of scans alone exceed the cache, those scans go to the general executor.
+- **A full column cache is still a cliff for scans.** In `mixed` from 10 million rows, with caches of 300 MB for files and 560 MB for columns, the full file
+  cache did no harm: the dashboard p99 was 4.4 ms. At 17 million rows the columns of scans alone filled theirs, and the p99 became 26 s. A top-N
+  query holds its output columns in every file of its window, although it reads few of them. The workload needs about 33 bytes a row.

@@ -57,7 +57,9 @@ final class RemoteKeyIndex {
             return Optional.empty();
         }
         long readBytes = ROUND_TRIP_BYTES + (long) codes.size() * ObjectTrailer.BLOCK_BYTES;
-        if (codes.size() == codeLimit || storage.getDownloadPolicy().admitDownload(ObjectKind.KEY_INDEX, object.getKey(), object.getSizeBytes(), readBytes)) {
+        if (codes.size() == codeLimit
+                || storage.getDownloadPolicy()
+                        .admitDownload(ObjectKind.KEY_INDEX, object.getKey(), object.getSizeBytes(), readBytes)) {
             return Optional.of(file.loadKeyIndex());
         }
         storage.getDownloadPolicy().recordRead(ObjectKind.KEY_INDEX, object, readBytes, () -> {

@@ -161,7 +161,8 @@ class ColumnCacheTest {
         assertThat(cache.admitLookup(
                         table,
                         List.of(new TableCache.SegmentRows(cache.openSegment(segment), IntArrayList.of(0))),
-                        uses))
+                        uses,
+                        new Cancellation()))
                 .hasSize(1);
     }
 

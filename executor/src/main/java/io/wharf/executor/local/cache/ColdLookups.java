@@ -1,6 +1,7 @@
 package io.wharf.executor.local.cache;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -62,7 +63,8 @@ final class ColdLookups {
     }
 
     /** See {@link TableCache#admitLookup}. */
-    List<TableCache.SegmentRows> readRows(List<TableCache.SegmentRows> found, ColumnDemand demand) {
+    List<TableCache.SegmentRows> readRows(
+            List<TableCache.SegmentRows> found, ColumnDemand demand, Cancellation cancellation) {
         List<CompletableFuture<TableCache.SegmentRows>> tasks = new ArrayList<>();
         // Half of the row readers remain for other lookups.
         Semaphore readPermits = new Semaphore(cache.getPools().getRowReaderCount() / 2);
@@ -84,7 +86,8 @@ final class ColdLookups {
                 tasks.add(CompletableFuture.completedFuture(rows));
             }
         }
-        return tasks.stream().map(LoaderPools::awaitResult).toList();
+        LoaderPools.awaitTasks(tasks, cancellation);
+        return tasks.stream().map(CompletableFuture::resultNow).toList();
     }
 
     /** While reads cannot keep up, further ones would only delay the loads, so a read waits for its file's download or repaid load. */

@@ -1,8 +1,10 @@
 package io.wharf.executor.local.cache;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
 import io.wharf.common.MemoryLimiter;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -101,6 +103,15 @@ final class LoaderPools implements AutoCloseable {
         backgroundLoaders.shutdownNow();
         lookupLoaders.shutdownNow();
         rowReaders.shutdown();
+    }
+
+    /** Waits for all of {@code tasks}, or throws the exception of one or of {@code cancellation}. The tasks are not cancelled. */
+    static void awaitTasks(List<? extends CompletableFuture<?>> tasks, Cancellation cancellation) {
+        CompletableFuture<Void> completion = CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
+        try (Cancellation.Registration _ = cancellation.addListener(() -> completion.complete(null))) {
+            awaitResult(completion);
+        }
+        cancellation.throwIfCancelled();
     }
 
     /** Returns the result of {@code task}, or throws its exception. */

@@ -87,7 +87,8 @@ public final class TableCache {
      * Returns {@code found}, with the rows of cold files replaced by copies that are read from Parquet. A file loads in the
      * background once lookups recur in it.
      */
-    public List<SegmentRows> admitLookup(TableSnapshot table, List<SegmentRows> found, List<ColumnUse> uses) {
+    public List<SegmentRows> admitLookup(
+            TableSnapshot table, List<SegmentRows> found, List<ColumnUse> uses, Cancellation cancellation) {
         ColumnDemand demand = usage.createDemand(uses, false);
         usage.recordLookup(uses, demand.clockSeconds());
         for (SegmentRows rows : found) {
@@ -99,7 +100,7 @@ public final class TableCache {
         return findColdFiles(table, Lists.transform(found, SegmentRows::reader), demand)
                         .isEmpty()
                 ? found
-                : coldLookups.readRows(found, demand);
+                : coldLookups.readRows(found, demand, cancellation);
     }
 
     /** Builds, for files that are about to commit, the structures that queries on the table are likely to need. */
@@ -245,13 +246,11 @@ public final class TableCache {
         long awaitedBytes = coldFiles.stream()
                 .mapToLong(file -> file.estimateSizeBytes(uses, structure -> !structure.isBuilt()))
                 .sum();
-        CompletableFuture<Void> loaded = CompletableFuture.allOf(coldFiles.reversed().stream()
-                .map(file -> file.requestStructures(uses, awaitedBytes))
-                .toArray(CompletableFuture<?>[]::new));
-        try (Cancellation.Registration _ = cancellation.addListener(() -> loaded.complete(null))) {
-            LoaderPools.awaitResult(loaded);
-        }
-        cancellation.throwIfCancelled();
+        LoaderPools.awaitTasks(
+                coldFiles.reversed().stream()
+                        .map(file -> file.requestStructures(uses, awaitedBytes))
+                        .toList(),
+                cancellation);
     }
 
     /** Loads as many of {@code dataFiles} as fit, in their order. */

@@ -129,7 +129,8 @@ record SegmentSelector(
             previousAddress = address;
         }
         List<SegmentScan> segments = new ArrayList<>(found.size());
-        for (SegmentRows rows : cache.admitLookup(table, found, valueUses)) {
+        for (SegmentRows rows : cache.admitLookup(
+                table, found, valueUses, execution.getContext().cancellation())) {
             segments.add(new SegmentScan(rows.reader(), ranges, Positions.of(rows.positions())));
         }
         return BoundScan.of(segments);

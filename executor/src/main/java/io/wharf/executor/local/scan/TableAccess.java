@@ -207,7 +207,8 @@ public final class TableAccess {
                 opened.add(new TableCache.SegmentRows(table.openSegment(rows.segment()), rows.positions()));
             }
         }
-        return table.admitLookup(getTable(execution), opened, valueUses);
+        return table.admitLookup(
+                getTable(execution), opened, valueUses, execution.getContext().cancellation());
     }
 
     /** Like {@link #readChunks} for the result of {@link #admitPositions}, which it modifies. */
