@@ -26,7 +26,7 @@ class ConfigurationFileTest {
         assertThat(configuration.local().getGroup("etl").nodes()).isEqualTo(2);
         assertThat(configuration.local().getGroup("ingest").lowPause()).isTrue();
         assertThat(configuration.local().getGroup("finance"))
-                .isEqualTo(new Configuration.Group(1, 2, "", 4096, false, List.of()));
+                .isEqualTo(new Configuration.Group(1, 2, "", 4096, true, List.of()));
 
         ConfigurationFile.writeConfiguration(configuration, directory.resolve("copy.toml"));
         assertThat(ConfigurationFile.readConfiguration(directory.resolve("copy.toml")))
