@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * is a fault in the host that can stall all threads. See journal/heap-growth.md.
  */
 final class HeapTarget {
-    private static final long HEADROOM_BYTES = 1L << 30;
+    private static final long HEADROOM_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 5, 1L << 30, 3L << 30);
     private static final long PERIOD_MILLIS = 500;
 
     private HeapTarget() {}
