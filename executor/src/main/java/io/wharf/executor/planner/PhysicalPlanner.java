@@ -1,5 +1,7 @@
 package io.wharf.executor.planner;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Suppliers;
 import io.wharf.data.TableDefinition;
 import io.wharf.executor.PhysicalPlan;
@@ -25,26 +27,39 @@ public final class PhysicalPlanner implements QueryExecutor {
     private final @Nullable KeyJoinExecutor keyJoins;
     private final boolean usesColumnCache;
 
+    /** Sessions that prepare equal plans use the same columns and summaries, so they share their statistics. */
+    private final LoadingCache<Plan, QueryStatistics> analyticStatistics;
+
     /** Plans without key joins and page scans. */
     public PhysicalPlanner(LocalExecutor local) {
         this(local, null);
     }
 
     public PhysicalPlanner(LocalExecutor local, @Nullable KeyJoinExecutor keyJoins) {
-        this(local.getGeneralExecutor(), local, keyJoins, true);
+        this(
+                local.getGeneralExecutor(),
+                local,
+                keyJoins,
+                true,
+                Caffeine.newBuilder().weakValues().executor(Runnable::run).build(_ -> new QueryStatistics(true)));
     }
 
     private PhysicalPlanner(
-            QueryExecutor general, LocalExecutor local, @Nullable KeyJoinExecutor keyJoins, boolean usesColumnCache) {
+            QueryExecutor general,
+            LocalExecutor local,
+            @Nullable KeyJoinExecutor keyJoins,
+            boolean usesColumnCache,
+            LoadingCache<Plan, QueryStatistics> analyticStatistics) {
         this.general = general;
         this.local = local;
         this.keyJoins = keyJoins;
         this.usesColumnCache = usesColumnCache;
+        this.analyticStatistics = analyticStatistics;
     }
 
     /** Returns a planner for rows that are read once: it scans tables on {@code otherGeneral}, not in the column cache. */
     public PhysicalPlanner withoutColumnCache(QueryExecutor otherGeneral) {
-        return new PhysicalPlanner(otherGeneral, local, keyJoins, false);
+        return new PhysicalPlanner(otherGeneral, local, keyJoins, false, analyticStatistics);
     }
 
     @Override
@@ -72,11 +87,15 @@ public final class PhysicalPlanner implements QueryExecutor {
     }
 
     private PreparedQuery createQuery(Plan plan, @Nullable PhysicalPlan bulkPlan, @Nullable PhysicalPlan localPlan) {
+        boolean isAnalytic = Plans.containsNode(plan, Plan.Aggregate.class::isInstance);
         return new PlannedQuery(
                 plan,
                 bulkPlan,
                 localPlan,
                 Suppliers.memoize(() -> general.prepareQuery(OrderedJoins.lowerJoins(plan))),
-                usesColumnCache ? local.createUsageRecorder(plan) : null);
+                usesColumnCache ? local.createUsageRecorder(plan) : null,
+                isAnalytic && usesColumnCache && localPlan != null
+                        ? analyticStatistics.get(plan)
+                        : new QueryStatistics(isAnalytic));
     }
 }

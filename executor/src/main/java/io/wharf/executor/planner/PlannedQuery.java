@@ -32,9 +32,10 @@ final class PlannedQuery implements PreparedQuery {
             @Nullable PhysicalPlan bulkPlan,
             @Nullable PhysicalPlan localPlan,
             Supplier<PreparedQuery> generalQuery,
-            @Nullable UsageRecorder usageRecorder) {
+            @Nullable UsageRecorder usageRecorder,
+            QueryStatistics statistics) {
         this.plan = plan;
-        this.statistics = new QueryStatistics(Plans.containsNode(plan, Plan.Aggregate.class::isInstance));
+        this.statistics = statistics;
         this.bulkPlan = bulkPlan;
         this.localPlan = localPlan;
         this.generalQuery = generalQuery;
