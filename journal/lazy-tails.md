@@ -33,7 +33,15 @@ loop. Storage, the owner, that node and the client each had an 8-core virtual ma
 | Its p99 from the third window on | 13.4 s, falling to 5.6 s | 146 to 194 ms |
 | Its CPU, cores | 0.62 | 0.39 |
 
-What remains later is presumably the wait for two puts of 1 MiB, the flood's quota of a batch, on a network of some hundred MB/s.
+What remained was the wait for puts of 1 MiB, the flood's quota of a batch, on a network of some hundred MB/s. A smaller fixed quota would
+cap throughput on S3, so `ByteQuota` shrinks it only while transfers are slow. On later builds, with the encoding below:
+
+| Quota | The flood, million rows/s | `etl` p50, ms | `etl` p99, ms |
+|---|---|---|---|
+| 1 MiB, two runs | 1.2 to 1.6 | 106 to 134 | 176 to 336 |
+| For a transfer of 10 ms, one run between them | 1.0 to 1.2 | 48 to 59 | 105 to 141 |
+
+The isolation promise is worth a fifth of a saturated network's throughput.
 
 ## Followers that fall behind
 

@@ -216,6 +216,7 @@ final class CommitLoop {
         }
         StoredEntry entry = decision.entry();
         if (entry != null) {
+            queue.getByteQuota().recordPut(entry.content().size(), ticker.read() - putStartNanos);
             head = decision.head();
             replica.publishOwnedHead(head, putStartNanos);
             durableEntryListener.accept(entry);

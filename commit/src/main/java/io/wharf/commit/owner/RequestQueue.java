@@ -20,7 +20,6 @@ final class RequestQueue {
     static final int MAX_QUEUED_REQUESTS = 8192;
     static final int MAX_BATCH_REQUESTS = 512;
     private static final long MAX_QUEUED_BYTES = 64 << 20;
-    private static final long MAX_BATCH_BYTES = 1 << 20;
 
     private final class GroupQueue {
         final Backlog backlog = new Backlog(DelayLimits.INTERACTIVE, ticker);
@@ -29,18 +28,24 @@ final class RequestQueue {
 
         /** Estimates how many requests do not fit the next batch. The others wait only for storage, however slow it is. */
         int countDeferredRequests() {
-            long quota = Math.min(MAX_BATCH_REQUESTS, requests.size() * MAX_BATCH_BYTES / Math.max(1, byteCount));
+            long quota =
+                    Math.min(MAX_BATCH_REQUESTS, requests.size() * byteQuota.getSizeBytes() / Math.max(1, byteCount));
             return (int) Math.max(0, requests.size() - quota);
         }
     }
 
     private final Ticker ticker;
+    private final ByteQuota byteQuota = new ByteQuota();
     private final List<GroupQueue> rotation = new ArrayList<>();
     private final Map<String, GroupQueue> queuesByGroup = new HashMap<>();
     private int requestCount;
 
     RequestQueue(Ticker ticker) {
         this.ticker = ticker;
+    }
+
+    ByteQuota getByteQuota() {
+        return byteQuota;
     }
 
     boolean isEmpty() {
@@ -78,7 +83,7 @@ final class RequestQueue {
             int endIndex = startIndex + MAX_BATCH_REQUESTS;
             long byteCount = 0;
             Iterator<PendingRequest> requests = queue.requests.iterator();
-            while (requests.hasNext() && batch.size() < endIndex && byteCount < MAX_BATCH_BYTES) {
+            while (requests.hasNext() && batch.size() < endIndex && byteCount < byteQuota.getSizeBytes()) {
                 PendingRequest request = requests.next();
                 if (admission.test(request)) {
                     requests.remove();
