@@ -71,3 +71,49 @@ a key. We infer that 8 threads run unoptimized code and share its profile counte
 
 Transparent huge pages gave 3.48 and 3.74 s for the dense MERGE, against 3.98 and 3.60 s. The JDK's ahead-of-time method profiles
 are untried.
+
+## A node's first MERGE
+
+A restarted `etl` node with its cached files copied 500,000 rows into a staging table, and merged them into 10 million four times,
+with a rollback after each. Milliseconds, in one typical run on an 8-core virtual machine:
+
+| Step | First | Fourth |
+|---|---|---|
+| Parse, bind and plan | 90 | 9 |
+| Read the source | 270 | 16 |
+| Find and sort the keys | 270 | 31 |
+| Decode the target and evaluate | 240 | 83 |
+| Encode, upload and check | 250 | 100 |
+
+No step dominates. Each meets its loops in the interpreter or in profiling C1 code, and the statement loads about 800 classes, 500 of them
+lambdas. Of its samples, 28% were in the compilers, 14% in the interpreter and at least 19% in C1 code. Medians of six alternating runs:
+
+| JVM options | COPY | First MERGE | Second | Fourth |
+|---|---|---|---|---|
+| `bin/jvm.options` | 1,090 | 1,570 | 440 | 270 |
+| A fixed number of compiler threads | 1,140 | 1,470 | 460 | 260 |
+| 12 compiler threads | 1,160 | 1,700 | 450 | 260 |
+| Only C1, without profiling | 820 | 960 | 350 | 340 |
+
+So profiling and C2 cost the first MERGE 0.6 s, and even without them it takes three times as long as a warm one. C1 alone was not
+adopted, because all nodes share their options and it costs warm code a quarter. In two or three runs each, `-XX:-TieredCompilation`,
+`Tier3DelayOn=1`, higher load feedback and fewer loop optimizations gained nothing, and `-XX:-BackgroundCompilation` doubled the time.
+In `bench merge`, ZGC with trap limits of 0 took 1.39 and 1.42 s, and G1 with the default limits 1.41 and 1.49 s.
+
+`FunctionCatalog` took 3% of the samples, all on the session's thread, so a node now initializes it when it starts. We did not time
+that by itself.
+
+In the realistic profile of `bench mixed` at 1x on three machines, a first MERGE took 2.5 s. The statement needed 0.8 s. Its commit
+waited 1.5 s for the dashboards node, of which 0.3 s built columns and 1.2 s prepared summaries. The catch-up ran within that wait.
+
+## One merge operator
+
+Point writes and key joins had each recognized the join on the primary key, and each had assembled the inputs of its row programs.
+`KeyedWrite` and `MergeOperator` now do both, so a bulk `UPDATE ... WHERE key IN (subquery)` became a key join too. The callers differ
+only in how they find target rows: in the column cache, or by page.
+
+| Not merged | Why |
+|---|---|
+| `RangeJoin` | It only divides a plan by key range. Each part is planned as usual, and so reaches the operator |
+| `KeyRecomputation` | It restricts any plan to some keys, also joins on other columns. Running the restricted plans took 5% of its samples |
+| `WriteKeys` as the key join's input | The planner and other nodes receive only the plan. Both now find equalities with `KeyPath.findEqualities` |

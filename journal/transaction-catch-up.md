@@ -89,3 +89,54 @@ Each change by itself:
 
 A join on other columns with an appended source searches the target in every round. Its index would not fit the statement's
 memory at this size, so a query does it, which barely fits a reservation.
+
+## Converging under heavy ingest
+
+These runs used two 8-core virtual machines: one for ingest, and one for storage, `etl`, maintenance and the client. The target had
+20 million rows. 1x is again 80 COPYs and 20 upserts of 500 rows a second, now on 100,000 hot keys. With *full overlap*, all upserted
+keys are in the source; otherwise a tenth of them. Each form ran twice, and identical runs differ by up to a factor of two.
+
+At 6x with full overlap, a plain MERGE, `UPDATE FROM` and the watermark form each got 40001 at least once, and the join on a text
+column always. Timestamps in each round showed three causes:
+
+| Cause | Change |
+|---|---|
+| Every inserted key was discarded and computed again, at 1.5 µs each, although the source lacked it | `RestrictedPlan.selectSourceKeys` probes the source first. The first round of `UPDATE FROM` then had 7,840 stale keys, where similar rounds had had over 50,000 |
+| Recomputed rows passed the inline limit every second round. Their upload and announcement took 35 ms, in which enough rows changed for the next upload | Rounds may together keep three times the limit inline, and continue during every announcement |
+| The writer reserved after a fixed number of attempts, each of which sent its rows to the owner | It runs rounds on its own replica until they stop getting shorter |
+
+They were built together, so only their sum is measured. Seconds, at 6x with full overlap:
+
+| Form | Alone | Before | After |
+|---|---|---|---|
+| Autocommit MERGE | 0.30 | 0.84, 0.90, 1.58, **40001**, 0.68, 0.54 | 1.22, 0.72 |
+| Interactive block | 0.19 | 0.91, 0.97 | 0.49, 0.60 |
+| Watermark that ingest advances | 0.49 | **40001**, 1.65 | 1.49, 0.73 |
+| Appended source | 0.17 | 1.55, 1.13 | 0.64, 0.56 |
+| `UPDATE FROM` | 0.16 | 1.12, 0.73, **40001**, 0.70 | 0.38, 0.44 |
+| Join on a text column | 0.80 | **40001** four times | 2.98, 3.01, 3.49, 3.74, and **40001** twice on a later build |
+| The same with an appended source | 0.59 | **40001** twice | 4.91, 8.50, and **40001** four times |
+
+The join on a text column spent 1.7 µs on each changed row, evenly in six steps. It now probes its source once for each new row
+instead of twice, and all forms remember their recomputed keys in a hash table instead of searching the files again. Those two
+changes were not measured by themselves. Nor were `DecodedColumns`, which replaced a limit on the table's size with the cost of the
+pages read so far, and the exemption of the longest round from the timeout. With them, and a tenth of the overlap:
+
+| Form | Alone | 1x | 6x | 14x |
+|---|---|---|---|---|
+| Autocommit MERGE | 0.34 | 0.62, 0.35 | 0.61, 0.47 | 0.63, 0.52 |
+| Interactive block | 0.25, 0.21 | 0.41, 0.46 | 0.65, 0.53 | 0.74, 1.02 |
+| Appended source | 0.24, 0.19 | 0.38, 0.33 | 0.48, 0.58 | 0.78, 1.44 |
+| `UPDATE FROM` | 0.19, 0.18 | 0.39, 0.39 | 0.41, 0.51 | 0.63, 1.25 |
+| Join on a text column | 1.48, 0.83 | 1.24, 1.02 | 1.52, 1.88 | **40001** twice |
+| The same with an appended source | 0.74, 0.79 | 1.36, 1.56 | 1.93, 2.31 | **40001** twice |
+
+One thread cannot follow 700,000 changed rows a second in a join on other columns. Dividing a round by key is untried.
+
+### MERGEs in succession
+
+At 1x, MERGEs of different keys slowed from 0.7 to 2 s, and from the 21st on most ended in 40001. We had expected their overlapping
+files to be the cause. It was the owner's cache of delete files: once full, Caffeine's frequency filter rejected each new file, and
+the owner asks for a new validation while a commit's delete file is not cached. With LRU eviction, 100 MERGEs in succession, which
+replaced each row two or three times, took 0.4 to 0.7 s at first and 0.2 to 0.4 s at the end, on one machine. An update of 100
+random keys stayed at 3 to 7 ms.
