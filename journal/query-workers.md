@@ -65,3 +65,10 @@ A node starts its workers while it starts itself. Without the optimizing compile
 
 A worker's heap is smaller than the node's, and holds whole chunks: 2,048 values of 250 kB exhaust 256 MB. A statement that crashes
 DuckDB runs twice, so it suspends its lane for two restarts.
+
+## The initial heap
+
+`bench tpch` showed that exact numeric division of 60 million rows had slowed from 1.4 to 5.5 s. Its callbacks allocate on all of DuckDB's
+threads, and a worker's serial collector started with a heap of 64 MiB. With up to 768 MiB, a filter on the quotients of 15 million
+rows took 0.34 s instead of 0.56 on one 8-core virtual machine, and 0.41 instead of 1.03 on another, where the build without
+workers took 0.56. The worker's resident size after those queries was 450 to 510 MB either way.

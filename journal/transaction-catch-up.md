@@ -133,6 +133,28 @@ pages read so far, and the exemption of the longest round from the timeout. With
 
 One thread cannot follow 700,000 changed rows a second in a join on other columns. Dividing a round by key is untried.
 
+### On 100 million rows
+
+Here `etl` and maintenance had one machine, and ingest, storage and the client the other. Every run committed at its first attempt.
+
+| Form | Alone, s | At 1x, s | Ingest p99 meanwhile, ms | At 20x, s |
+|---|---|---|---|---|
+| Autocommit MERGE | 8.23 with no cached file, 0.41 | 0.77, 0.53 | 6 | 1.57, 2.91 |
+| One query string | 0.38, 0.42 | 0.50, 0.49 | 8 | |
+| Block, `REPEATABLE READ` | 0.34, 0.31 | 0.50, 0.85 | 8 | |
+| Block, `READ COMMITTED` | 0.31, 0.34 | 0.95, 0.85 | 8 | 3.90, 5.41 |
+| Watermark | 1.71, 0.98 | 1.56, 1.19 | 9 | |
+| Appended source | 0.32, 0.29 | 0.72, 0.55 | 16 | |
+| `RETURNING` | 0.51, 0.54 | 1.07, 0.94 | 8 | |
+| Join on a text column | 2.83, 2.43 | 3.59, 3.53 | 9 | |
+| The same with an appended source | 2.77, 2.34 | 3.65, 3.59 | 14 | |
+| `UPDATE FROM` | 0.46, 0.41 | 0.75, 0.74 | 14 | 1.69, 2.11 |
+| Upsert | 0.43, 0.43 | 0.83, 0.82 | 14 | |
+| `UPDATE` with a filter | 2.53, 2.06 | 2.70, 2.87 | 12 | |
+
+Blocks and the appended source **miss twice the time alone**. Ingest's p99 was 8 ms without a MERGE, and 16 ms during 15 in succession,
+which took 0.8 to 1.3 s each. At 20x ingest was saturated even before the MERGEs, with a p99 of 1.1 s, so those runs show only that the rounds converge.
+
 ### MERGEs in succession
 
 At 1x, MERGEs of different keys slowed from 0.7 to 2 s, and from the 21st on most ended in 40001. We had expected their overlapping

@@ -8,6 +8,7 @@ import java.util.Set;
 
 /** Builds the command of a worker process from the Java installation and class path of this process. */
 final class WorkerCommand {
+    private static final long MAX_INITIAL_HEAP_BYTES = 768L << 20;
     private static final PinnedClassPath CLASS_PATH = new PinnedClassPath(System.getProperty("java.class.path"));
 
     private final WorkerSettings settings;
@@ -23,7 +24,9 @@ final class WorkerCommand {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-Xms64m",
+                // The serial collector enlarges its young generation only in a full collection, and pages count once
+                // touched.
+                "-Xms" + (Math.min(settings.heapBytes(), MAX_INITIAL_HEAP_BYTES) >> 20) + "m",
                 "-Xmx" + (settings.heapBytes() >> 20) + "m",
                 "-XX:+UseSerialGC",
                 "-XX:+ExitOnOutOfMemoryError",
