@@ -39,9 +39,9 @@ cap throughput on S3, so `ByteQuota` shrinks it only while transfers are slow. O
 | Quota | The flood, million rows/s | `etl` p50, ms | `etl` p99, ms |
 |---|---|---|---|
 | 1 MiB, two runs | 1.2 to 1.6 | 106 to 134 | 176 to 336 |
-| For a transfer of 10 ms, one run between them | 1.0 to 1.2 | 48 to 59 | 105 to 141 |
+| For a transfer of 10 ms, two runs, alternating with those | 1.0 to 1.6 | 48 to 60 | 105 to 150, but 388 in the first window of one run |
 
-The isolation promise is worth a fifth of a saturated network's throughput.
+The isolation promise is worth up to a quarter of a saturated network's throughput.
 
 ## Followers that fall behind
 
