@@ -97,8 +97,9 @@ final class DownloadPolicy {
             usedIndexBytes = cache.measureUsedBytes(USAGE_PERIOD, true);
         }
         boolean isIndex = kind != ObjectKind.DATA_FILE;
-        if ((double) ((isIndex ? usedIndexBytes : usedBytes) + sizeBytes)
-                > (double) capacityBytes * kind.maxCapacityFraction) {
+        if ((!isIndex && !cache.hasDiskSpace(sizeBytes))
+                || (double) ((isIndex ? usedIndexBytes : usedBytes) + sizeBytes)
+                        > (double) capacityBytes * kind.maxCapacityFraction) {
             return false;
         }
         usedBytes += sizeBytes;

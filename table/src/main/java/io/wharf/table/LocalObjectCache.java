@@ -175,13 +175,25 @@ final class LocalObjectCache {
                 .toList();
     }
 
-    /** Evicts objects until the disk has its reserve, or the cache its minimum size. */
+    /**
+     * Evicts objects until the disk has its reserve, or the cache its minimum size. Key indexes in use stay, since their mappings
+     * would keep the space while they are downloaded again.
+     */
     void releaseDiskSpace() {
-        long missingBytes = Math.min(MIN_RESERVED_DISK_BYTES + capacityBytes, MAX_RESERVED_DISK_BYTES)
-                - directory.toFile().getUsableSpace();
-        if (missingBytes > 0) {
-            evictObjects(Math.max(capacityBytes / MIN_SIZE_DIVISOR, getSizeBytes() - missingBytes));
-        }
+        long maxSizeBytes = computeDiskLimit();
+        removeExcessEntries(maxSizeBytes, Long.MAX_VALUE).forEach(LocalObjectCache::deleteFile);
+    }
+
+    /** Returns whether {@link #releaseDiskSpace} would leave the cache {@code objectBytes} more. */
+    boolean hasDiskSpace(long objectBytes) {
+        return getSizeBytes() + objectBytes <= computeDiskLimit();
+    }
+
+    private long computeDiskLimit() {
+        long reservedBytes = Math.min(MIN_RESERVED_DISK_BYTES + capacityBytes, MAX_RESERVED_DISK_BYTES);
+        return Math.max(
+                capacityBytes / MIN_SIZE_DIVISOR,
+                getSizeBytes() + directory.toFile().getUsableSpace() - reservedBytes);
     }
 
     /** Evicts the object, unless it is pinned or is a mapped key index. */
@@ -298,11 +310,12 @@ final class LocalObjectCache {
     }
 
     private void evictObjects(long maxSizeBytes) {
-        removeExcessEntries(maxSizeBytes).forEach(LocalObjectCache::deleteFile);
+        removeExcessEntries(maxSizeBytes, capacityBytes / PROTECTED_INDEX_DIVISOR)
+                .forEach(LocalObjectCache::deleteFile);
     }
 
     /** Returns the files of the removed entries. */
-    private synchronized List<Path> removeExcessEntries(long maxSizeBytes) {
+    private synchronized List<Path> removeExcessEntries(long maxSizeBytes, long maxProtectedIndexBytes) {
         List<Path> evictedFiles = new ArrayList<>();
         long nowNanos = System.nanoTime();
         for (int stepsLeft = 2 * evictionQueue.size();
@@ -313,7 +326,7 @@ final class LocalObjectCache {
             Entry entry = evictionQueue.removeFirst();
 
             boolean isProtected = entry.isIndex
-                    && indexBytes <= capacityBytes / PROTECTED_INDEX_DIVISOR
+                    && indexBytes <= maxProtectedIndexBytes
                     && nowNanos - entry.lastUseNanos < INDEX_PROTECTION_TIME.toNanos();
             if (entry.pinCount > 0 || entry.referenced || isProtected) {
                 entry.referenced = false;

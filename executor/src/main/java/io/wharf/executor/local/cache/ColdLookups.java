@@ -127,7 +127,13 @@ final class ColdLookups {
         long startNanos = System.nanoTime();
         long startCpuNanos = THREADS.getCurrentThreadCpuTime();
         TableCache.SegmentRows gathered = gatherRows(file, rows, demand.uses());
-        recordRead(file, demand, System.nanoTime() - startNanos, THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+        long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+        if (recordRead(file, demand, System.nanoTime() - startNanos, cpuNanos)
+                && transfers.containsKey(file)
+                && cache.getFiles().isCached(file.getFile())) {
+            // A busy file passes the queued ones, and its columns load in parallel.
+            var _ = file.requestStructures(demand.uses(), file.estimateSizeBytes(demand.uses(), _ -> true));
+        }
         return gathered;
     }
 
