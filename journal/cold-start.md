@@ -87,14 +87,16 @@ Between the two default runs, the limit on short reads from the store changed fr
 - **One cost for all structures.** The first `LIKE` query then waited 1.6 s for an ordered index, which takes about 16 times as long.
 - **Downloading a key index at once when reads outpace the downloads** (commit `a95d6aa1`). The worst p99 of uuid upserts on a new node was 6.0 and
   4.5 s with it, and 5.2 and 5.8 s without. It was removed.
-- **Evicting any object to free the disk.** With 100 million uuid keys and a nearly full disk, the MERGE had not committed after 2 minutes, and free
-  space fell while the caches shrank. Probably key indexes were evicted, stayed mapped and were downloaded again. Indexes in use now stay, and lookups
+- **Evicting any object to free the disk.** With 100 million uuid keys and a nearly full disk, the MERGE had not committed after 4 minutes, and free
+  space fell while the caches shrank. Evicted key indexes kept 2.2 GB through their mappings, which displaced the column cache. Indexes in use now stay, and lookups
   download no data file into the reserve. That run was not repeated.
 - **Unpacking a page in one loop** changed nothing once compiled: 265 and 304 ms against 270. It stays because both decoders share it.
 
 ## Limits
 
 - A new node under the full load misses the goal of 200 ms within 10 s.
+- With uuid keys, the one run on 100 million rows missed widely. Ingest needed 34 s, and had later seconds of up to 2 s. Dashboards, which shared their machine and that
+  nearly full disk with `etl` and a storage node, never recovered.
 - Awaited loads and key index reads share a connection with background downloads, without priority.
 - A load still takes 11 ns a value. A third of it packs values twice, since their bounds are not known in advance.
 - Decoded columns do not survive a restart.
