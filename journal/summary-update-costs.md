@@ -42,8 +42,12 @@ the second run stalled while it grew. No answer was wrong.
 | And causes 2, 5 and the lock of 3 | 131; 840; 4,162 | 4.7 | 5.0 to 5.4 | 1.1 to 1.3 |
 | And 16 instead of 40 bytes for each group, indexed differences, parallel preparation | 32; 430; 659 | 4.3 | 4.4 to 4.8 | 0.8 to 1.1 |
 | And cause 4 | 18; 69; 172 | 2.3 | 4.2 to 4.5 | 0.9 to 1.2 |
+| The same, on a later build | 21; 25; 113 | 2.7 | 4.2 to 5.0 | 1.1 to 1.2 |
+| And shared plan statistics | 17; 20; 40 | 2.1 | 4.1 to 4.3 | 1.0 |
 
-| At 1x | Before | After all |
+At 6x, without the last change, the p99 was **262; 631; 913 ms**, and summaries took 1.2 to 1.5 cores.
+
+| At 1x | Before | After cause 4 |
 |---|---|---|
 | `recent_top_customers` from the start of the MERGE: p50; p99, ms | 12.3; 877 | 4.3; 12.3 |
 | Mix p99 during; after the MERGE, ms | 28.8; 11.5 | 5.8; 6.5 |
@@ -51,9 +55,16 @@ the second run stalled while it grew. No answer was wrong.
 | Closed loop: queries/s; p99, ms | 17,187; 205 | 26,241; 114 |
 | MERGE, s | 3.7 | 2.0 |
 
+## Single queries that took seconds
+
+With a p99 of 20 ms, a few queries still took 4 to 19 s. The first guesses were rebuilds and evicted columns, but a log of all large scans
+and fallbacks showed none that explained them. Each prepared plan had its own `QueryStatistics`. A session whose first run had found cold
+columns sent its next ten runs to DuckDB, minutes after the summary was built. Equal plans now share their statistics, and the maximum at 4x
+fell from 3,785 to 198 ms.
+
 ## Distance from the roofline
 
-At 4x, about 240,000 rows a second enter or leave the table. The costs come from the last run's profile. The rooflines are estimates.
+At 4x, about 240,000 rows a second enter or leave the table. The costs come from the profile of the run after cause 4. The rooflines are estimates.
 
 | Work | Cores at 4x | Cost | Roofline |
 |---|---|---|---|
