@@ -62,6 +62,10 @@ and a spurious event need no further code. Busy carriers poll every 0.5 ms, so t
 Together with the [executor's changes](dashboard-queries.md), the dashboards' median at 1x fell from 3.3 to 2.0 ms between machines, and
 the p99 of six bursts from 102 to 73 ms.
 
+With 2,000 busy clients beside 250,000 rows/s, an 8-core node answered 29,233 queries a second and left a fifth of its cores idle:
+carriers parked on the lock of the `PriorityBlockingQueue`. They now spin for up to 50 µs first, and it answered 42,075. Those are
+single runs, and the second build also had some unrelated changes.
+
 ## COPY
 
 The decoder finds the fields of a row in one pass, removes quotes in place, and parses the usual spellings of integers, numerics,

@@ -48,7 +48,8 @@ background loaders took 2% of a node at 5x. What remained was five dependent cac
 | Baseline with those limits and transparent huge pages: G1 instead of ZGC | 165 to 158, with pauses of 13 to 26 ms |
 
 The baseline's profile is flat: apart from the socket write, no method has over 4% of the session threads' time. Joins take 11%, key
-searches 7%, pruning 3%, and sockets 12%. A query allocates about 70 KB.
+searches 7%, pruning 3%, and sockets 12%. A query allocated about 70 KB. Group tables, joins and chunks now allocate less, which was not
+measured by itself.
 
 ## Other forms of a statement
 

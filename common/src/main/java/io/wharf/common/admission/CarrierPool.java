@@ -1,11 +1,13 @@
 package io.wharf.common.admission;
 
 import java.time.Duration;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Platform threads that run virtual threads, earliest deadline first. Nothing preempts a virtual thread, so the pool adds a
@@ -23,6 +25,9 @@ final class CarrierPool {
     private static final int IDLE_TIMEOUT_MILLIS = 1000;
 
     private static final int MIN_SPARE_CARRIER_COUNT = 4;
+
+    /** The queue is locked for far less time than it takes to park and wake a thread. */
+    private static final long MAX_SPIN_NANOS = 50_000;
 
     private record Task(Runnable continuation, long deadlineNanos) implements Comparable<Task> {
         @Override
@@ -62,9 +67,8 @@ final class CarrierPool {
             } else {
                 pollSocketsIfDue(events);
             }
-            Task task = tasks.poll();
+            Task task = pollTask();
             if (task != null) {
-                waitingCount.decrementAndGet();
                 wakeCarrier();
                 startNanos = System.nanoTime();
                 busy = true;
@@ -85,8 +89,9 @@ final class CarrierPool {
     private final Epoll.Events monitorEvents = new Epoll.Events();
     private final SocketPoller poller = new SocketPoller(epoll);
     private final Set<Carrier> carriers = ConcurrentHashMap.newKeySet();
-    private final Queue<Task> tasks = new PriorityBlockingQueue<>();
-    private final AtomicInteger waitingCount = new AtomicInteger();
+    private final ReentrantLock queueLock = new ReentrantLock();
+    private final Queue<Task> tasks = new PriorityQueue<>();
+    private volatile int waitingCount;
     private final AtomicInteger idleCount = new AtomicInteger();
     private volatile int targetCarrierCount;
     private volatile long lastPollNanos = System.nanoTime();
@@ -102,16 +107,14 @@ final class CarrierPool {
     }
 
     void submitContinuation(Runnable continuation, long deadlineNanos) {
-        tasks.add(new Task(continuation, deadlineNanos));
-        waitingCount.incrementAndGet();
+        addTask(new Task(continuation, deadlineNanos));
         if (!(Thread.currentThread() instanceof Carrier carrier && carrier.isPolling(this))) {
             wakeCarrier();
         }
     }
 
     int getWaitingCount() {
-        // A task can be taken before it is counted.
-        return Math.max(0, waitingCount.get());
+        return waitingCount;
     }
 
     /** One thread calls this once in each {@link #TIME_SLICE}. */
@@ -120,8 +123,40 @@ final class CarrierPool {
         pollSocketsIfDue(monitorEvents);
     }
 
+    private void addTask(Task task) {
+        lockQueue();
+        try {
+            tasks.add(task);
+            waitingCount = tasks.size();
+        } finally {
+            queueLock.unlock();
+        }
+    }
+
+    private @Nullable Task pollTask() {
+        lockQueue();
+        try {
+            Task task = tasks.poll();
+            waitingCount = tasks.size();
+            return task;
+        } finally {
+            queueLock.unlock();
+        }
+    }
+
+    private void lockQueue() {
+        long startNanos = System.nanoTime();
+        while (!queueLock.tryLock()) {
+            if (System.nanoTime() - startNanos > MAX_SPIN_NANOS) {
+                queueLock.lock();
+                return;
+            }
+            Thread.onSpinWait();
+        }
+    }
+
     private void wakeCarrier() {
-        if (waitingCount.get() > 0 && idleCount.get() > 0) {
+        if (waitingCount > 0 && idleCount.get() > 0) {
             epoll.wakeThread();
         }
     }
