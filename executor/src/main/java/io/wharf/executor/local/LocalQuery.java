@@ -61,6 +61,10 @@ final class LocalQuery implements PhysicalPlan {
             if (columns.getUnmapCount() == unmapCount) {
                 throw e;
             }
+            if (!Thread.currentThread().isVirtual()) {
+                // The JVM also interrupts a platform thread whose access it aborts, which would close its next file channel.
+                var _ = Thread.interrupted();
+            }
             if (retriesAfterEviction) {
                 return tryExecute(context, false);
             }
