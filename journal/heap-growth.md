@@ -76,3 +76,20 @@ A wrong guess: the trap limits do not cause the long compilations. Without them 
 a third of its time and spends as much in the compiled code, so it loses in a long run.
 
 G1's `G1ConcRefinementThreads=0` went too: the idle-priority threads that needed it are now in the query workers.
+
+## Trap limits and headroom at 14x
+
+Limits of 0 also disable loop predication and the intrinsic that allocates a capturing lambda, which cost 13% of the query CPU in two paired runs. So they
+were timed again: the baseline profile at 14x (28,000 queries/s) on 24 cores, from a just-started cluster, in two series of three alternating runs.
+
+| Series | Limits | Queries/s in the first 10 s | In the fourth 10 s | Dashboards' cores, of 7 | Dashboard p99 after the MERGE, ms |
+|---|---|---|---|---|---|
+| 5da7d9e | 0 | 21,230; 22,712; 26,692 | 21,593; 24,041; 28,914 | 6.7; 7.0; 6.8 | Backlog; backlog; 223 |
+| | The JDK's | 3,320; 3,444; 5,191 | 22,433; 31,614; 33,440 | 6.6; 6.8; 7.0 | Backlog; backlog; 705 |
+| d60568d | 0 | 24,864; 25,997; 27,756 | 31,495; 29,864; 27,931 | 6.6; 6.4; 6.0 | 229; 171; 354 |
+| | **1 for each method** | 21,714; 21,621; 26,348 | 27,919; 27,999; 27,973 | 5.8; 5.8; 5.6 | 24; 28; 132 |
+
+The JDK's limits give the best code, but lose the first 10 s to recompilation. One trap of each kind keeps most of both gains.
+
+The runs with the JDK's limits also had a headroom of a fifth of the heap instead of 1 GB. The collector's threads then used 0.12 to 0.17 cores on the ingest and
+dashboards nodes instead of 0.25 to 0.51, so that stayed.

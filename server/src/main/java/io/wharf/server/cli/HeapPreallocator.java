@@ -36,7 +36,11 @@ final class HeapPreallocator {
 
     private HeapPreallocator() {}
 
-    static void startPreallocation() {
+    /** Does nothing under another collector. */
+static void startPreallocation() {
+if (HeapTarget.findZgcOldGeneration().isEmpty()) {
+return;
+}
         Thread.ofPlatform().name("heap-preallocation").daemon().start(() -> {
             try {
                 extendHeapFile(findHeapFile());

@@ -9,7 +9,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps ZGC's soft heap limit a fixed headroom above the old generation, so that new objects reuse memory that the process
+ * Keeps ZGC's soft heap limit a bounded headroom above the old generation, so that new objects reuse memory that the process
  * has already touched. Left alone, ZGC spreads them over the whole maximum heap, and on a virtual machine each first touch
  * is a fault in the host that can stall all threads. See journal/heap-growth.md.
  */

@@ -39,7 +39,8 @@ final class StorageCommand implements Callable<Integer> {
         if (format) {
             process.formatDirectory();
         } else {
-            process.runNode(options.createRuntime(), trustDisk);
+            HeapPreallocator.startPreallocation();
+process.runNode(options.createRuntime(), trustDisk);
         }
         return 0;
     }

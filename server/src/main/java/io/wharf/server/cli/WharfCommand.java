@@ -45,10 +45,7 @@ public final class WharfCommand implements StoreProvider {
     public static void main(String[] arguments) {
         // With the default, virtual threads poll the sockets, and some connections starve while all carriers are busy.
         System.setProperty("jdk.pollerMode", "SYSTEM_THREADS");
-        HeapTarget.findZgcOldGeneration().ifPresent(oldGeneration -> {
-            HeapTarget.startUpdates(oldGeneration);
-            HeapPreallocator.startPreallocation();
-        });
+        HeapTarget.findZgcOldGeneration().ifPresent(HeapTarget::startUpdates);
         System.exit(createCommandLine().execute(arguments));
     }
 
