@@ -33,6 +33,13 @@ public final class WharfException extends RuntimeException {
         this.sqlState = sqlState;
     }
 
+    /** A refusal has no stack trace, which would cost as much as a small query. */
+    private WharfException(String message, Duration retryAfter) {
+        super(message, null, true, false);
+        this.sqlState = SqlState.INSUFFICIENT_RESOURCES;
+        this.retryAfter = retryAfter;
+    }
+
     /** Returns the 0A000 error that names {@code feature}. */
     public static WharfException createUnsupported(String feature) {
         return new WharfException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
@@ -40,9 +47,7 @@ public final class WharfException extends RuntimeException {
 
     /** Returns the 53000 error, whose hint tells the client when to retry. */
     public static WharfException createOverloaded(String message, Duration retryAfter) {
-        WharfException exception = new WharfException(SqlState.INSUFFICIENT_RESOURCES, message);
-        exception.retryAfter = retryAfter;
-        return exception.withHint("retry_after_ms=" + retryAfter.toMillis());
+        return new WharfException(message, retryAfter).withHint("retry_after_ms=" + retryAfter.toMillis());
     }
 
     /** Returns the delay that the hint of {@link #createOverloaded} states, or zero for another error. */

@@ -62,7 +62,8 @@ final class LocalQuery implements PhysicalPlan {
                 throw e;
             }
             if (!Thread.currentThread().isVirtual()) {
-                // The JVM also interrupts a platform thread whose access it aborts, which would close its next file channel.
+                // The JVM also interrupts a platform thread whose access it aborts, which would close its next file
+                // channel.
                 var _ = Thread.interrupted();
             }
             if (retriesAfterEviction) {

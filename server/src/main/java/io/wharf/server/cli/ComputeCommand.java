@@ -67,8 +67,8 @@ final class ComputeCommand implements Callable<Integer> {
         new ComputeNode(options.createRuntime(), configuration, address, options.listenHost, options.directory)
                 .startNode(adminPasswordFile);
         // Any earlier, it would compete with the start for the host's new memory.
-HeapPreallocator.startPreallocation();
-Thread.currentThread().join();
+        HeapPreallocator.startPreallocation();
+        Thread.currentThread().join();
         return 0;
     }
 }

@@ -37,10 +37,10 @@ final class HeapPreallocator {
     private HeapPreallocator() {}
 
     /** Does nothing under another collector. */
-static void startPreallocation() {
-if (HeapTarget.findZgcOldGeneration().isEmpty()) {
-return;
-}
+    static void startPreallocation() {
+        if (HeapTarget.findZgcOldGeneration().isEmpty()) {
+            return;
+        }
         Thread.ofPlatform().name("heap-preallocation").daemon().start(() -> {
             try {
                 extendHeapFile(findHeapFile());

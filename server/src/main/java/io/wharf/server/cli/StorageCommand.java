@@ -40,7 +40,7 @@ final class StorageCommand implements Callable<Integer> {
             process.formatDirectory();
         } else {
             HeapPreallocator.startPreallocation();
-process.runNode(options.createRuntime(), trustDisk);
+            process.runNode(options.createRuntime(), trustDisk);
         }
         return 0;
     }
