@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadCommandTest {
     @TempDir
@@ -178,5 +180,84 @@ class LoadCommandTest {
         assertThat(result.exitCode()).isZero();
         assertThat(cluster.runPsql("etl-0", "SELECT (visit_time AT TIME ZONE 'UTC')::time FROM visits ORDER BY 1"))
                 .isEqualTo("03:00:00\n12:00:00\n");
+    }
+
+    @Test
+    void exportedFileHasExactTypesAndLoadsBack() throws Exception {
+        String columns = """
+        (id int, "Small ""n"" " smallint, big bigint, flag bool, ratio real, score float8, cost numeric(8,2),
+         wide numeric(38,10), free numeric, day date, clock time, local_time timestamp, instant timestamptz,
+         duration interval, key uuid, photo bytea, raw json, document jsonb, note text, code char(3),
+         tags text[], instants timestamptz[], amounts numeric[], documents jsonb[], photos bytea[], durations interval[])
+        """;
+        cluster.executeSql("etl-0", "CREATE TABLE exported " + columns);
+        cluster.executeSql("etl-0", "CREATE TABLE imported " + columns);
+        cluster.runPsql("etl-0", """
+        INSERT INTO exported VALUES (1, -32768, 9223372036854775807, true, 0.1, 0.30000000000000004, -1.5,
+          1234567890123456789012345678.0123456789, 123456789012345678.125, '0044-03-15 BC', '23:59:59.999999',
+          '2024-03-10 02:30:00.000001', '1500-01-01 00:00:00.000001+02', '1 mon -2 days 0.000001 sec',
+          'f0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '\\x00ff5c', '{"b": 1,  "b": 2}', '{"a": 1.10}', '', 'a',
+          '{"a,b",NULL,"NULL",""}', '{"2024-11-03 05:30+00",NULL}', '{0.001,NULL,100.125}', ARRAY['{"a": null}'::jsonb],
+          ARRAY['\\x00'::bytea], '{"1 day"}');
+        INSERT INTO exported (id, ratio, score, tags) VALUES (2, 'NaN', '-Infinity', '{}');
+        INSERT INTO exported (id) SELECT generate_series(3, 10000)
+        """);
+        Path file = directory.resolve("export's [1].parquet");
+        ProcessBuilder export = Programs.prepareWharf(List.of(
+                "export",
+                "--dir=" + cluster.getDirectory(),
+                "--query=SELECT * FROM exported WHERE '{\"a\": 1}'::jsonb ? 'a';",
+                "--time-zone=Asia/Tokyo",
+                file.toString()));
+        export.environment().put("TZ", "America/New_York");
+
+        Programs.Result result = Programs.runProgram(export.command(), export.environment(), "");
+
+        assertThat(result.exitCode()).as(result.errors()).isZero();
+        cluster.runWharf("load", "--table=imported", file.toString());
+        assertThat(cluster.runPsql("etl-0", "SELECT * FROM imported ORDER BY id").lines())
+                .containsExactlyElementsOf(cluster.runPsql("etl-0", "SELECT * FROM exported ORDER BY id").lines().toList());
+        Path renamedFile = Files.move(file, directory.resolve("exported.parquet"));
+        try (DuckDbInstance duckDb = ComputeNode.openFileCodec(directory);
+                DuckDbConnection connection = duckDb.connect()) {
+            String sql = "SELECT string_agg(column_type, ', ') FROM (DESCRIBE FROM read_parquet(%s))"
+                    .formatted(DuckDbTypes.quoteString(renamedFile.toString()));
+            assertThat(connection.query(sql, List.of(SqlType.TEXT)).readAllBatches().getFirst().getRow(0))
+                    .containsExactly("INTEGER, SMALLINT, BIGINT, BOOLEAN, FLOAT, DOUBLE, DECIMAL(8,2), DECIMAL(38,10), "
+                            + "DECIMAL(38,3), DATE, TIME, TIMESTAMP, TIMESTAMP WITH TIME ZONE, VARCHAR, UUID, BLOB, JSON, JSON, "
+                            + "VARCHAR, VARCHAR, VARCHAR[], TIMESTAMP WITH TIME ZONE[], DECIMAL(38,3)[], JSON[], BLOB[], VARCHAR[]");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        SELECT CASE WHEN n = 9000 THEN 'infinity'::date END AS day FROM generate_series(1, 9000) n | column "day": row 9000 has the value infinity
+        SELECT ARRAY['24:00'::time] AS clocks | column "clocks": row 1 has the value 24:00:00
+        SELECT unnest('{1e30,1e-10}'::numeric[]) AS amount | column "amount": its values need 31 integer digits and 10 fractional
+        SELECT 1 AS id, 2 AS "ID" | column "ID": the name is not unique
+        SELECT 1 / 0 | SQLSTATE 22012
+        CREATE TABLE unexpected (id int) | SQLSTATE 25006
+        """)
+    void failedExportNamesTheCauseAndKeepsThePreviousFile(
+            String query, String expectedError, @TempDir Path outputDirectory) throws Exception {
+        Path file = Files.writeString(outputDirectory.resolve("result.parquet"), "previous");
+
+        Programs.Result result = cluster.tryWharf("export", "--overwrite", "--query=" + query, file.toString());
+
+        assertThat(result.errors()).contains(expectedError);
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(file).hasContent("previous");
+        assertThat(outputDirectory.toFile().list()).containsExactly("result.parquet");
+    }
+
+    @Test
+    void exportReplacesAFileOnlyWithOverwrite() throws Exception {
+        Path file = Files.writeString(directory.resolve("existing.parquet"), "previous");
+        String query = "--query=SELECT 1::numeric AS amount WHERE false";
+
+        assertThat(cluster.tryWharf("export", query, file.toString()).errors()).contains("--overwrite");
+        assertThat(file).hasContent("previous");
+        assertThat(cluster.runWharf("export", query, "--overwrite", file.toString())).contains("Exported 0 rows");
+        assertThat(file).content(StandardCharsets.ISO_8859_1).startsWith("PAR1").contains("amount");
     }
 }

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Command;
             DemoCommand.class,
             ClusterCommand.class,
             LoadCommand.class,
+            ExportCommand.class,
             BenchCommand.class,
             StorageCommand.class,
             WitnessCommand.class,
@@ -76,6 +78,7 @@ public final class WharfCommand implements StoreProvider {
             case AccessDeniedException denied -> "permission denied for " + denied.getFile();
             case StoreUnavailableException _ ->
                 "the storage is unavailable; check that the cluster is running: " + exception.getMessage();
+            case SQLException error -> error.getMessage() + " (SQLSTATE " + error.getSQLState() + ")";
             case UsageException _, WharfException _ -> String.valueOf(exception.getMessage());
             case IOException _, UncheckedIOException _ -> exception.toString();
             default -> throw exception;

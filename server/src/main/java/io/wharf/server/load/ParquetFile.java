@@ -7,7 +7,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.duckdb.DuckDbConnection;
-import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.server.ParquetScans;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.io.IOException;
@@ -44,9 +44,7 @@ final class ParquetFile implements InputFile {
             footer.writeRawCopy(path, file);
         }
         connection = workspace.getConnection();
-        // DuckDB expands patterns in file names, and brackets make a pattern character literal.
-        source = " FROM read_parquet(" + DuckDbTypes.quoteString(file.toString().replaceAll("[*?\\[]", "[$0]"))
-                + ", hive_partitioning = false)";
+        source = " FROM " + ParquetScans.formatScan(file);
         List<String> sourceTypes = queryTexts("SELECT column_type FROM (DESCRIBE" + source + ")");
         totalRowCount =
                 Long.parseLong(queryTexts("SELECT count(*)::VARCHAR" + source).getFirst());

@@ -1,23 +1,19 @@
 package io.wharf.server.load;
 
 import com.google.common.base.CharMatcher;
-import io.wharf.data.SqlType;
+import io.wharf.server.ResultSets;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.sql.Connection;
 import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import org.postgresql.jdbc.PgResultSet;
 
 /**
  * The table that files are loaded into.
@@ -37,19 +33,7 @@ record TargetTable(String name, List<ResultColumn> columns, List<String> skipped
         }
         try (Statement statement = connection.createStatement();
                 ResultSet rows = statement.executeQuery("SELECT * FROM " + name + " LIMIT 0")) {
-            ResultSetMetaData metadata = rows.getMetaData();
-            List<ResultColumn> columns = new ArrayList<>();
-            for (int number = 1; number <= metadata.getColumnCount(); number++) {
-                SqlType type = SqlType.findByOid(rows.unwrap(PgResultSet.class).getColumnOID(number))
-                        .orElse(SqlType.TEXT);
-                if (Objects.requireNonNullElse(type.elementType(), type).equals(SqlType.NUMERIC)
-                        && metadata.getPrecision(number) > 0) {
-                    SqlType numeric = SqlType.createNumeric(metadata.getPrecision(number), metadata.getScale(number));
-                    type = type.elementType() == null ? numeric : SqlType.createArray(numeric);
-                }
-                columns.add(new ResultColumn(metadata.getColumnName(number), type));
-            }
-            return new TargetTable(name, columns, skippedFieldNames);
+            return new TargetTable(name, ResultSets.readColumns(rows), skippedFieldNames);
         }
     }
 

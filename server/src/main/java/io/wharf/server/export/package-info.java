@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.server.export;
+
+import org.jspecify.annotations.NullMarked;
