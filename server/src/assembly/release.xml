@@ -15,6 +15,10 @@
         <include>docs/**</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>src/systemd</directory>
+      <outputDirectory>systemd</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>
