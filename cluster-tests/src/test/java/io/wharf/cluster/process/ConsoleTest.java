@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.cluster.harness.TestCluster;
+import io.wharf.server.console.ConsoleHandler;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The web console of the node ingest-0, over HTTP. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -136,8 +139,40 @@ class ConsoleTest {
                 .contains("wharf_refusals_total 1.0", "wharf_statements_seconds_bucket{le=\"0.2\"}");
     }
 
+    /** A request without credentials needs neither the engine nor the sampler. */
+    @ParameterizedTest
+    @CsvSource({"192.0.2.2, 192.0.2.1, 403", "2001:db8::2, 2001:db8::1, 403", "192.0.2.1, 192.0.2.1, 401", "127.0.0.2, 127.0.0.1, 401"})
+    @SuppressWarnings("NullAway")
+    void refusesOtherHostsBeforeRequestingAPassword(String clientAddress, String serverAddress, int expectedStatus) throws IOException {
+        FakeHttpExchange exchange = new FakeHttpExchange(clientAddress, serverAddress);
+        exchange.getRequestHeaders().set("X-Forwarded-For", "127.0.0.1");
+        new ConsoleHandler(null, "ingest", null).handle(exchange);
+        assertThat(exchange.getResponseCode()).isEqualTo(expectedStatus);
+        assertThat(exchange.getResponseHeaders().containsKey("WWW-Authenticate")).isEqualTo(expectedStatus == 401);
+    }
+
     @Test
-    @Order(Integer.MAX_VALUE)
+    void showsStatementTimeoutsAsErrors() throws Exception {
+        try (Connection connection = cluster.openConnection("ingest-0");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET statement_timeout = 20");
+            for (int index = 0; index < 20; index++) {
+                assertThatThrownBy(() -> statement.execute("SELECT pg_sleep(10)")).hasFieldOrPropertyWithValue("SQLState", "57014");
+            }
+        }
+        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(readGroupPanel("ingest"))
+                .contains("Errors</dt><dd>20<", "<path class=\"errors\" d=\"M"));
+    }
+
+    @Test
+    void printsTheConsoleUrlOfEachComputeNode() throws Exception {
+        assertThat(cluster.runWharf("cluster", "start")).contains(
+                createRequest("ingest-0", "/", "").build().uri().toString(),
+                createRequest("etl-0", "/", "").build().uri().toString());
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 2)
     void showsFailedNodesAndTheNewOwner() throws Exception {
         cluster.executeSql("etl-0", "CREATE DATABASE \"<b>sales\"");
         awaitText("&lt;b&gt;sales etl etl etl-0 up 1", "storage-2 up", "All nodes serve.");
@@ -147,6 +182,25 @@ class ConsoleTest {
         awaitText(
                 "storage-2 cannot serve: its process does not answer",
                 "etl-0 cannot serve: its process is not running");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void omitsARemovedNode() throws Exception {
+        cluster.runWharf("cluster", "remove-node", "etl-0");
+        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(readPage(adminLogin)).doesNotContain("etl-0"));
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void refreshesTheErrorPageWhileStorageIsUnavailable() throws Exception {
+        cluster.killNode("storage-0");
+        cluster.killNode("storage-1");
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            HttpResponse<String> response = sendRequest(createRequest("ingest-0", "/", adminLogin));
+            assertThat(response.statusCode()).isEqualTo(503);
+            assertThat(response.headers().firstValue("Refresh")).hasValue("5");
+        });
     }
 
     /** Waits until the page, without its tags, contains all of {@code expectedTexts}. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -122,11 +123,12 @@ final class ClusterCommand {
                         node.host(), node.sqlPort(), ComputeNode.ADMIN_USER, databaseName, node.id());
             }
         }
-        nodes.stream()
-                .filter(LocalNode::isCompute)
-                .findFirst()
-                .ifPresent(node -> output.printf(
-                        "The web console, with the same login: http://%s:%d/%n", node.host(), node.httpPort()));
+        String consoleUrls = nodes.stream().filter(LocalNode::isCompute)
+                .map(node -> "  http://%s:%d/    # %s%n".formatted(node.host(), node.httpPort(), node.id()))
+                .collect(Collectors.joining());
+        if (!consoleUrls.isEmpty()) {
+            output.printf("Each compute node serves the web console, with the same login:%n%s", consoleUrls);
+        }
     }
 
     private PrintWriter getOutput() {

@@ -1,5 +1,6 @@
 package io.wharf.server.console;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import io.wharf.commit.CommitService;
 import io.wharf.engine.Engine;
@@ -12,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Samples this node's {@link StatementMetrics} once a window, and reports its recent activity to any node that asks.
@@ -63,10 +65,14 @@ public final class ActivityRecorder implements AutoCloseable {
                         .toMillis(),
                 StatementCounts.readProcessTotals(),
                 List.copyOf(windows).reversed(),
-                engine.listRunningStatements().stream()
-                        .sorted(Comparator.comparingLong(RunningStatement::elapsedMicros)
-                                .reversed())
-                        .limit(MAX_STATEMENT_COUNT)
-                        .toList());
+selectLongestStatements(engine.listRunningStatements()));
+    }
+
+    /** The limit applies to each user, because the rendering node filters by user. */
+    static List<RunningStatement> selectLongestStatements(List<RunningStatement> statements) {
+        return statements.stream()
+                .collect(Collectors.groupingBy(RunningStatement::userName,
+                        Comparators.greatest(MAX_STATEMENT_COUNT, Comparator.comparingLong(RunningStatement::elapsedMicros))))
+                .values().stream().flatMap(List::stream).toList();
     }
 }

@@ -96,6 +96,9 @@ public final class ConsoleHandler implements HttpHandler {
     }
 
     private static void sendError(HttpExchange exchange, int status, @Nullable String message) throws IOException {
+        if (status == HttpURLConnection.HTTP_UNAVAILABLE) {
+            exchange.getResponseHeaders().set("Refresh", Long.toString(ActivityRecorder.WINDOW.toSeconds()));
+        }
         MonitoringServer.sendResponse(exchange, status, "text/plain", message + "\n");
     }
 }

@@ -49,7 +49,7 @@ record ConsolePage(
                 .reduce(1, Math::max);
         int minuteCount = Math.ceilDiv(windowCount, GroupPanel.WINDOWS_PER_MINUTE);
         Map<String, List<String>> nodeIdsByGroup = sample.topology().nodes().values().stream()
-                .filter(node -> visibility.showsUsage(node.getGroupName()))
+                .filter(node -> node.state() != NodeRecord.State.STOPPED && visibility.showsUsage(node.getGroupName()))
                 .sorted(Comparator.comparing(NodeRecord::getNodeId))
                 .collect(Collectors.groupingBy(
                         NodeRecord::getGroupName,

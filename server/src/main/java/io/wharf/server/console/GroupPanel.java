@@ -20,12 +20,12 @@ record GroupPanel(
         String statementRate,
         String median,
         String p99,
-        long refusalCount,
+        long errorCount, long refusalCount,
         String medianPath,
         String p99Path,
         String maxRate,
         String statementPath,
-        String refusalPath) {
+        String errorPath, String refusalPath) {
     private static final int PLOT_WIDTH = 300;
     private static final int PLOT_HEIGHT = 100;
     /** The latency axis is logarithmic, from 0.1 ms to 10 s. */
@@ -50,7 +50,7 @@ record GroupPanel(
         List<StatementCounts> lastWindows = windows.subList(0, Math.min(windows.size(), WINDOWS_PER_MINUTE));
         StatementCounts lastMinute = lastWindows.stream().reduce(StatementCounts.ZERO, StatementCounts::addCounts);
         double maxCount = windows.stream()
-                .mapToLong(window -> Math.max(window.getStatementCount(), window.refusalCount()))
+                .mapToLong(window -> Math.max(window.getStatementCount(), window.errorCount()))
                 .reduce(ActivityRecorder.WINDOW.toSeconds(), Math::max);
         return new GroupPanel(
                 groupName,
@@ -61,11 +61,12 @@ record GroupPanel(
                 formatRate((double) lastMinute.getStatementCount() / Math.max(1, lastWindows.size())),
                 formatLatency(lastMinute.estimateLatencyMillis(0.5)),
                 formatLatency(lastMinute.estimateLatencyMillis(0.99)),
-                lastMinute.refusalCount(),
+                lastMinute.errorCount(), lastMinute.refusalCount(),
                 formatPath(windows, windowCount, window -> scaleLatency(window.estimateLatencyMillis(0.5))),
                 formatPath(windows, windowCount, window -> scaleLatency(window.estimateLatencyMillis(0.99))),
                 formatRate(maxCount),
                 formatPath(windows, windowCount, window -> window.getStatementCount() / maxCount),
+formatPath(windows, windowCount, window -> window.errorCount() == 0 ? Double.NaN : window.errorCount() / maxCount),
                 formatPath(
                         windows,
                         windowCount,

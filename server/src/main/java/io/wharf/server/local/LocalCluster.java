@@ -2,8 +2,10 @@ package io.wharf.server.local;
 
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterStatus;
+import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
+import io.wharf.catalog.Topology;
 import io.wharf.maintenance.backup.BackupRestorer;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
@@ -23,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, changes and stops a cluster whose nodes are processes on this machine. */
@@ -180,9 +183,25 @@ public final class LocalCluster {
                     && layout.nodes().stream().filter(LocalNode::isCompute).count() == 1) {
                 throw new UsageException("node " + nodeId + " cannot be removed: it is the last compute node");
             }
+            boolean hasExited = findProcesses(List.of(node)).isEmpty();
             stopNodes(List.of(node));
+            if (node.isCompute() && hasExited && !findProcesses(layout.nodes()).isEmpty()) {
+                recordShutdown(nodeId);
+            }
             directory.writeCluster(layout.removeNode(node), directory.readConfiguration());
             Directories.deleteDirectory(directory.getNodeDirectory(node).path());
+        }
+    }
+
+    /** Marks an evicted node whose process has exited as stopped, so that the console no longer reports it as failed. */
+    private void recordShutdown(String nodeId) throws IOException {
+        try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
+            var _ = new Catalog(connection.getStore()).updateTopology(topology -> {
+                TreeMap<String, NodeRecord> nodes = new TreeMap<>(topology.nodes());
+                nodes.computeIfPresent(nodeId, (_, node) -> node.isUp() ? node
+                        : new NodeRecord(node.address(), node.incarnation(), NodeRecord.State.STOPPED, node.recovered(), node.number()));
+                return new Topology(topology.revision(), nodes, topology.databases(), topology.maxRemovedIncarnation());
+            });
         }
     }
 
