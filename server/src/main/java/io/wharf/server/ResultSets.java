@@ -16,18 +16,18 @@ public final class ResultSets {
 
     /** Of the types, only numeric has its modifiers. An unknown type is text. */
     public static List<ResultColumn> readColumns(ResultSet rows) throws SQLException {
-            ResultSetMetaData metadata = rows.getMetaData();
-            List<ResultColumn> columns = new ArrayList<>();
-            for (int number = 1; number <= metadata.getColumnCount(); number++) {
-                SqlType type = SqlType.findByOid(rows.unwrap(PgResultSet.class).getColumnOID(number))
-                        .orElse(SqlType.TEXT);
-                if (Objects.requireNonNullElse(type.elementType(), type).equals(SqlType.NUMERIC)
-                        && metadata.getPrecision(number) > 0) {
-                    SqlType numeric = SqlType.createNumeric(metadata.getPrecision(number), metadata.getScale(number));
-                    type = type.elementType() == null ? numeric : SqlType.createArray(numeric);
-                }
-                columns.add(new ResultColumn(metadata.getColumnName(number), type));
+        ResultSetMetaData metadata = rows.getMetaData();
+        List<ResultColumn> columns = new ArrayList<>();
+        for (int number = 1; number <= metadata.getColumnCount(); number++) {
+            SqlType type = SqlType.findByOid(rows.unwrap(PgResultSet.class).getColumnOID(number))
+                    .orElse(SqlType.TEXT);
+            if (Objects.requireNonNullElse(type.elementType(), type).equals(SqlType.NUMERIC)
+                    && metadata.getPrecision(number) > 0) {
+                SqlType numeric = SqlType.createNumeric(metadata.getPrecision(number), metadata.getScale(number));
+                type = type.elementType() == null ? numeric : SqlType.createArray(numeric);
             }
-return columns;
-}
+            columns.add(new ResultColumn(metadata.getColumnName(number), type));
+        }
+        return columns;
+    }
 }

@@ -141,14 +141,21 @@ class ConsoleTest {
 
     /** A request without credentials needs neither the engine nor the sampler. */
     @ParameterizedTest
-    @CsvSource({"192.0.2.2, 192.0.2.1, 403", "2001:db8::2, 2001:db8::1, 403", "192.0.2.1, 192.0.2.1, 401", "127.0.0.2, 127.0.0.1, 401"})
+    @CsvSource({
+        "192.0.2.2, 192.0.2.1, 403",
+        "2001:db8::2, 2001:db8::1, 403",
+        "192.0.2.1, 192.0.2.1, 401",
+        "127.0.0.2, 127.0.0.1, 401"
+    })
     @SuppressWarnings("NullAway")
-    void refusesOtherHostsBeforeRequestingAPassword(String clientAddress, String serverAddress, int expectedStatus) throws IOException {
+    void refusesOtherHostsBeforeRequestingAPassword(String clientAddress, String serverAddress, int expectedStatus)
+            throws IOException {
         FakeHttpExchange exchange = new FakeHttpExchange(clientAddress, serverAddress);
         exchange.getRequestHeaders().set("X-Forwarded-For", "127.0.0.1");
         new ConsoleHandler(null, "ingest", null).handle(exchange);
         assertThat(exchange.getResponseCode()).isEqualTo(expectedStatus);
-        assertThat(exchange.getResponseHeaders().containsKey("WWW-Authenticate")).isEqualTo(expectedStatus == 401);
+        assertThat(exchange.getResponseHeaders().containsKey("WWW-Authenticate"))
+                .isEqualTo(expectedStatus == 401);
     }
 
     @Test
@@ -157,18 +164,21 @@ class ConsoleTest {
                 Statement statement = connection.createStatement()) {
             statement.execute("SET statement_timeout = 20");
             for (int index = 0; index < 20; index++) {
-                assertThatThrownBy(() -> statement.execute("SELECT pg_sleep(10)")).hasFieldOrPropertyWithValue("SQLState", "57014");
+                assertThatThrownBy(() -> statement.execute("SELECT pg_sleep(10)"))
+                        .hasFieldOrPropertyWithValue("SQLState", "57014");
             }
         }
-        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(readGroupPanel("ingest"))
-                .contains("Errors</dt><dd>20<", "<path class=\"errors\" d=\"M"));
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(readGroupPanel("ingest"))
+                        .contains("Errors</dt><dd>20<", "<path class=\"errors\" d=\"M"));
     }
 
     @Test
     void printsTheConsoleUrlOfEachComputeNode() throws Exception {
-        assertThat(cluster.runWharf("cluster", "start")).contains(
-                createRequest("ingest-0", "/", "").build().uri().toString(),
-                createRequest("etl-0", "/", "").build().uri().toString());
+        assertThat(cluster.runWharf("cluster", "start"))
+                .contains(
+                        createRequest("ingest-0", "/", "").build().uri().toString(),
+                        createRequest("etl-0", "/", "").build().uri().toString());
     }
 
     @Test
@@ -188,7 +198,8 @@ class ConsoleTest {
     @Order(Integer.MAX_VALUE - 1)
     void omitsARemovedNode() throws Exception {
         cluster.runWharf("cluster", "remove-node", "etl-0");
-        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(readPage(adminLogin)).doesNotContain("etl-0"));
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(readPage(adminLogin)).doesNotContain("etl-0"));
     }
 
     @Test

@@ -69,9 +69,7 @@ final class FakeHttpExchange extends HttpExchange {
     }
 
     @Override
-    public void close() {
-        
-    }
+    public void close() {}
 
     @Override
     public InputStream getRequestBody() {

@@ -215,17 +215,25 @@ class LoadCommandTest {
 
         assertThat(result.exitCode()).as(result.errors()).isZero();
         cluster.runWharf("load", "--table=imported", file.toString());
-        assertThat(cluster.runPsql("etl-0", "SELECT * FROM imported ORDER BY id").lines())
-                .containsExactlyElementsOf(cluster.runPsql("etl-0", "SELECT * FROM exported ORDER BY id").lines().toList());
+        assertThat(cluster.runPsql("etl-0", "SELECT * FROM imported ORDER BY id")
+                        .lines())
+                .containsExactlyElementsOf(cluster.runPsql("etl-0", "SELECT * FROM exported ORDER BY id")
+                        .lines()
+                        .toList());
         Path renamedFile = Files.move(file, directory.resolve("exported.parquet"));
         try (DuckDbInstance duckDb = ComputeNode.openFileCodec(directory);
                 DuckDbConnection connection = duckDb.connect()) {
             String sql = "SELECT string_agg(column_type, ', ') FROM (DESCRIBE FROM read_parquet(%s))"
                     .formatted(DuckDbTypes.quoteString(renamedFile.toString()));
-            assertThat(connection.query(sql, List.of(SqlType.TEXT)).readAllBatches().getFirst().getRow(0))
-                    .containsExactly("INTEGER, SMALLINT, BIGINT, BOOLEAN, FLOAT, DOUBLE, DECIMAL(8,2), DECIMAL(38,10), "
-                            + "DECIMAL(38,3), DATE, TIME, TIMESTAMP, TIMESTAMP WITH TIME ZONE, VARCHAR, UUID, BLOB, JSON, JSON, "
-                            + "VARCHAR, VARCHAR, VARCHAR[], TIMESTAMP WITH TIME ZONE[], DECIMAL(38,3)[], JSON[], BLOB[], VARCHAR[]");
+            assertThat(connection
+                            .query(sql, List.of(SqlType.TEXT))
+                            .readAllBatches()
+                            .getFirst()
+                            .getRow(0))
+                    .containsExactly(
+                            "INTEGER, SMALLINT, BIGINT, BOOLEAN, FLOAT, DOUBLE, DECIMAL(8,2), DECIMAL(38,10), "
+                                    + "DECIMAL(38,3), DATE, TIME, TIMESTAMP, TIMESTAMP WITH TIME ZONE, VARCHAR, UUID, BLOB, JSON, JSON, "
+                                    + "VARCHAR, VARCHAR, VARCHAR[], TIMESTAMP WITH TIME ZONE[], DECIMAL(38,3)[], JSON[], BLOB[], VARCHAR[]");
         }
     }
 
@@ -257,7 +265,8 @@ class LoadCommandTest {
 
         assertThat(cluster.tryWharf("export", query, file.toString()).errors()).contains("--overwrite");
         assertThat(file).hasContent("previous");
-        assertThat(cluster.runWharf("export", query, "--overwrite", file.toString())).contains("Exported 0 rows");
+        assertThat(cluster.runWharf("export", query, "--overwrite", file.toString()))
+                .contains("Exported 0 rows");
         assertThat(file).content(StandardCharsets.ISO_8859_1).startsWith("PAR1").contains("amount");
     }
 }

@@ -123,7 +123,8 @@ final class ClusterCommand {
                         node.host(), node.sqlPort(), ComputeNode.ADMIN_USER, databaseName, node.id());
             }
         }
-        String consoleUrls = nodes.stream().filter(LocalNode::isCompute)
+        String consoleUrls = nodes.stream()
+                .filter(LocalNode::isCompute)
                 .map(node -> "  http://%s:%d/    # %s%n".formatted(node.host(), node.httpPort(), node.id()))
                 .collect(Collectors.joining());
         if (!consoleUrls.isEmpty()) {

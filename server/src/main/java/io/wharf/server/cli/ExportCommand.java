@@ -21,7 +21,10 @@ final class ExportCommand implements Callable<Integer> {
     @Option(names = "--query", required = true, paramLabel = "SQL", description = "One read-only query.")
     private String query = "";
 
-    @Option(names = "--time-zone", paramLabel = "ZONE", description = "The query's time zone. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            description = "The query's time zone. Default: ${DEFAULT-VALUE}.")
     private String timeZone = "UTC";
 
     @Option(names = "--overwrite", description = "Replace FILE if it exists.")

@@ -65,14 +65,19 @@ public final class ActivityRecorder implements AutoCloseable {
                         .toMillis(),
                 StatementCounts.readProcessTotals(),
                 List.copyOf(windows).reversed(),
-selectLongestStatements(engine.listRunningStatements()));
+                selectLongestStatements(engine.listRunningStatements()));
     }
 
     /** The limit applies to each user, because the rendering node filters by user. */
     static List<RunningStatement> selectLongestStatements(List<RunningStatement> statements) {
         return statements.stream()
-                .collect(Collectors.groupingBy(RunningStatement::userName,
-                        Comparators.greatest(MAX_STATEMENT_COUNT, Comparator.comparingLong(RunningStatement::elapsedMicros))))
-                .values().stream().flatMap(List::stream).toList();
+                .collect(Collectors.groupingBy(
+                        RunningStatement::userName,
+                        Comparators.greatest(
+                                MAX_STATEMENT_COUNT, Comparator.comparingLong(RunningStatement::elapsedMicros))))
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 }

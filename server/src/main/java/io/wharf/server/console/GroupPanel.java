@@ -20,12 +20,14 @@ record GroupPanel(
         String statementRate,
         String median,
         String p99,
-        long errorCount, long refusalCount,
+        long errorCount,
+        long refusalCount,
         String medianPath,
         String p99Path,
         String maxRate,
         String statementPath,
-        String errorPath, String refusalPath) {
+        String errorPath,
+        String refusalPath) {
     private static final int PLOT_WIDTH = 300;
     private static final int PLOT_HEIGHT = 100;
     /** The latency axis is logarithmic, from 0.1 ms to 10 s. */
@@ -61,12 +63,16 @@ record GroupPanel(
                 formatRate((double) lastMinute.getStatementCount() / Math.max(1, lastWindows.size())),
                 formatLatency(lastMinute.estimateLatencyMillis(0.5)),
                 formatLatency(lastMinute.estimateLatencyMillis(0.99)),
-                lastMinute.errorCount(), lastMinute.refusalCount(),
+                lastMinute.errorCount(),
+                lastMinute.refusalCount(),
                 formatPath(windows, windowCount, window -> scaleLatency(window.estimateLatencyMillis(0.5))),
                 formatPath(windows, windowCount, window -> scaleLatency(window.estimateLatencyMillis(0.99))),
                 formatRate(maxCount),
                 formatPath(windows, windowCount, window -> window.getStatementCount() / maxCount),
-formatPath(windows, windowCount, window -> window.errorCount() == 0 ? Double.NaN : window.errorCount() / maxCount),
+                formatPath(
+                        windows,
+                        windowCount,
+                        window -> window.errorCount() == 0 ? Double.NaN : window.errorCount() / maxCount),
                 formatPath(
                         windows,
                         windowCount,

@@ -21,9 +21,13 @@ record StatementCounts(List<Long> cumulativeCounts, long refusalCount, long erro
             new StatementCounts(Collections.nCopies(StatementMetrics.LATENCY_BOUNDS.size() + 1, 0L), 0, 0, 0);
 
     static StatementCounts readProcessTotals() {
-        return new StatementCounts(StatementMetrics.readCumulativeCounts(), StatementMetrics.readRefusalCount(),
- (long) Metrics.globalRegistry.find("wharf.errors").counters().stream().mapToDouble(Counter::count).sum(),
- Metrics.globalRegistry.get("wharf.statements").timer().max(TimeUnit.MILLISECONDS));
+        return new StatementCounts(
+                StatementMetrics.readCumulativeCounts(),
+                StatementMetrics.readRefusalCount(),
+                (long) Metrics.globalRegistry.find("wharf.errors").counters().stream()
+                        .mapToDouble(Counter::count)
+                        .sum(),
+                Metrics.globalRegistry.get("wharf.statements").timer().max(TimeUnit.MILLISECONDS));
     }
 
     StatementCounts addCounts(StatementCounts other) {
@@ -50,10 +54,15 @@ record StatementCounts(List<Long> cumulativeCounts, long refusalCount, long erro
         double lowerMillis = 0;
         long lowerCount = 0;
         for (int index = 0; index < cumulativeCounts.size(); index++) {
-            double upperMillis = index < StatementMetrics.LATENCY_BOUNDS.size() ? StatementMetrics.LATENCY_BOUNDS.get(index).toNanos() / 1e6 : Double.POSITIVE_INFINITY;
+            double upperMillis = index < StatementMetrics.LATENCY_BOUNDS.size()
+                    ? StatementMetrics.LATENCY_BOUNDS.get(index).toNanos() / 1e6
+                    : Double.POSITIVE_INFINITY;
             long upperCount = cumulativeCounts.get(index);
             if (upperCount >= rank) {
-                return lowerMillis + (Math.clamp(maxLatencyMillis, lowerMillis, upperMillis) - lowerMillis) * (rank - lowerCount) / (upperCount - lowerCount);
+                return lowerMillis
+                        + (Math.clamp(maxLatencyMillis, lowerMillis, upperMillis) - lowerMillis)
+                                * (rank - lowerCount)
+                                / (upperCount - lowerCount);
             }
             lowerMillis = upperMillis;
             lowerCount = upperCount;
@@ -61,12 +70,15 @@ record StatementCounts(List<Long> cumulativeCounts, long refusalCount, long erro
         return lowerMillis;
     }
 
-    private StatementCounts combineCounts(StatementCounts other, LongBinaryOperator operator, double combinedMaxMillis) {
+    private StatementCounts combineCounts(
+            StatementCounts other, LongBinaryOperator operator, double combinedMaxMillis) {
         return new StatementCounts(
                 IntStream.range(0, cumulativeCounts.size())
                         .mapToObj(index ->
                                 operator.applyAsLong(cumulativeCounts.get(index), other.cumulativeCounts.get(index)))
                         .toList(),
-                operator.applyAsLong(refusalCount, other.refusalCount), operator.applyAsLong(errorCount, other.errorCount), combinedMaxMillis);
+                operator.applyAsLong(refusalCount, other.refusalCount),
+                operator.applyAsLong(errorCount, other.errorCount),
+                combinedMaxMillis);
     }
 }

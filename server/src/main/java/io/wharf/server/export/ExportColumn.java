@@ -50,17 +50,22 @@ final class ExportColumn {
 
     /** Returns the select item that converts {@code sql}, an expression of {@link #getVectorType}. */
     String formatConversion(String sql) {
-        return formatSelectItem(sql, switch (scalarType.kind()) {
-            case TIMESTAMPTZ -> "make_timestamptz(epoch_us(%s))";
-            case JSON, JSONB -> "%s::JSON";
-            default -> "%s";
-        });
+        return formatSelectItem(
+                sql,
+                switch (scalarType.kind()) {
+                    case TIMESTAMPTZ -> "make_timestamptz(epoch_us(%s))";
+                    case JSON, JSONB -> "%s::JSON";
+                    default -> "%s";
+                });
     }
 
     /** Returns the select item of the second pass, after {@link #checkVector} has received all values. */
     String formatDecimalConversion(String sql) {
         return formatSelectItem(
-                sql, isUnconstrainedNumeric() ? "%s::DECIMAL(" + SqlType.MAX_NUMERIC_PRECISION + "," + maxScale + ")" : "%s");
+                sql,
+                isUnconstrainedNumeric()
+                        ? "%s::DECIMAL(" + SqlType.MAX_NUMERIC_PRECISION + "," + maxScale + ")"
+                        : "%s");
     }
 
     void checkVector(ColumnVector vector, long firstRowNumber) {
@@ -94,7 +99,8 @@ final class ExportColumn {
 
     private @Nullable ObjLongConsumer<Object> findValueCheck() {
         return switch (scalarType.kind()) {
-            case NUMERIC -> isUnconstrainedNumeric() ? (value, _) -> recordDigits(new BigDecimal((String) value)) : null;
+            case NUMERIC ->
+                isUnconstrainedNumeric() ? (value, _) -> recordDigits(new BigDecimal((String) value)) : null;
             case DATE -> createRangeCheck(DateTimes::isInfiniteDate);
             case TIMESTAMP, TIMESTAMPTZ -> createRangeCheck(DateTimes::isInfiniteTimestamp);
             case TIME -> createRangeCheck(micros -> micros == DateTimes.MICROS_PER_DAY);
@@ -105,8 +111,9 @@ final class ExportColumn {
     private ObjLongConsumer<Object> createRangeCheck(LongPredicate isOutOfRange) {
         return (value, rowNumber) -> {
             if (isOutOfRange.test((Long) value)) {
-                throw createError("row %d has the value %s, which Parquet cannot represent; use nullif, or cast the column to text"
-                        .formatted(rowNumber, TextFormat.formatValue(value, scalarType, ZoneOffset.UTC)));
+                throw createError(
+                        "row %d has the value %s, which Parquet cannot represent; use nullif, or cast the column to text"
+                                .formatted(rowNumber, TextFormat.formatValue(value, scalarType, ZoneOffset.UTC)));
             }
         };
     }
@@ -117,8 +124,9 @@ final class ExportColumn {
         }
         maxScale = Math.max(maxScale, value.scale());
         if (maxIntegerDigitCount + maxScale > SqlType.MAX_NUMERIC_PRECISION) {
-            throw createError("its values need %d integer digits and %d fractional digits, but a decimal has at most %d digits; use round, or cast the column to text"
-                    .formatted(maxIntegerDigitCount, maxScale, SqlType.MAX_NUMERIC_PRECISION));
+            throw createError(
+                    "its values need %d integer digits and %d fractional digits, but a decimal has at most %d digits; use round, or cast the column to text"
+                            .formatted(maxIntegerDigitCount, maxScale, SqlType.MAX_NUMERIC_PRECISION));
         }
     }
 }

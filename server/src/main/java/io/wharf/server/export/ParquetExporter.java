@@ -37,8 +37,9 @@ public final class ParquetExporter {
             statement.setEscapeProcessing(false);
             statement.setFetchSize(ResultStream.BATCH_ROW_COUNT);
             try (ResultSet rows = statement.executeQuery(query)) {
-                List<ExportColumn> columns =
-                        ResultSets.readColumns(rows).stream().map(ExportColumn::new).toList();
+                List<ExportColumn> columns = ResultSets.readColumns(rows).stream()
+                        .map(ExportColumn::new)
+                        .toList();
                 checkNames(columns);
                 return writeRows(new ResultStream(rows, columns), columns, output);
             }
@@ -61,8 +62,8 @@ public final class ParquetExporter {
     private static long writeRows(ResultStream rows, List<ExportColumn> columns, OutputFile output)
             throws IOException, SQLException {
         Path directory = output.getStagingDirectory();
-        try (DuckDbInstance duckDb = DuckDbInstance.open(
-                        new DuckDbSettings(1, MEMORY_LIMIT_BYTES, directory.resolve("spill"), List.of(directory), false));
+        try (DuckDbInstance duckDb = DuckDbInstance.open(new DuckDbSettings(
+                        1, MEMORY_LIMIT_BYTES, directory.resolve("spill"), List.of(directory), false));
                 DuckDbConnection connection = duckDb.connect();
                 DuckDbRelation relation = new DuckDbRelation(
                         columns.stream().map(ExportColumn::getVectorType).toList(),

@@ -198,8 +198,16 @@ public final class LocalCluster {
         try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
             var _ = new Catalog(connection.getStore()).updateTopology(topology -> {
                 TreeMap<String, NodeRecord> nodes = new TreeMap<>(topology.nodes());
-                nodes.computeIfPresent(nodeId, (_, node) -> node.isUp() ? node
-                        : new NodeRecord(node.address(), node.incarnation(), NodeRecord.State.STOPPED, node.recovered(), node.number()));
+                nodes.computeIfPresent(
+                        nodeId,
+                        (_, node) -> node.isUp()
+                                ? node
+                                : new NodeRecord(
+                                        node.address(),
+                                        node.incarnation(),
+                                        NodeRecord.State.STOPPED,
+                                        node.recovered(),
+                                        node.number()));
                 return new Topology(topology.revision(), nodes, topology.databases(), topology.maxRemovedIncarnation());
             });
         }

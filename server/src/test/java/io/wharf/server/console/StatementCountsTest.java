@@ -30,7 +30,8 @@ class StatementCountsTest {
     @Test
     void reportsTheLatencyOfASingleStatementExactly() {
         for (Duration latency : List.of(Duration.ofSeconds(11), Duration.ofHours(1))) {
-            assertThat(StatementCounts.ZERO.addCounts(createCounts(latency, 1)).estimateLatencyMillis(0.5)).isEqualTo((double) latency.toMillis());
+            assertThat(StatementCounts.ZERO.addCounts(createCounts(latency, 1)).estimateLatencyMillis(0.5))
+                    .isEqualTo((double) latency.toMillis());
         }
     }
 
