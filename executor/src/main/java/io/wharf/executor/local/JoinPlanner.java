@@ -1,20 +1,22 @@
 package io.wharf.executor.local;
 
+import static io.wharf.executor.local.JoinConditions.addFilter;
+import static io.wharf.executor.local.JoinConditions.findJoinKeys;
+import static io.wharf.executor.local.JoinConditions.isConstant;
+import static io.wharf.executor.local.JoinConditions.rejectsNulls;
+import static io.wharf.executor.local.JoinConditions.takeConditions;
+
 import com.google.common.base.Suppliers;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
-import io.wharf.data.VectorKind;
-import io.wharf.executor.local.operator.BoundedQuery;
 import io.wharf.executor.local.operator.FullJoinOperator;
 import io.wharf.executor.local.operator.JoinStep;
 import io.wharf.executor.local.operator.LateralStep;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.runtime.FallbackException;
-import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.vector.Vectors;
-import io.wharf.executor.pruning.ColumnComparison;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -32,18 +34,17 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Compiles a tree of joins into a driving input followed by one {@link JoinStep} for each other input. */
 final class JoinPlanner {
     private final Planner planner;
+    private final JoinLookupPlanner lookups;
     private final List<Plan> inputs = new ArrayList<>();
     private final List<Expression> conditions = new ArrayList<>();
 
     JoinPlanner(Planner planner) {
         this.planner = planner;
+        this.lookups = new JoinLookupPlanner(planner);
     }
 
     Operator compileJoin(Plan.Join join, List<Expression> outerConditions) {
@@ -75,30 +76,6 @@ final class JoinPlanner {
         return padsRight ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER;
     }
 
-    private static boolean rejectsNulls(Expression condition, List<Symbol> symbols) {
-        Membership membership = Membership.findMembership(condition);
-        return membership == null
-                ? yieldsNull(condition, symbols)
-                : !membership.negated()
-                        && membership.operands().stream().anyMatch(operand -> yieldsNull(operand, symbols));
-    }
-
-    /** Returns whether {@code expression} is NULL if all of {@code symbols} are. */
-    private static boolean yieldsNull(Expression expression, List<Symbol> symbols) {
-        boolean isStrict = switch (expression) {
-            case Expression.Cast _ -> true;
-            case Expression.Call call -> call.function().strict();
-            case Expression.Comparison(var operator, var _, var _) ->
-                operator != ComparisonOperator.DISTINCT && operator != ComparisonOperator.NOT_DISTINCT;
-            default -> false;
-        };
-        return expression instanceof Expression.Column column
-                ? symbols.contains(column.symbol())
-                : isStrict
-                        && Expressions.getOperands(expression).stream()
-                                .anyMatch(operand -> yieldsNull(operand, symbols));
-    }
-
     private static boolean isCorrelated(Plan.Join join) {
         return join.lateral()
                 && (join.right() instanceof Plan.TableFunction
@@ -125,8 +102,9 @@ final class JoinPlanner {
         Operator leftOperator = planner.compilePlan(left, takeConditions(conditions, right.outputs()));
         List<Expression> joinConditions = new ArrayList<>(Expressions.splitConjuncts(condition));
         Plan filteredRight = addFilter(right, takeConditions(joinConditions, left.outputs()));
-        return planner.appendFilters(
-                appendJoin(leftOperator, left.outputs(), filteredRight, true, joinConditions), conditions);
+        JoinStep step = createJoinStep(
+                left.outputs(), filteredRight, planner.compilePlan(filteredRight, List.of()), true, joinConditions);
+        return planner.appendFilters(Pipeline.appendStep(leftOperator, step), conditions);
     }
 
     private Operator compileFullJoin(Plan.Join join) {
@@ -222,7 +200,7 @@ final class JoinPlanner {
                 if (keys != null
                         && neighbor.getValue() instanceof Pipeline source
                         && suppliesKeys(source, keys.getLast())) {
-                    return compileKeyLookup(input, List.of(keys.getFirst()))
+                    return lookups.compileKeyLookup(input, List.of(keys.getFirst()))
                             .map(query -> query.createOperator(
                                     execution -> Optional.ofNullable(source.findFewKeys(keys.getLast(), execution))
                                             .map(values -> Vectors.convertExactly(
@@ -282,10 +260,6 @@ final class JoinPlanner {
         }
     }
 
-    private static boolean isConstant(Expression expression) {
-        return Expressions.getReferencedSymbols(expression).isEmpty();
-    }
-
     /**
      * Prefers rows that are computed anyway, then a table that an index or a range narrows, and a table that the others
      * cannot look up by its primary key, which is usually the fact table.
@@ -312,18 +286,6 @@ final class JoinPlanner {
                 && table.primaryKey().stream().map(table.columns()::get).allMatch(joinColumns::contains);
         int filterScore = access.hasEqualityCondition() ? 4 : access.hasRangeCondition() ? 2 : 0;
         return filterScore + (isLookupTarget ? 0 : 3);
-    }
-
-    private Operator appendJoin(
-            Operator left,
-            List<Symbol> leftSymbols,
-            Plan right,
-            boolean keepsUnmatched,
-            List<Expression> joinConditions) {
-        return Pipeline.appendStep(
-                left,
-                createJoinStep(
-                        leftSymbols, right, planner.compilePlan(right, List.of()), keepsUnmatched, joinConditions));
     }
 
     JoinStep createJoinStep(
@@ -354,108 +316,18 @@ final class JoinPlanner {
                 leftKeys,
                 rightKeys,
                 Expressions.combineConjuncts(residual),
-                Suppliers.memoize(() -> compileKeyLookup(right, rightKeys)),
+                Suppliers.memoize(() -> lookups.compileKeyLookup(right, rightKeys)),
                 leftKeys.isEmpty()
                                 && rightOperator instanceof Pipeline scan
-                                && residual.stream().anyMatch(condition -> boundsColumn(condition, scan, right))
-                        ? compileRangeLookup(leftSymbols, right, keepsUnmatched, residual)
+                                && residual.stream()
+                                        .anyMatch(condition -> JoinLookupPlanner.boundsColumn(condition, scan, right))
+                        ? lookups.compileRangeLookup(leftSymbols, right, keepsUnmatched, residual)
                         : null);
-    }
-
-    /** Compiles {@code input} with the condition that each of {@code keys} is in an input relation, if that condition reaches a scan. */
-    private Optional<BoundedQuery> compileKeyLookup(Plan input, List<Expression> keys) {
-        if (readsInputRelation(input) || !Plans.containsNode(input, Plan.TableScan.class::isInstance)) {
-            return Optional.empty();
-        }
-        List<Expression> memberships = IntStream.range(0, keys.size())
-                .<Expression>mapToObj(index -> new Expression.SubqueryComparison(
-                        ComparisonOperator.EQUAL,
-                        false,
-                        List.of(keys.get(index)),
-                        new Plan.InputRelation(
-                                Integer.toString(index), List.of(createKeySymbol(index, keys.get(index))))))
-                .toList();
-        return planner.compileBoundedQuery(
-                Plans.selectOutputs(addFilter(input, memberships), planner.listLiveOutputs(input)),
-                access -> readsInputRelation(addFilter(access.getScan(), access.getConditions())));
-    }
-
-    /** Returns a symbol that no bound plan has. */
-    static Symbol createKeySymbol(int keyIndex, Expression key) {
-        return new Symbol(Integer.MAX_VALUE - keyIndex, key.type());
-    }
-
-    static boolean readsInputRelation(Plan plan) {
-        return Plans.containsNode(plan, Plan.InputRelation.class::isInstance);
-    }
-
-    /** Returns whether {@code condition} restricts a column of {@code scan}, which computes {@code input}, to a range that depends only on other inputs. */
-    private static boolean boundsColumn(Expression condition, Pipeline scan, Plan input) {
-        return condition instanceof Expression.Comparison(var operator, var left, var right)
-                && Stream.of(new ColumnComparison(left, operator, right), new ColumnComparison(right, operator, left))
-                        .anyMatch(comparison -> comparison.selectsRange()
-                                && scan.findColumn(comparison.operand()) != null
-                                && comparison.operand().type().getVectorKind() == VectorKind.LONG
-                                && Collections.disjoint(
-                                        Expressions.getReferencedSymbols(comparison.value()), input.outputs()));
-    }
-
-    /** Returns null for an input with joins, since compiling nested inputs twice would take exponential time. */
-    private @Nullable LateralStep compileRangeLookup(
-            List<Symbol> leftSymbols, Plan right, boolean keepsUnmatched, List<Expression> joinConditions) {
-        if (Plans.containsNode(right, Plan.Join.class::isInstance)
-                || joinConditions.stream()
-                        .anyMatch(condition ->
-                                Expressions.mayRejectInput(condition) || !Expressions.isRepeatable(condition))) {
-            return null;
-        }
-        Plan search = addFilter(right, joinConditions);
-        return new LateralStep(
-                new Plan.Join(
-                        keepsUnmatched ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER,
-                        new Plan.Values(leftSymbols, List.of()),
-                        search,
-                        Expressions.TRUE,
-                        true),
-                planner.compileSubquery(search),
-                planner.listLiveOutputs(right));
-    }
-
-    /** Returns the left and the right operand if {@code condition} equates an expression over each side, otherwise null. */
-    static @Nullable List<Expression> findJoinKeys(
-            Expression condition, List<Symbol> leftSymbols, List<Symbol> rightSymbols) {
-        if (condition instanceof Expression.Comparison comparison
-                && comparison.operator() == ComparisonOperator.EQUAL) {
-            List<Expression> operands = List.of(comparison.left(), comparison.right());
-            for (List<Expression> keys : List.of(operands, operands.reversed())) {
-                if (refersOnlyTo(keys.getFirst(), leftSymbols) && refersOnlyTo(keys.getLast(), rightSymbols)) {
-                    return keys;
-                }
-            }
-        }
-        return null;
-    }
-
-    static boolean refersOnlyTo(Expression expression, List<Symbol> symbols) {
-        return !isConstant(expression) && symbols.containsAll(Expressions.getReferencedSymbols(expression));
-    }
-
-    /** Removes and returns the conditions that refer to none of {@code excludedSymbols}. */
-    static List<Expression> takeConditions(List<Expression> conditions, List<Symbol> excludedSymbols) {
-        List<Expression> taken = conditions.stream()
-                .filter(condition -> Collections.disjoint(Expressions.getReferencedSymbols(condition), excludedSymbols))
-                .toList();
-        conditions.removeAll(taken);
-        return taken;
     }
 
     private static List<Symbol> subtractSymbols(List<Symbol> symbols, Plan plan) {
         List<Symbol> remaining = new ArrayList<>(symbols);
         remaining.removeAll(plan.outputs());
         return remaining;
-    }
-
-    static Plan addFilter(Plan plan, List<Expression> filters) {
-        return filters.isEmpty() ? plan : new Plan.Filter(plan, Expressions.combineConjuncts(filters));
     }
 }

@@ -35,9 +35,9 @@ record SemiJoinPlanner(Planner planner) {
         }
         List<Symbol> outerSymbols = List.copyOf(Plans.getFreeSymbols(query));
         List<Expression> conditions = new ArrayList<>(Expressions.splitConjuncts(where));
-        Plan right = JoinPlanner.addFilter(source, JoinPlanner.takeConditions(conditions, outerSymbols));
+        Plan right = JoinConditions.addFilter(source, JoinConditions.takeConditions(conditions, outerSymbols));
         List<List<Expression>> keyPairs = conditions.stream()
-                .map(conjunct -> JoinPlanner.findJoinKeys(conjunct, outerSymbols, right.outputs()))
+                .map(conjunct -> JoinConditions.findJoinKeys(conjunct, outerSymbols, right.outputs()))
                 .filter(Objects::nonNull)
                 .toList();
         if (keyPairs.isEmpty()) {
@@ -76,10 +76,11 @@ record SemiJoinPlanner(Planner planner) {
             ColumnDefinition column = outer.findColumn(pair.getFirst());
             if (column != null) {
                 columns.add(column);
-                keys.add(new Plan.Assignment(JoinPlanner.createKeySymbol(keys.size(), pair.getLast()), pair.getLast()));
+                keys.add(new Plan.Assignment(
+                        JoinLookupPlanner.createKeySymbol(keys.size(), pair.getLast()), pair.getLast()));
             }
         }
-        if (columns.isEmpty() || JoinPlanner.readsInputRelation(right)) {
+        if (columns.isEmpty() || JoinLookupPlanner.readsInputRelation(right)) {
             return outer;
         }
         return planner.compileBoundedQuery(new Plan.Project(right, keys), _ -> true)
@@ -131,6 +132,6 @@ record SemiJoinPlanner(Planner planner) {
         for (int index = 0; index < operands.size(); index++) {
             conjuncts.add(new Expression.Comparison(ComparisonOperator.EQUAL, members.get(index), operands.get(index)));
         }
-        return new Expression.Exists(JoinPlanner.addFilter(source, conjuncts));
+        return new Expression.Exists(JoinConditions.addFilter(source, conjuncts));
     }
 }

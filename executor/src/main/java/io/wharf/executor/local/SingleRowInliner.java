@@ -25,7 +25,7 @@ record SingleRowInliner(Planner planner) {
             Predicate<Expression> isJoinComparison = condition -> condition instanceof Expression.Comparison
                     && Expressions.isRepeatable(condition)
                     && !Expressions.mayRejectInput(condition)
-                    && !JoinPlanner.refersOnlyTo(condition, input.outputs())
+                    && !JoinConditions.refersOnlyTo(condition, input.outputs())
                     && !Collections.disjoint(Expressions.getReferencedSymbols(condition), input.outputs());
             Map<Symbol, Expression> values = findSingleRow(input);
             if (values != null
