@@ -1,8 +1,6 @@
 package io.wharf.common;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.ThreadFactory;
@@ -25,12 +23,9 @@ public final class IdleThreads {
     }
 
     private static void lowerThreadPriority() {
-        Linker linker = Linker.nativeLinker();
         try (Arena arena = Arena.ofConfined()) {
-            MethodHandle setScheduler = linker.downcallHandle(
-                    linker.defaultLookup().findOrThrow("sched_setscheduler"),
-                    FunctionDescriptor.of(
-                            ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS));
+            MethodHandle setScheduler = CLibrary.linkIntFunction(
+                    "sched_setscheduler", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS);
             if ((int) setScheduler.invokeExact(0, SCHED_IDLE, arena.allocate(ValueLayout.JAVA_LONG)) != 0) {
                 LOGGER.warn("sched_setscheduler(SCHED_IDLE) failed; background work runs at normal priority");
             }

@@ -31,11 +31,10 @@ public enum ThreadScheduling {
     private static final ImmutableMap<String, Long> SCHED_SETATTR_BY_ARCHITECTURE =
             ImmutableMap.of("amd64", 314L, "aarch64", 274L);
 
-    private static final MethodHandle SYSCALL = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-                    FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
-                    Linker.Option.firstVariadicArg(1));
+    private static final MethodHandle SYSCALL = CLibrary.linkFunction(
+            "syscall",
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
 
     // The layout of struct sched_attr.
     private static final long ATTRIBUTES_BYTES = 48;

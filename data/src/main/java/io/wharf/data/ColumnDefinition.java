@@ -35,6 +35,22 @@ public record ColumnDefinition(
         this(id, name, type, notNull, null, null);
     }
 
+    public ColumnDefinition withName(String newName) {
+        return new ColumnDefinition(id, newName, type, notNull, defaultSql, missingValueText, hasAsciiCollation);
+    }
+
+    public ColumnDefinition withNotNull(boolean newNotNull) {
+        return new ColumnDefinition(id, name, type, newNotNull, defaultSql, missingValueText, hasAsciiCollation);
+    }
+
+    public ColumnDefinition withDefaultSql(@Nullable String newDefaultSql) {
+        return new ColumnDefinition(id, name, type, notNull, newDefaultSql, missingValueText, hasAsciiCollation);
+    }
+
+    public ColumnDefinition withMissingValueText(@Nullable String newMissingValueText) {
+        return new ColumnDefinition(id, name, type, notNull, defaultSql, newMissingValueText, hasAsciiCollation);
+    }
+
     /**
      * Returns whether this column and {@code other} read the same values from any one segment. Equal ids do not imply it:
      * a column's type can change, and transactions that do not both commit can assign one id to different columns.

@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.FutureResults;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -91,7 +92,7 @@ final class DataFileWriter implements AutoCloseable {
     /** Writes the buffered rows too, and returns all files in order once they are uploaded. */
     List<DataFileDescriptor> finishFiles() {
         endFile();
-        return files.stream().map(WorkerPool::awaitResult).toList();
+        return files.stream().map(FutureResults::awaitResult).toList();
     }
 
     /** Abandons the files that no worker has started. Garbage collection deletes those that were uploaded. */
@@ -106,7 +107,7 @@ final class DataFileWriter implements AutoCloseable {
         if (bufferedRowCount == 0) {
             return;
         }
-        files.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(WorkerPool::awaitResult);
+        files.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(FutureResults::awaitResult);
         Runnable releaseBuffer = storage.reserveWriteBuffer(bufferedBytes);
         List<RowBatch> batches = takeBufferedBatches();
         // The key index is the longest single step, so it starts first.

@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import com.google.common.io.BaseEncoding;
+import io.wharf.common.DiskReserve;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.WriteBack;
@@ -42,9 +43,6 @@ final class LocalObjectCache {
 
     /** Key indexes in use are evicted last while they take at most this part of the capacity: commits wait for them. */
     private static final int PROTECTED_INDEX_DIVISOR = 4;
-
-    /** A storage node on the same disk refuses writes below this. */
-    private static final long MIN_RESERVED_DISK_BYTES = 1L << 30;
 
     /** It exceeds the reserve of the column cache, so that this cache yields first. */
     private static final long MAX_RESERVED_DISK_BYTES = 6L << 30;
@@ -190,10 +188,9 @@ final class LocalObjectCache {
     }
 
     private long computeDiskLimit() {
-        long reservedBytes = Math.min(MIN_RESERVED_DISK_BYTES + capacityBytes, MAX_RESERVED_DISK_BYTES);
         return Math.max(
                 capacityBytes / MIN_SIZE_DIVISOR,
-                getSizeBytes() + directory.toFile().getUsableSpace() - reservedBytes);
+                getSizeBytes() + DiskReserve.measureUnreservedBytes(directory, capacityBytes, MAX_RESERVED_DISK_BYTES));
     }
 
     /** Evicts the object, unless it is pinned or is a mapped key index. */

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.common.FutureResults;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -57,6 +58,6 @@ public final class RowReader {
         }
         return RowBatch.concatenate(
                 ColumnLists.listColumnTypes(columns),
-                reads.stream().map(WorkerPool::awaitResult).toList());
+                reads.stream().map(FutureResults::awaitResult).toList());
     }
 }

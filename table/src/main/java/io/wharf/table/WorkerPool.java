@@ -1,8 +1,8 @@
 package io.wharf.table;
 
+import io.wharf.common.FutureResults;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -26,15 +26,6 @@ final class WorkerPool implements AutoCloseable {
         executor.allowCoreThreadTimeOut(true);
     }
 
-    /** Waits for {@code future}, and throws its exception unwrapped. */
-    static <T> T awaitResult(CompletableFuture<T> future) {
-        try {
-            return future.join();
-        } catch (CompletionException exception) {
-            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-        }
-    }
-
     <T> CompletableFuture<T> submitTask(Supplier<T> task) {
         return CompletableFuture.supplyAsync(task, executor);
     }
@@ -47,7 +38,7 @@ final class WorkerPool implements AutoCloseable {
         List<CompletableFuture<R>> futures = inputs.stream()
                 .map(input -> submitTask(() -> function.apply(input)))
                 .toList();
-        return futures.stream().map(WorkerPool::awaitResult).toList();
+        return futures.stream().map(FutureResults::awaitResult).toList();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.wharf.common.admission;
 
+import static io.wharf.common.CLibrary.linkIntFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -7,9 +8,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
@@ -33,11 +31,11 @@ final class Epoll {
     private static final long EVENT_BYTES = KEY_OFFSET + Long.BYTES;
     private static final int MAX_EVENT_COUNT = 1024;
 
-    private static final MethodHandle EPOLL_CREATE = linkFunction("epoll_create1", JAVA_INT);
-    private static final MethodHandle EPOLL_CTL = linkFunction("epoll_ctl", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS);
-    private static final MethodHandle EPOLL_WAIT = linkFunction("epoll_wait", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT);
-    private static final MethodHandle EVENTFD = linkFunction("eventfd", JAVA_INT, JAVA_INT);
-    private static final MethodHandle EVENTFD_WRITE = linkFunction("eventfd_write", JAVA_INT, JAVA_LONG);
+    private static final MethodHandle EPOLL_CREATE = linkIntFunction("epoll_create1", JAVA_INT);
+    private static final MethodHandle EPOLL_CTL = linkIntFunction("epoll_ctl", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS);
+    private static final MethodHandle EPOLL_WAIT = linkIntFunction("epoll_wait", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT);
+    private static final MethodHandle EVENTFD = linkIntFunction("eventfd", JAVA_INT, JAVA_INT);
+    private static final MethodHandle EVENTFD_WRITE = linkIntFunction("eventfd_write", JAVA_INT, JAVA_LONG);
     private static final int EPOLL_CTL_ADD = 1;
 
     /** One thread's buffer for the result of {@link #awaitEvents}. */
@@ -99,11 +97,5 @@ final class Epoll {
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call eventfd_write", failure);
         }
-    }
-
-    private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
     }
 }

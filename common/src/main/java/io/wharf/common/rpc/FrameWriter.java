@@ -6,9 +6,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
+import io.wharf.common.CLibrary;
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.util.concurrent.RejectedExecutionException;
@@ -17,10 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the encoded frames of an authenticated connection in order, without waiting for the peer. Thread-safe. */
 final class FrameWriter {
-    private static final MethodHandle DUP = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("dup"),
-                    FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle DUP = CLibrary.linkIntFunction("dup", JAVA_INT);
 
     private final RpcTransport transport;
     private final Channel channel;

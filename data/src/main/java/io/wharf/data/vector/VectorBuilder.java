@@ -129,6 +129,16 @@ public final class VectorBuilder {
         }
     }
 
+    /** Appends the numeric with {@code unscaledValue} and {@code scale} to an OBJECT vector. */
+    public void appendDecimal(long unscaledValue, int scale) {
+        long slot = DecimalSlots.encodeSlot(unscaledValue, scale);
+        if (slot == DecimalSlots.NO_SLOT) {
+            appendObject(BigDecimal.valueOf(unscaledValue, scale));
+        } else {
+            appendDecimalSlot(slot);
+        }
+    }
+
     private void appendObject(Object value) {
         if (hasDecimalSlots) {
             long slot = DecimalSlots.encodeSlot((BigDecimal) value);

@@ -39,7 +39,11 @@ public record QuerySyntax(
             boolean distinctGroupingSets,
             @Nullable ExpressionSyntax having,
             Map<String, WindowSyntax> windows)
-            implements Body {}
+            implements Body {
+        public Select withItems(List<SelectItem> newItems) {
+            return new Select(distinctOn, newItems, from, where, groupingSets, distinctGroupingSets, having, windows);
+        }
+    }
 
     public record ValuesList(List<List<ExpressionSyntax>> rows) implements Body {}
 

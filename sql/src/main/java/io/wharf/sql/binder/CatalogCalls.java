@@ -156,20 +156,7 @@ final class CatalogCalls {
         List<QuerySyntax.SelectItem> items = select.items().stream()
                 .map(item -> new QuerySyntax.SelectItem(convertToName(item.expression()), item.alias()))
                 .toList();
-        return new QuerySyntax(
-                query.with(),
-                new QuerySyntax.Select(
-                        null,
-                        items,
-                        select.from(),
-                        select.where(),
-                        select.groupingSets(),
-                        select.distinctGroupingSets(),
-                        select.having(),
-                        select.windows()),
-                query.orderBy(),
-                query.limit(),
-                query.skip());
+        return new QuerySyntax(query.with(), select.withItems(items), query.orderBy(), query.limit(), query.skip());
     }
 
     Expression bindCast(ObjectIdentifierCast cast) {

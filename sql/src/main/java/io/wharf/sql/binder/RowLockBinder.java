@@ -74,27 +74,13 @@ record RowLockBinder(BindContext context, StatementSyntax.LockingQuery syntax) {
     /** With LIMIT or OFFSET, the primary keys break ties, so that the query and the updates select the same rows. */
     private QuerySyntax createQuery(List<QuerySyntax.SelectItem> items) {
         QuerySyntax query = syntax.query();
-        QuerySyntax.Select select = getSelect();
         List<QuerySyntax.SortItem> orderBy = new ArrayList<>(query.orderBy());
         if (isLimited()) {
             syntax.tables()
                     .forEach(table -> listKeyColumns(table)
                             .forEach(column -> orderBy.add(new QuerySyntax.SortItem(column, false, false))));
         }
-        return new QuerySyntax(
-                query.with(),
-                new QuerySyntax.Select(
-                        null,
-                        items,
-                        select.from(),
-                        select.where(),
-                        select.groupingSets(),
-                        select.distinctGroupingSets(),
-                        select.having(),
-                        select.windows()),
-                orderBy,
-                query.limit(),
-                query.skip());
+        return new QuerySyntax(query.with(), getSelect().withItems(items), orderBy, query.limit(), query.skip());
     }
 
     private List<ExpressionSyntax> listKeyColumns(TableSyntax.NamedTable table) {

@@ -219,14 +219,7 @@ final class TableBuilder {
         TableDefinition previous = build();
         replaceColumn(name, column -> {
             checkNameIsFree(newName);
-            return new ColumnDefinition(
-                    column.id(),
-                    newName,
-                    column.type(),
-                    column.notNull(),
-                    column.defaultSql(),
-                    column.missingValueText(),
-                    column.hasAsciiCollation());
+            return column.withName(newName);
         });
         UnaryOperator<String> rename = sql -> ColumnRenaming.renameColumn(sql, name, newName);
         indexes.replaceAll(index -> index.mapColumns(UnaryOperator.identity(), rename));
@@ -241,16 +234,7 @@ final class TableBuilder {
         if (!notNull && keyColumnIds.contains(getColumn(name).id())) {
             throw new WharfException(SqlState.INVALID_TABLE_DEFINITION, "column \"" + name + "\" is in a primary key");
         }
-        replaceColumn(
-                name,
-                column -> new ColumnDefinition(
-                        column.id(),
-                        name,
-                        column.type(),
-                        notNull,
-                        column.defaultSql(),
-                        column.missingValueText(),
-                        column.hasAsciiCollation()));
+        replaceColumn(name, column -> column.withNotNull(notNull));
     }
 
     void setDefault(String name, SchemaSyntax.@Nullable SourceExpression clause) {
@@ -258,16 +242,7 @@ final class TableBuilder {
         int columnId = getColumn(name).id();
         identities.removeIf(identity -> identity.columnId() == columnId);
         String defaultSql = clause == null ? null : resolveDefaultSql(clause, getColumn(name));
-        replaceColumn(
-                name,
-                column -> new ColumnDefinition(
-                        column.id(),
-                        name,
-                        column.type(),
-                        column.notNull(),
-                        defaultSql,
-                        column.missingValueText(),
-                        column.hasAsciiCollation()));
+        replaceColumn(name, column -> column.withDefaultSql(defaultSql));
     }
 
     /** Validates {@code clause}, and returns the text to store. */
@@ -287,16 +262,7 @@ final class TableBuilder {
     }
 
     void setMissingValue(String name, @Nullable String valueText) {
-        replaceColumn(
-                name,
-                column -> new ColumnDefinition(
-                        column.id(),
-                        name,
-                        column.type(),
-                        column.notNull(),
-                        column.defaultSql(),
-                        valueText,
-                        column.hasAsciiCollation()));
+        replaceColumn(name, column -> column.withMissingValueText(valueText));
     }
 
     boolean hasPrimaryKey() {

@@ -39,11 +39,6 @@ final class NumericEncoding {
         for (int index = 1; index < byteCount; index++) {
             unscaledValue = unscaledValue << Byte.SIZE | reader.readByte();
         }
-        long slot = DecimalSlots.encodeSlot(unscaledValue, scale);
-        if (slot == DecimalSlots.NO_SLOT) {
-            builder.appendValue(BigDecimal.valueOf(unscaledValue, scale));
-        } else {
-            builder.appendDecimalSlot(slot);
-        }
+        builder.appendDecimal(unscaledValue, scale);
     }
 }

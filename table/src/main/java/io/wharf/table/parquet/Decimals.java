@@ -124,12 +124,7 @@ final class Decimals {
             }
             int scale = (int) scales.getLong(index);
             long unscaledValue = values.getLong(index) / Numerics.getPowerOfTen(valueScale - scale);
-            long slot = DecimalSlots.encodeSlot(unscaledValue, scale);
-            if (slot == DecimalSlots.NO_SLOT) {
-                column.appendValue(BigDecimal.valueOf(unscaledValue, scale));
-            } else {
-                column.appendDecimalSlot(slot);
-            }
+            column.appendDecimal(unscaledValue, scale);
         }
         return column.build();
     }

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.common.DiskReserve;
 import io.wharf.common.WriteBack;
 import io.wharf.executor.local.column.BufferStore;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -32,9 +33,6 @@ final class ColumnStorage {
 
     /** Bounds the direct buffer that the JDK keeps for each writing thread. */
     private static final int WRITE_STEP_BYTES = 1 << 18;
-
-    /** A storage node on the same disk refuses writes below this. */
-    private static final long MIN_RESERVED_DISK_BYTES = 1L << 30;
 
     private static final long MAX_RESERVED_DISK_BYTES = 3L << 30;
 
@@ -74,9 +72,11 @@ final class ColumnStorage {
     /** Adapts the disk budget to the free space of the disk. */
     void updateDiskCapacity() {
         if (Files.isDirectory(directory)) {
-            long reservedBytes = Math.min(MIN_RESERVED_DISK_BYTES + maxDiskBytes / 4, MAX_RESERVED_DISK_BYTES);
-            diskCapacityBytes =
-                    Math.clamp(diskBytes.get() + directory.toFile().getUsableSpace() - reservedBytes, 0, maxDiskBytes);
+            diskCapacityBytes = Math.clamp(
+                    diskBytes.get()
+                            + DiskReserve.measureUnreservedBytes(directory, maxDiskBytes / 4, MAX_RESERVED_DISK_BYTES),
+                    0,
+                    maxDiskBytes);
         }
     }
 

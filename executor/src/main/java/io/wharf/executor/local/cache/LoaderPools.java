@@ -1,12 +1,11 @@
 package io.wharf.executor.local.cache;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FutureResults;
 import io.wharf.common.MemoryLimiter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -109,18 +108,8 @@ final class LoaderPools implements AutoCloseable {
     static void awaitTasks(List<? extends CompletableFuture<?>> tasks, Cancellation cancellation) {
         CompletableFuture<Void> completion = CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
         try (Cancellation.Registration _ = cancellation.addListener(() -> completion.complete(null))) {
-            awaitResult(completion);
+            FutureResults.awaitResult(completion);
         }
         cancellation.throwIfCancelled();
-    }
-
-    /** Returns the result of {@code task}, or throws its exception. */
-    @CanIgnoreReturnValue
-    static <T> T awaitResult(CompletableFuture<T> task) {
-        try {
-            return task.join();
-        } catch (CompletionException exception) {
-            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-        }
     }
 }

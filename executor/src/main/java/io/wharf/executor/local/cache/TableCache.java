@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FutureResults;
 import io.wharf.data.TableDefinition;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DataFile;
@@ -147,7 +148,7 @@ public final class TableCache {
                         dataFiles,
                         usage.createDemand(scanUses, true),
                         cache.getPools().getBackgroundLoaders())
-                .forEach(LoaderPools::awaitResult);
+                .forEach(FutureResults::awaitResult);
     }
 
     Collection<FileStructures> getFiles() {
@@ -209,7 +210,7 @@ public final class TableCache {
         if (missingBytes == 0) {
             return;
         }
-        if (!cache.hasRoomForScans(missingBytes)) {
+        if (!cache.hasCapacityForScans(missingBytes)) {
             throw new FallbackException("the columns do not fit in the cache");
         }
         long loadCost = coldFiles.stream()
@@ -269,8 +270,8 @@ public final class TableCache {
             }
             missingBytes += file.estimateMissingBytes(demand.uses());
             if (!(demand.isScan()
-                    ? cache.hasRoomForScans(missingBytes)
-                    : cache.hasRoomForLookups(file, missingBytes))) {
+                    ? cache.hasCapacityForScans(missingBytes)
+                    : cache.hasCapacityForLookups(file, missingBytes))) {
                 break;
             }
             usesByColumn.forEach(

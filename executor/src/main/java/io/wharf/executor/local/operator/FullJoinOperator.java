@@ -9,7 +9,6 @@ import io.wharf.executor.local.runtime.Rows;
 import io.wharf.sql.plan.Symbol;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /** A full join: the result of {@code leftJoin}, whose right operator comes from {@link #numberRows}, and the unmatched right rows. */
 public record FullJoinOperator(Operator left, JoinStep leftJoin, List<Symbol> outputs) implements Operator {
@@ -18,17 +17,8 @@ public record FullJoinOperator(Operator left, JoinStep leftJoin, List<Symbol> ou
 
     /** Returns an operator that computes the rows of {@code input} once, and numbers them. */
     public static Operator numberRows(Operator input) {
-        return execution -> execution.memoize(input, Rows.class, () -> {
-            Rows rows = input.execute(execution);
-            long[] ordinals = LongStream.range(0, rows.getRowCount()).toArray();
-            return Rows.combineColumns(
-                    Rows.of(
-                            List.of(ORDINAL),
-                            new RowBatch(
-                                    List.of(new LongVector(SqlType.BIGINT, ordinals.length, null, ordinals)),
-                                    ordinals.length)),
-                    rows);
-        });
+        return execution -> execution.memoize(
+                input, Rows.class, () -> input.execute(execution).addOrdinals(ORDINAL));
     }
 
     @Override

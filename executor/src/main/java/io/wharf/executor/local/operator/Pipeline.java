@@ -96,11 +96,7 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
     }
 
     public Rows applySteps(Rows tableRows, Execution execution) {
-        Rows rows = tableRows;
-        for (Step step : steps) {
-            rows = step.transformRows(rows, execution);
-        }
-        return rows;
+        return Step.applySteps(steps, tableRows, execution);
     }
 
     /** Returns the column of the scanned table that an expression over the pipeline's output is, or null. */

@@ -20,6 +20,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Step permits Step.Filter, Step.Project, JoinStep, LateralStep, ExistsStep {
     Rows transformRows(Rows rows, Execution execution);
 
+    static Rows applySteps(List<Step> steps, Rows input, Execution execution) {
+        Rows rows = input;
+        for (Step step : steps) {
+            rows = step.transformRows(rows, execution);
+        }
+        return rows;
+    }
+
     /** Returns the plan fragments and expressions that determine what the step computes. */
     List<Object> getDefinition();
 

@@ -5,7 +5,6 @@ import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.LongVector;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Bounds;
 import io.wharf.executor.local.column.ByteRange;
@@ -161,18 +160,10 @@ final class TopRowSearch {
     }
 
     private Result selectFirstRows(TableRows rows, Execution execution) {
-        long[] ordinals = new long[rows.getRowCount()];
-        for (int index = 0; index < ordinals.length; index++) {
-            ordinals[index] = index;
-        }
-        Rows numbered = Rows.of(
-                List.of(ORDINAL),
-                new RowBatch(
-                        List.of(new LongVector(SqlType.BIGINT, ordinals.length, null, ordinals)), ordinals.length));
-        Rows output = pipeline.applySteps(Rows.combineColumns(numbered, rows), execution);
+        Rows output = pipeline.applySteps(rows.addOrdinals(ORDINAL), execution);
         int[] firstIndexes = RowOrder.findFirstRows(output, keys, limit);
         LongVector outputOrdinals = (LongVector) output.getColumn(ORDINAL);
-        BitSet selected = new BitSet(ordinals.length);
+        BitSet selected = new BitSet(rows.getRowCount());
         for (int index : firstIndexes) {
             selected.set((int) outputOrdinals.getLong(index));
         }

@@ -1,6 +1,7 @@
 package io.wharf.executor.local.runtime;
 
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.executor.local.vector.Encoding;
@@ -66,6 +67,21 @@ public abstract class Rows {
                 return combineColumns(left.selectRows(indexes, count), right.selectRows(indexes, count));
             }
         };
+    }
+
+    /** Returns these rows with the further column {@code symbol}, which has one of {@code values} for each row. */
+    public final Rows addLongColumn(Symbol symbol, long[] values) {
+        ColumnVector column = new LongVector(symbol.type(), rowCount, null, values);
+        return combineColumns(of(List.of(symbol), new RowBatch(List.of(column), rowCount)), this);
+    }
+
+    /** Returns these rows with the further column {@code symbol}, which numbers them from 0. */
+    public final Rows addOrdinals(Symbol symbol) {
+        long[] ordinals = new long[rowCount];
+        for (int index = 0; index < ordinals.length; index++) {
+            ordinals[index] = index;
+        }
+        return addLongColumn(symbol, ordinals);
     }
 
     public final int getRowCount() {

@@ -98,18 +98,22 @@ public sealed interface IndexProbe {
         }
     }
 
+    sealed interface Composite extends IndexProbe {
+        List<IndexProbe> probes();
+
+        @Override
+        default void addUses(List<ColumnUse> uses) {
+            probes().forEach(probe -> probe.addUses(uses));
+        }
+
+        @Override
+        default int getLookupCount() {
+            return probes().stream().mapToInt(IndexProbe::getLookupCount).sum();
+        }
+    }
+
     /** Yields the fewest candidates that any of {@code probes} yields. */
-    record Conjunction(List<IndexProbe> probes) implements IndexProbe {
-        @Override
-        public void addUses(List<ColumnUse> uses) {
-            probes.forEach(probe -> probe.addUses(uses));
-        }
-
-        @Override
-        public int getLookupCount() {
-            return probes.stream().mapToInt(IndexProbe::getLookupCount).sum();
-        }
-
+    record Conjunction(List<IndexProbe> probes) implements Composite {
         @Override
         public @Nullable Positions findCandidates(SegmentReader reader, int maxCount) {
             Positions best = null;
@@ -121,7 +125,7 @@ public sealed interface IndexProbe {
         }
     }
 
-    record Union(List<IndexProbe> probes) implements IndexProbe {
+    record Union(List<IndexProbe> probes) implements Composite {
         /** Returns a single range for a range and the keys at its bounds, which is how a row comparison is bound. */
         static IndexProbe combineProbes(List<IndexProbe> probes) {
             if (probes.size() == 1) {
@@ -140,16 +144,6 @@ public sealed interface IndexProbe {
                                                             0))
                     ? first
                     : new Union(probes);
-        }
-
-        @Override
-        public void addUses(List<ColumnUse> uses) {
-            probes.forEach(probe -> probe.addUses(uses));
-        }
-
-        @Override
-        public int getLookupCount() {
-            return probes.stream().mapToInt(IndexProbe::getLookupCount).sum();
         }
 
         @Override

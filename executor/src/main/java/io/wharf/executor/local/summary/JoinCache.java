@@ -17,7 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.StampedLock;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,7 @@ final class JoinCache {
     Rows applySteps(SummaryShape shape, Rows tableRows, Execution execution) {
         // An execution knows only the subqueries of its own statement's steps.
         CachedJoins joins = Objects.requireNonNull(shape.joins());
-        Rows rows = applySteps(joins.localSteps(), tableRows, execution);
+        Rows rows = Step.applySteps(joins.localSteps(), tableRows, execution);
         Matches matches = execution.memoize(this, Matches.class, () -> getMatches(shape.dimensions(), execution));
         if (matches.sizeBytes > maxSizeBytes) {
             matches = getMatches(shape.dimensions(), execution);
@@ -81,33 +80,17 @@ final class JoinCache {
         return matches.joinRows(rows, inputIds, execution);
     }
 
-    private static Rows applySteps(List<Step> steps, Rows input, Execution execution) {
-        Rows rows = input;
-        for (Step step : steps) {
-            rows = step.transformRows(rows, execution);
-        }
-        return rows;
-    }
-
     private GroupTable createInputTable() {
         return new GroupTable(plan.inputs().stream().map(Symbol::type).toList());
     }
 
     /** Adds the distinct {@code inputs} to {@code matches}, and returns their ids. */
     private int[] joinInputs(List<Step> joinSteps, RowBatch inputs, Matches matches, Execution execution) {
-        Rows indexes =
-                createColumn(INPUT_INDEX, LongStream.range(0, inputs.rowCount()).toArray(), inputs.rowCount());
-        Rows joined = applySteps(joinSteps, Rows.combineColumns(indexes, Rows.of(plan.inputs(), inputs)), execution);
+        Rows joined = Step.applySteps(joinSteps, Rows.of(plan.inputs(), inputs).addOrdinals(INPUT_INDEX), execution);
         return matches.addInputs(
                 inputs,
                 new Buckets(readIds(joined, INPUT_INDEX), inputs.rowCount()),
                 outputs.addKeys(joined.getColumns(plan.outputs())));
-    }
-
-    private static Rows createColumn(Symbol symbol, long[] values, int rowCount) {
-        return Rows.of(
-                List.of(symbol),
-                new RowBatch(List.of(new LongVector(symbol.type(), rowCount, null, values)), rowCount));
     }
 
     private static int[] readIds(Rows rows, Symbol symbol) {
@@ -245,9 +228,8 @@ final class JoinCache {
                     joinedIds[pairIndex++] = ids[entry];
                 }
             }
-            return Rows.combineColumns(
-                    createColumn(CachedJoins.OUTPUT_ID, joinedIds, joinedIds.length),
-                    isOneToOne ? rows : rows.selectRows(indexes, indexes.length));
+            Rows joined = isOneToOne ? rows : rows.selectRows(indexes, indexes.length);
+            return joined.addLongColumn(CachedJoins.OUTPUT_ID, joinedIds);
         }
     }
 }

@@ -85,10 +85,7 @@ record PartialAggregation(
         if (!(request.findAnswer() instanceof SummaryUpdate.Answer(AggregateSummary summary, var _))) {
             return null;
         }
-        Rows rows = summary.listGroups();
-        for (Step step : deferredSteps) {
-            rows = step.transformRows(rows, execution);
-        }
+        Rows rows = Step.applySteps(deferredSteps, summary.listGroups(), execution);
         AggregateSummary total = new AggregateSummary(totalLayout);
         total.addGroupRows(summary, rows);
         return total;

@@ -88,14 +88,7 @@ record SummarizedTopRows(
         if (request == null) {
             return search.findRows(limit, execution);
         }
-        return request.answerQuery(rows -> applyDeferredSteps(rows, execution), _ -> search.findRows(limit, execution));
-    }
-
-    private Rows applyDeferredSteps(Rows topRows, Execution execution) {
-        Rows rows = topRows;
-        for (Step step : deferredSteps) {
-            rows = step.transformRows(rows, execution);
-        }
-        return rows;
+        return request.answerQuery(
+                rows -> Step.applySteps(deferredSteps, rows, execution), _ -> search.findRows(limit, execution));
     }
 }

@@ -1,16 +1,13 @@
 package io.wharf.executor.local.vector;
 
+import io.wharf.data.format.ByteWords;
 import io.wharf.data.vector.BytesVector;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /** Assigns {@link ValueIds} from 0 to the values of one BYTES vector, which may grow between calls. */
 final class BytesIdAssigner {
     private static final int MAX_CACHE_SIZE = 256;
     private static final int ENTRY_SIZE = 4;
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /**
      * A two-way cache of earlier values. An entry has two words of a short value or the hash of a long one, its length, and
@@ -60,6 +57,6 @@ final class BytesIdAssigner {
     private static long readWord(byte[] array, int offset, int length) {
         // A shift by 64 bits needs two steps.
         int halfBitCount = Math.max(0, Math.min(length, Long.BYTES)) * Byte.SIZE / 2;
-        return (long) LONGS.get(array, offset) & ~(-1L << halfBitCount << halfBitCount);
+        return ByteWords.readWord(array, offset) & ~(-1L << halfBitCount << halfBitCount);
     }
 }
