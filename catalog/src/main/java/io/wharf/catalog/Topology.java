@@ -198,7 +198,7 @@ public record Topology(
         return new Topology(revision, nodes, newDatabases, maxRemovedIncarnation);
     }
 
-    /** Forgets {@code node} if it is down and unchanged. The last node of a group stays, because grants refer to the group. */
+    /** Removes {@code node} if it is down and unchanged. The last node of a group stays, because grants refer to the group. */
     public Topology removeNode(NodeRecord node) {
         SortedMap<String, NodeRecord> newNodes = new TreeMap<>(nodes);
         boolean removable = !node.isUp()

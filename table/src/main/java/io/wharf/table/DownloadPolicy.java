@@ -35,7 +35,7 @@ final class DownloadPolicy {
     private static final int RANGE_COST_FACTOR = 2;
 
     /** While half of the cache is free, a read of any key index counts this many times towards the next download of one. */
-    private static final int SPARE_ROOM_CREDIT_FACTOR = 8;
+    private static final int FREE_CAPACITY_CREDIT_FACTOR = 8;
 
     private final AtomicLong indexCreditBytes = new AtomicLong();
     private final LocalObjectCache cache;
@@ -61,7 +61,7 @@ final class DownloadPolicy {
     /** Returns whether a caller that needs {@code readBytes} of an object of {@code sizeBytes} should download it. */
     boolean admitDownload(ObjectKind kind, String cacheKey, long sizeBytes, long readBytes) {
         return readBytes >= sizeBytes / RANGE_COST_FACTOR
-                && (cache.findEntry(cacheKey) != null || tryReserveRoom(kind, sizeBytes));
+                && (cache.findEntry(cacheKey) != null || tryReserveCapacity(kind, sizeBytes));
     }
 
     /** Counts a read of {@code readBytes} by range, and starts {@code download} once the recent reads justify it. */
@@ -69,7 +69,7 @@ final class DownloadPolicy {
         AtomicLong recentBytes = readBytesByKey.get(object.getKey(), _ -> new AtomicLong());
         long totalBytes = recentBytes.addAndGet(readBytes);
         if (kind == ObjectKind.KEY_INDEX && cache.getSizeBytes() < capacityBytes / 2) {
-            totalBytes = Math.max(totalBytes, indexCreditBytes.addAndGet(SPARE_ROOM_CREDIT_FACTOR * readBytes));
+            totalBytes = Math.max(totalBytes, indexCreditBytes.addAndGet(FREE_CAPACITY_CREDIT_FACTOR * readBytes));
         }
         if (!downloadPermits.tryAcquire()) {
             return;
@@ -90,7 +90,7 @@ final class DownloadPolicy {
                 .whenComplete((_, _) -> downloadPermits.release());
     }
 
-    private synchronized boolean tryReserveRoom(ObjectKind kind, long sizeBytes) {
+    private synchronized boolean tryReserveCapacity(ObjectKind kind, long sizeBytes) {
         if (System.nanoTime() - nextMeasurementNanos >= 0) {
             nextMeasurementNanos = System.nanoTime() + MEASUREMENT_INTERVAL_NANOS;
             usedBytes = cache.measureUsedBytes(USAGE_PERIOD, false);

@@ -33,10 +33,6 @@ public final class Findings {
         addExample("failure: " + source, message);
     }
 
-    public long getWrongCount() {
-        return wrongCount.sum();
-    }
-
     public boolean isClean() {
         return wrongCount.sum() == 0 && failureCount.sum() == 0;
     }

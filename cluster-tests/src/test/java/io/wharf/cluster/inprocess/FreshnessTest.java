@@ -44,7 +44,7 @@ class FreshnessTest extends InProcessCluster {
     }
 
     @Test
-    void forgetsTheLeastRecentlyUsedDatabaseWhenUnflushedRowsExceedTheBudget() {
+    void evictsTheLeastRecentlyUsedDatabaseWhenUnflushedRowsExceedTheBudget() {
         InProcessNode owner = startNode("ingest-0");
         List<String> names = List.of("pinned", "old", "recent");
         for (int index = 0; index < names.size(); index++) {

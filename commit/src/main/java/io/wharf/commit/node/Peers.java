@@ -70,7 +70,7 @@ public final class Peers implements AutoCloseable {
                 environment.options().responseTimeout());
     }
 
-    /** Closes the connections to all nodes but {@code nodeIds}. */
+    /** Closes the connections to all nodes except {@code nodeIds}. */
     public void retainNodes(Set<String> nodeIds) {
         livenesses.keySet().removeIf(address -> !nodeIds.contains(address.nodeId()));
         clients.forEach((key, client) -> {

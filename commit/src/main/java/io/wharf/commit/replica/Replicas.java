@@ -86,7 +86,7 @@ public final class Replicas {
         return replicas;
     }
 
-    /** Forgets the least recently used replicas until the unflushed rows of those that other nodes own fit one tail limit. */
+    /** Evicts the least recently used replicas until the unflushed rows of those that other nodes own fit one tail limit. */
     private void evictOverBudget() {
         record Candidate(Replica replica, Duration idleDuration, long heapBytes) {}
         long budgetBytes = environment.options().maxTailBytes();

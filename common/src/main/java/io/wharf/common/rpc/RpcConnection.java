@@ -26,11 +26,6 @@ public final class RpcConnection {
         return sendFrame(new Frame(Frame.Kind.PUSH, methodId, 0, payload));
     }
 
-    /** Returns the bytes that wait to be written to the socket. */
-    public long getQueuedBytes() {
-        return queuedBytes.get();
-    }
-
     public boolean isOpen() {
         return channel.isActive();
     }

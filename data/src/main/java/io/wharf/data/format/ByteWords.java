@@ -4,7 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Tests 8 bytes of text at a time, which spares a mispredicted branch at the end of each short field. */
+/** Tests 8 bytes of text at a time, which avoids a mispredicted branch at the end of each short field. */
 public final class ByteWords {
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

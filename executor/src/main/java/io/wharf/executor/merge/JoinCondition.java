@@ -31,12 +31,12 @@ public record JoinCondition(List<Expression> keys, List<Expression> others) {
         for (int columnIndex : target.table().primaryKey()) {
             Symbol column = target.columns().get(columnIndex);
             Optional<Expression> equality = candidates.stream()
-                    .filter(conjunct -> findPartner(conjunct, column, source, target) != null)
+                    .filter(conjunct -> findSourceKey(conjunct, column, source, target) != null)
                     .findFirst();
             if (equality.isEmpty()) {
                 return null;
             }
-            keys.add(Objects.requireNonNull(findPartner(equality.get(), column, source, target)));
+            keys.add(Objects.requireNonNull(findSourceKey(equality.get(), column, source, target)));
             others.remove(equality.get());
         }
         return new JoinCondition(keys, others);
@@ -46,7 +46,7 @@ public record JoinCondition(List<Expression> keys, List<Expression> others) {
         return plan.outputs().containsAll(Expressions.getReferencedSymbols(expression));
     }
 
-    private static @Nullable Expression findPartner(Expression conjunct, Symbol column, Plan source, Plan target) {
+    private static @Nullable Expression findSourceKey(Expression conjunct, Symbol column, Plan source, Plan target) {
         KeyPath.Link equality = KeyPath.findEqualities(target, source.outputs(), List.of(conjunct));
         return equality != null && equality.inner().keys().getFirst().equals(new Expression.Column(column))
                 ? equality.outerKeys().getFirst()

@@ -32,10 +32,6 @@ public final class ConstantFolder {
         return Plans.rewriteExpressions(plan, this::foldNode);
     }
 
-    public Expression foldExpression(Expression expression) {
-        return Expressions.rewrite(expression, this::foldNode);
-    }
-
     private Expression foldNode(Expression expression) {
         return switch (expression) {
             case Expression.Parameter parameter ->

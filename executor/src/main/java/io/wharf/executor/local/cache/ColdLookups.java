@@ -22,8 +22,8 @@ import java.util.function.BooleanSupplier;
 
 /** Reads single rows of one table's cold files, and loads a file once such reads have cost enough. Thread-safe. */
 final class ColdLookups {
-    /** While the cache has spare room, loads may take this many times as long as the lookups that they will speed up. */
-    private static final int SPARE_ROOM_CREDIT_FACTOR = 8;
+    /** While the cache has free capacity, loads may take this many times as long as the lookups that they will speed up. */
+    private static final int FREE_CAPACITY_CREDIT_FACTOR = 8;
 
     /** Other threads, storage and the collector spend about as much CPU time on a read as its own thread. */
     private static final int READ_CPU_FACTOR = 2;
@@ -50,7 +50,7 @@ final class ColdLookups {
 
     private final Semaphore transferPermits = new Semaphore(MAX_QUEUED_LOAD_COUNT);
 
-    /** How much time loads into spare room may still take. */
+    /** How much time loads into free capacity may still take. */
     private final AtomicLong creditNanos = new AtomicLong();
 
     // Guarded by this.
@@ -71,12 +71,12 @@ final class ColdLookups {
         for (TableCache.SegmentRows rows : found) {
             if (rows.reader().getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
                 readPermits.acquireUninterruptibly();
-                long queueNanos = System.nanoTime();
+                long enqueueTimeNanos = System.nanoTime();
                 tasks.add(CompletableFuture.completedFuture(rows)
                         .thenComposeAsync(
                                 _ -> {
                                     try {
-                                        return startRead(file, rows, demand, queueNanos);
+                                        return startRead(file, rows, demand, enqueueTimeNanos);
                                     } finally {
                                         readPermits.release();
                                     }
@@ -90,17 +90,17 @@ final class ColdLookups {
         return tasks.stream().map(CompletableFuture::resultNow).toList();
     }
 
-    /** While reads cannot keep up, further ones would only delay the loads, so a read waits for its file's download or repaid load. */
+    /** During congestion, further reads would only delay the loads, so a read waits for its file's download or amortized load. */
     private CompletableFuture<TableCache.SegmentRows> startRead(
-            FileStructures file, TableCache.SegmentRows rows, ColumnDemand demand, long queueNanos) {
-        if (detectCongestion(queueNanos)) {
-            boolean isRepaid = recordRead(file, demand, System.nanoTime() - queueNanos, 0);
+            FileStructures file, TableCache.SegmentRows rows, ColumnDemand demand, long enqueueTimeNanos) {
+        if (detectCongestion(enqueueTimeNanos)) {
+            boolean isAmortized = recordRead(file, demand, System.nanoTime() - enqueueTimeNanos, 0);
             CompletableFuture<Void> transfer = transfers.get(file);
             if (transfer != null && !cache.getFiles().isCached(file.getFile())) {
                 return transfer.thenApplyAsync(
                         _ -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
             }
-            if (transfer != null && isRepaid) {
+            if (transfer != null && isAmortized) {
                 return file.requestStructures(demand.uses(), file.estimateMissingBytes(demand.uses()))
                         .handleAsync(
                                 (_, _) -> readFileRows(file, rows, demand),
@@ -110,10 +110,10 @@ final class ColdLookups {
         return CompletableFuture.completedFuture(readFileRows(file, rows, demand));
     }
 
-    private synchronized boolean detectCongestion(long queueNanos) {
+    private synchronized boolean detectCongestion(long enqueueTimeNanos) {
         long nowNanos = System.nanoTime();
         longQueueStartNanos = isQueueLong ? longQueueStartNanos : nowNanos;
-        isQueueLong = nowNanos - queueNanos > MAX_QUEUE_NANOS;
+        isQueueLong = nowNanos - enqueueTimeNanos > MAX_QUEUE_NANOS;
         if (isQueueLong && nowNanos - longQueueStartNanos > CONGESTION_PERIOD_NANOS) {
             congestionEndNanos = nowNanos + CONGESTION_HOLD_NANOS;
         }
@@ -131,7 +131,7 @@ final class ColdLookups {
         if (recordRead(file, demand, System.nanoTime() - startNanos, cpuNanos)
                 && transfers.containsKey(file)
                 && cache.getFiles().isCached(file.getFile())) {
-            // A busy file passes the queued ones, and its columns load in parallel.
+            // A frequently read file gets priority over the queued ones, and its columns load in parallel.
             var _ = file.requestStructures(demand.uses(), file.estimateSizeBytes(demand.uses(), _ -> true));
         }
         return gathered;
@@ -162,27 +162,28 @@ final class ColdLookups {
                 IntArrayList.wrap(Vectors.createIndexes(positions.length)));
     }
 
-    /** Returns whether the CPU time of the file's own reads has repaid its load, which a load that may evict others requires. */
+    /** Returns whether the CPU time of the file's own reads has reached that of its load. Only then may the load evict other columns. */
     @CanIgnoreReturnValue
     private boolean recordRead(FileStructures file, ColumnDemand demand, long readNanos, long cpuNanos) {
         long fileReadNanos = file.addColdReadTime(READ_CPU_FACTOR * cpuNanos);
-        long tableCreditNanos = creditNanos.addAndGet(SPARE_ROOM_CREDIT_FACTOR * readNanos);
+        long tableCreditNanos = creditNanos.addAndGet(FREE_CAPACITY_CREDIT_FACTOR * readNanos);
         long missingBytes = file.estimateMissingBytes(demand.uses());
         long loadNanos = missingBytes * ColumnUse.LOAD_NANOS_PER_BYTE;
-        BooleanSupplier isWorthwhile = () -> (fileReadNanos >= loadNanos
-                        || (tableCreditNanos >= loadNanos && cache.hasSpareRoom(file, missingBytes)))
-                && cache.hasRoomForLookups(file, missingBytes);
+        BooleanSupplier isLoadAdmitted = () -> (fileReadNanos >= loadNanos
+                        || (tableCreditNanos >= loadNanos && cache.hasFreeCapacity(file, missingBytes)))
+                && cache.hasCapacityForLookups(file, missingBytes);
         if (missingBytes > 0
                 && !transfers.containsKey(file)
-                && isWorthwhile.getAsBoolean()
-                && tryStartLoad(file, demand.uses(), isWorthwhile)) {
+                && isLoadAdmitted.getAsBoolean()
+                && tryStartLoad(file, demand.uses(), isLoadAdmitted)) {
             creditNanos.updateAndGet(credit -> Math.max(0, credit - loadNanos));
         }
         return fileReadNanos >= loadNanos;
     }
 
-    /** Downloads the file if the lookups need much of it, and then builds {@code uses} if that is still worthwhile. A failure is dropped. */
-    private synchronized boolean tryStartLoad(FileStructures file, List<ColumnUse> uses, BooleanSupplier isWorthwhile) {
+    /** Downloads the file if the lookups need much of it, and then builds {@code uses} if {@code isLoadAdmitted} still holds. A failure is ignored. */
+    private synchronized boolean tryStartLoad(
+            FileStructures file, List<ColumnUse> uses, BooleanSupplier isLoadAdmitted) {
         if (transfers.containsKey(file) || !transferPermits.tryAcquire()) {
             return false;
         }
@@ -192,7 +193,7 @@ final class ColdLookups {
         var _ = transfer.completeOnTimeout(null, TRANSFER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .thenRun(transferPermits::release);
         Runnable build = () -> {
-            if (isWorthwhile.getAsBoolean()) {
+            if (isLoadAdmitted.getAsBoolean()) {
                 file.buildStructures(uses);
             }
         };

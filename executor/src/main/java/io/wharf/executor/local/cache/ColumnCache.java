@@ -110,22 +110,23 @@ public final class ColumnCache implements AutoCloseable {
     }
 
     /** Returns whether {@code sizeBytes} fit beside the structures that scans use. */
-    boolean hasRoomForScans(long sizeBytes) {
-        return hasDiskRoom(sizeBytes - storage.getFreeHeapBytes(), ColumnEvictor.SCAN_PRIORITY, lastScanFailureSeconds);
+    boolean hasCapacityForScans(long sizeBytes) {
+        return hasDiskCapacity(
+                sizeBytes - storage.getFreeHeapBytes(), ColumnEvictor.SCAN_PRIORITY, lastScanFailureSeconds);
     }
 
     /** Returns whether {@code sizeBytes} of {@code file} fit beside the structures of scans and of equally frequent lookups. */
-    boolean hasRoomForLookups(FileStructures file, long sizeBytes) {
+    boolean hasCapacityForLookups(FileStructures file, long sizeBytes) {
         // The slack is for scans, and for an estimate that is too low.
         return fitsInHeap(file, sizeBytes)
-                || hasDiskRoom(
+                || hasDiskCapacity(
                         sizeBytes + evictor.getSlackBytes(),
                         ColumnEvictor.getLookupPriority(file),
                         lastLookupFailureSeconds);
     }
 
     /** Returns whether {@code sizeBytes} of {@code file} leave a third of the disk budget free. */
-    boolean hasSpareRoom(FileStructures file, long sizeBytes) {
+    boolean hasFreeCapacity(FileStructures file, long sizeBytes) {
         return fitsInHeap(file, sizeBytes)
                 || sizeBytes <= storage.getFreeDiskBytes() - storage.getDiskCapacityBytes() / 3;
     }
@@ -134,7 +135,7 @@ public final class ColumnCache implements AutoCloseable {
         return ColumnStorage.prefersHeap(file.getFile()) && sizeBytes <= storage.getFreeHeapBytes();
     }
 
-    private boolean hasDiskRoom(long sizeBytes, long priority, long lastFailureSeconds) {
+    private boolean hasDiskCapacity(long sizeBytes, long priority, long lastFailureSeconds) {
         if (sizeBytes <= 0) {
             return true;
         }

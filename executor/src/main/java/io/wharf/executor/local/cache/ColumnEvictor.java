@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which cached columns make room for others. A column's priority is highest while scans use it, since they cannot run
+ * Selects the cached columns to evict. A column's priority is highest while scans use it, since they cannot run
  * locally without it. While only lookups use it, the priority is their frequency in its file. Thread-safe.
  */
 final class ColumnEvictor {
@@ -68,7 +68,7 @@ final class ColumnEvictor {
         return evictableBytes >= sizeBytes;
     }
 
-    /** Evicts what the budgets require and a load of {@code priority} may displace. It spares its equals in {@code loadingFile}. */
+    /** Evicts what the budgets require and a load of {@code priority} may displace. Columns of {@code loadingFile} with a similar priority stay. */
     synchronized void evictColumns(long priority, @Nullable FileStructures loadingFile) {
         // The ranking would keep evicted columns reachable.
         ranking = new Ranking(0, 0, List.of());

@@ -65,7 +65,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
 
     private void queueCopy(Runnable build) {
         cache.getPools().getBackgroundLoaders().execute(() -> {
-            if (cache.hasSpareRoom(this, (long) Long.BYTES * file.getRowCount())) {
+            if (cache.hasFreeCapacity(this, (long) Long.BYTES * file.getRowCount())) {
                 build.run();
             }
         });

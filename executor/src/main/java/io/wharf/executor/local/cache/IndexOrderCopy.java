@@ -25,7 +25,7 @@ final class IndexOrderCopy {
     private final ObjIntConsumer<Positions> readListener = this::recordRead;
     private volatile @Nullable StoredColumn copy;
 
-    /** {@code builders} drops the build if the cache has no spare room. */
+    /** {@code builders} drops the build if the cache has no free capacity. */
     IndexOrderCopy(StoredColumn original, BufferStore store, Executor builders) {
         this.original = original;
         this.store = store;

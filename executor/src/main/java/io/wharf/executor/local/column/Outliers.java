@@ -86,18 +86,19 @@ public final class Outliers {
     public int retainInRange(
             StoredColumn column, IntArrayList rows, int[] positions, long minimum, long maximum, boolean inliersMatch) {
         int count = rows.size();
-        int[] suspects = new int[Math.min(count, Long.SIZE)];
+        int[] candidateRows = new int[Math.min(count, Long.SIZE)];
         int matchCount = 0;
         for (int start = 0; start < count; start += Long.SIZE) {
             int end = Math.min(count, start + Long.SIZE);
-            long suspectFlags = matchBlocks(positions, start, end);
-            long flags = inliersMatch ? ~suspectFlags & -1L >>> (start - end) : 0;
-            int suspectCount = 0;
-            for (long remaining = suspectFlags; remaining != 0; remaining &= remaining - 1) {
-                suspects[suspectCount++] = rows.getInt(start + Long.numberOfTrailingZeros(remaining));
+            long candidateFlags = matchBlocks(positions, start, end);
+            long flags = inliersMatch ? ~candidateFlags & -1L >>> (start - end) : 0;
+            int candidateCount = 0;
+            for (long remaining = candidateFlags; remaining != 0; remaining &= remaining - 1) {
+                candidateRows[candidateCount++] = rows.getInt(start + Long.numberOfTrailingZeros(remaining));
             }
-            if (suspectCount > 0) {
-                flags |= Long.expand(column.matchRange(suspects, 0, suspectCount, minimum, maximum), suspectFlags);
+            if (candidateCount > 0) {
+                flags |= Long.expand(
+                        column.matchRange(candidateRows, 0, candidateCount, minimum, maximum), candidateFlags);
             }
             matchCount = Positions.moveFlagged(rows.elements(), start, flags, matchCount);
         }

@@ -190,7 +190,7 @@ final class SummaryUpdate implements AutoCloseable {
         try {
             return buckets.summarizeWindow(request.window(), rows, clockSeconds);
         } catch (LockedException | ModeChangeException interruption) {
-            // Otherwise each query that arrives during a large scan would apply a longer difference in vain.
+            // Otherwise each query that arrives during a large scan would apply a longer difference and discard it.
             if (buckets.findCoveredRange() != null && !holdsScanLock) {
                 publishVersion(buckets, isCurrent());
             }
