@@ -72,10 +72,10 @@ class FailoverTest extends InProcessCluster {
         assertThat(readLease(DATABASE)).isEqualTo(lease);
     }
 
-    private static void delayLargeWrites(InProcessNode node, AtomicInteger writeCount) {
+    private static void delayLargeWrites(InProcessNode node, AtomicInteger probeCount) {
         Stream.of("databases/", "write-probe")
                 .forEach(keyPart -> node.store.injectAlways(FaultyStore.Operation.WRITE, keyPart, request -> {
-                    writeCount.incrementAndGet();
+                    if (keyPart.equals("write-probe")) { probeCount.incrementAndGet(); }
                     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
                     return request.get();
                 }));

@@ -1,5 +1,6 @@
 package io.wharf.cluster.inprocess;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,17 +84,16 @@ class GarbageCollectionTest extends InProcessCluster {
     void backupContinuesFromANewerCheckpointAfterItsFilesAreCollected() throws IOException {
         trimLog(maintenance, atOwner, atOwner.putCounter(20, 1));
         FaultyStore source = startNode("dev-0").store;
-        source.injectOnce(Operation.LIST, "/counters/", request -> {
-            rewriteTable(1);
-            collectUntilOnlyRemain(Set.of());
+        AtomicInteger attemptCount = new AtomicInteger();
+source.injectAlways(Operation.LIST, "/counters/", request -> { if (attemptCount.incrementAndGet() == 1) { rewriteTable(1); collectUntilOnlyRemain(Set.of()); }
             return request.get();
         });
         BucketLocation location = new BucketLocation(new InMemoryObjectStore());
 
         BackupWriter first = new BackupWriter(source, createTableStorage(store), location);
         assertThat(first.writeBackup().listObjects())
-                .extracting(BackupManifest.Copy::key)
-                .containsAll(listReferencedKeys());
+                .extracting(BackupManifest.Copy::key).containsAll(listReferencedKeys());
+assertThat(attemptCount).hasValueGreaterThan(1);
         BackupWriter second = new BackupWriter(source, createTableStorage(store), location);
         long otherBytes = second.writeBackup().listObjects().stream()
                 .filter(object -> !object.key().contains("/data/"))
