@@ -75,7 +75,9 @@ class FailoverTest extends InProcessCluster {
     private static void delayLargeWrites(InProcessNode node, AtomicInteger probeCount) {
         Stream.of("databases/", "write-probe")
                 .forEach(keyPart -> node.store.injectAlways(FaultyStore.Operation.WRITE, keyPart, request -> {
-                    if (keyPart.equals("write-probe")) { probeCount.incrementAndGet(); }
+                    if (keyPart.equals("write-probe")) {
+                        probeCount.incrementAndGet();
+                    }
                     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
                     return request.get();
                 }));

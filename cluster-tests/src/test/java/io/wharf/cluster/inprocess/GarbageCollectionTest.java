@@ -1,6 +1,5 @@
 package io.wharf.cluster.inprocess;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,15 +85,20 @@ class GarbageCollectionTest extends InProcessCluster {
         trimLog(maintenance, atOwner, atOwner.putCounter(20, 1));
         FaultyStore source = startNode("dev-0").store;
         AtomicInteger attemptCount = new AtomicInteger();
-source.injectAlways(Operation.LIST, "/counters/", request -> { if (attemptCount.incrementAndGet() == 1) { rewriteTable(1); collectUntilOnlyRemain(Set.of()); }
+        source.injectAlways(Operation.LIST, "/counters/", request -> {
+            if (attemptCount.incrementAndGet() == 1) {
+                rewriteTable(1);
+                collectUntilOnlyRemain(Set.of());
+            }
             return request.get();
         });
         BucketLocation location = new BucketLocation(new InMemoryObjectStore());
 
         BackupWriter first = new BackupWriter(source, createTableStorage(store), location);
         assertThat(first.writeBackup().listObjects())
-                .extracting(BackupManifest.Copy::key).containsAll(listReferencedKeys());
-assertThat(attemptCount).hasValueGreaterThan(1);
+                .extracting(BackupManifest.Copy::key)
+                .containsAll(listReferencedKeys());
+        assertThat(attemptCount).hasValueGreaterThan(1);
         BackupWriter second = new BackupWriter(source, createTableStorage(store), location);
         long otherBytes = second.writeBackup().listObjects().stream()
                 .filter(object -> !object.key().contains("/data/"))
