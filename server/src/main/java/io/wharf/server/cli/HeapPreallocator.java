@@ -3,10 +3,9 @@ package io.wharf.server.cli;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.wharf.common.CLibrary;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -63,10 +62,7 @@ final class HeapPreallocator {
 
     /** Runs until the process ends. Unlike a write or a truncation, fallocate cannot change what the heap already holds. */
     private static void extendHeapFile(Path heapFile) throws Throwable {
-        Linker linker = Linker.nativeLinker();
-        MethodHandle fallocate = linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("fallocate"),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
+        MethodHandle fallocate = CLibrary.linkIntFunction("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
         int descriptor = Integer.parseInt(heapFile.getFileName().toString());
         try (FileChannel channel = FileChannel.open(heapFile)) {
             for (long offset = 0; ; offset += STEP_BYTES) {
