@@ -202,7 +202,7 @@ class LoadCommandTest {
         INSERT INTO exported (id, ratio, score, tags) VALUES (2, 'NaN', '-Infinity', '{}');
         INSERT INTO exported (id) SELECT generate_series(3, 10000)
         """);
-        Path file = directory.resolve("export's [1].parquet");
+        Path file = Files.createDirectory(directory.resolve("output [1]")).resolve("export's [1].parquet");
         ProcessBuilder export = Programs.prepareWharf(List.of(
                 "export",
                 "--dir=" + cluster.getDirectory(),

@@ -63,7 +63,11 @@ public final class ParquetExporter {
             throws IOException, SQLException {
         Path directory = output.getStagingDirectory();
         try (DuckDbInstance duckDb = DuckDbInstance.open(new DuckDbSettings(
-                        1, MEMORY_LIMIT_BYTES, directory.resolve("spill"), List.of(directory), false));
+                        1,
+                        MEMORY_LIMIT_BYTES,
+                        directory.resolve("spill"),
+                        ParquetScans.listAllowedPaths(directory),
+                        false));
                 DuckDbConnection connection = duckDb.connect();
                 DuckDbRelation relation = new DuckDbRelation(
                         columns.stream().map(ExportColumn::getVectorType).toList(),

@@ -6,6 +6,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.wharf.duckdb.DuckDbConnection;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.server.ParquetScans;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,8 +40,8 @@ final class ParquetWorkspace implements Closeable {
             Set<Path> directories = new HashSet<>(Set.of(temporaryDirectory));
             for (SourceFile file : files) {
                 if (Files.isRegularFile(file.path())) {
-                    directories.add(
-                            Objects.requireNonNull(file.path().toRealPath().getParent()));
+                    directories.addAll(ParquetScans.listAllowedPaths(
+                            Objects.requireNonNull(file.path().toRealPath().getParent())));
                 }
             }
             DuckDbInstance duckDb = DuckDbInstance.open(new DuckDbSettings(
