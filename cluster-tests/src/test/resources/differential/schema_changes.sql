@@ -78,3 +78,16 @@ DROP SCHEMA d CASCADE;
 CREATE TEMP TABLE scratch AS SELECT 1 AS a;
 SELECT * FROM pg_temp.scratch;
 DROP TABLE scratch;
+-- A whole-row reference in a view has the current columns of its table or view.
+CREATE TABLE row_source (id int PRIMARY KEY, renamed text, dropped text, retyped int);
+INSERT INTO row_source VALUES (1, 'a', 'b', 2);
+CREATE VIEW row_source_ids AS SELECT id FROM row_source;
+CREATE VIEW whole_rows AS SELECT to_jsonb(t) AS table_row, row_to_json(v.*) AS view_row FROM row_source t, row_source_ids v;
+ALTER TABLE row_source ADD COLUMN added int DEFAULT 3;
+SELECT * FROM whole_rows;
+ALTER TABLE row_source RENAME COLUMN renamed TO label;
+ALTER TABLE row_source DROP COLUMN dropped;
+ALTER TABLE row_source ALTER COLUMN retyped TYPE text;
+CREATE OR REPLACE VIEW row_source_ids AS SELECT id, added FROM row_source;
+SELECT * FROM whole_rows;
+SELECT to_json(t), to_json(v), to_json(s) FROM row_source t(a, b), row_source_ids v(c), (SELECT 1 AS x) s(d);

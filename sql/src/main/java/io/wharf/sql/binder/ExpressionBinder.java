@@ -136,8 +136,13 @@ final class ExpressionBinder {
     }
 
     Expression referenceField(Expression value, int offset) {
-        context.repeatExpression(value);
         context.getRelations().getDependencies().recordUse(value);
+        return copyField(value, offset);
+    }
+
+    /** Like {@link #referenceField}, but a view that is being created does not depend on {@code value}. */
+    Expression copyField(Expression value, int offset) {
+        context.repeatExpression(value);
         return value instanceof Expression.Column column
                 ? context.recordOffset(
                         context.getCollations().recordCopy(new Expression.Column(column.symbol()), column), offset)

@@ -147,14 +147,13 @@ final class FromBinder {
         List<Field> fields = renameFields(context.getRelations().nameColumns(name, relation, scan), alias);
         return new Source(
                 scan.input(),
-                Namespace.of(
-                        alias == null
-                                ? new Namespace.Relation(
-                                        name.getLastPart(),
-                                        Objects.requireNonNullElse(name.getQualifier(), relation.schemaName()),
-                                        fields,
-                                        primaryKey)
-                                : new Namespace.Relation(alias.name(), null, fields, primaryKey)));
+                Namespace.of(new Namespace.Relation(
+                        alias == null ? name.getLastPart() : alias.name(),
+                        alias == null ? Objects.requireNonNullElse(name.getQualifier(), relation.schemaName()) : null,
+                        fields,
+                        primaryKey,
+                        false,
+                        RelationResolver.listCurrentFields(relation, scan))));
     }
 
     private Source bindFunctionTable(TableSyntax.FunctionTable table, Namespace preceding) {
@@ -202,7 +201,8 @@ final class FromBinder {
                         null,
                         fields,
                         List.of(),
-                        fields.size() == 1)));
+                        fields.size() == 1,
+                        null)));
     }
 
     private Plan unnestArrays(List<Expression> arrays, boolean withOrdinality) {

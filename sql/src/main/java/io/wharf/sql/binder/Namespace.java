@@ -22,11 +22,18 @@ record Namespace(List<Relation> relations, List<Field> fields) {
      * @param schemaName present only for a table or view without an alias
      * @param primaryKey the key columns of a table; otherwise empty
      * @param scalar whether it is a function with one column, for which its name also stands
+     * @param rowTypeFields the current columns of a table or view, whatever its column aliases and its columns at the
+     *     creation of an enclosing view; otherwise null
      */
     record Relation(
-            String name, @Nullable String schemaName, List<Field> fields, List<Expression> primaryKey, boolean scalar) {
+            String name,
+            @Nullable String schemaName,
+            List<Field> fields,
+            List<Expression> primaryKey,
+            boolean scalar,
+            @Nullable List<Field> rowTypeFields) {
         Relation(String name, @Nullable String schemaName, List<Field> fields, List<Expression> primaryKey) {
-            this(name, schemaName, fields, primaryKey, false);
+            this(name, schemaName, fields, primaryKey, false, null);
         }
     }
 

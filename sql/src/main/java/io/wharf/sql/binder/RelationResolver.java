@@ -150,9 +150,12 @@ final class RelationResolver {
         }
         return findDependency(name)
                 .map(dependency -> ViewDependencies.restoreFields(dependency, relation, columns.outputs()))
-                .orElseGet(() -> Field.createAll(
-                        relation.columns().isEmpty() ? columns.names() : Field.getColumnNames(relation),
-                        columns.outputs()));
+                .orElseGet(() -> listCurrentFields(relation, columns));
+    }
+
+    static List<Field> listCurrentFields(RelationDefinition relation, BoundQuery columns) {
+        return Field.createAll(
+                relation.columns().isEmpty() ? columns.names() : Field.getColumnNames(relation), columns.outputs());
     }
 
     ViewDependencies getDependencies() {

@@ -83,9 +83,15 @@ final class WholeRows {
         if (relation == null) {
             return binder.bind(syntax);
         }
-        List<Field> fields = relation.fields().stream()
-                .map(field -> new Field(field.name(), binder.referenceField(field.value(), syntax.offset())))
-                .toList();
+        List<Field> rowTypeFields = relation.rowTypeFields();
+        List<Field> fields = (rowTypeFields == null ? relation.fields() : rowTypeFields)
+                .stream()
+                        .map(field -> new Field(
+                                field.name(),
+                                rowTypeFields == null
+                                        ? binder.referenceField(field.value(), syntax.offset())
+                                        : binder.copyField(field.value(), syntax.offset())))
+                        .toList();
         if (relation.primaryKey().isEmpty()) {
             return createObject(fields, binder.getContext().mayLackRows());
         }
