@@ -140,5 +140,9 @@ ALTER TABLE collated_like RENAME TO collated_old;
 ALTER TABLE collated_copy RENAME TO collated_like;
 TABLE class_literal;
 DROP TABLE collated_old;
+SELECT upper(label), upper((SELECT 'é' COLLATE "C")) FROM (SELECT 'é' COLLATE "C" AS label) t;
+CREATE TABLE collated_literal AS SELECT 'é' COLLATE "C" AS label;
+CREATE VIEW collated_literal_view AS SELECT 'é' COLLATE "C" AS label;
+SELECT upper(t.label), upper(v.label) FROM collated_literal t, collated_literal_view v;
 CREATE VIEW index_literal AS SELECT 'collated_pkey'::regclass::text; -- refused
 SELECT o::regclass FROM (VALUES (10::oid), (9), (100)) v (o) ORDER BY 1;

@@ -152,7 +152,10 @@ final class Coercions {
 
     /** Makes an untyped literal or parameter text, as a select list does. */
     Expression resolveUnknown(Expression expression) {
-        return isUnknown(expression) ? coerceUnknown(expression, SqlType.TEXT, CastContext.IMPLICIT) : expression;
+        return isUnknown(expression)
+                ? context.getCollations()
+                        .recordCopy(coerceUnknown(expression, SqlType.TEXT, CastContext.IMPLICIT), expression)
+                : expression;
     }
 
     /** Returns the type that {@code construct}, such as CASE or UNION, gives {@code alternatives}. */
