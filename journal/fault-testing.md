@@ -211,7 +211,8 @@ A local cluster on a shared 32-core machine had 40 databases, and each of the fi
 ## Check with witnesses
 
 Since `9e5e6f6` the store gained witnesses and a circuit breaker, and the commit path gained transaction catch-up, point writes, concurrent flushes and the eviction of a slow owner.
-The check was repeated independently of those changes. [Guarantees](../docs/guarantees.md#results) has the machines and the gap for each fault.
+The check was repeated independently of those changes, with 4-core storage machines and the baseline profile. The write gap was 0.9 s after a kill of the owner and
+3.5 s in a pause. After a power loss of all machines it was 14.9 and 15.1 s, and the read gap 17.4 and 16.3 s.
 
 | Run on separate machines, `f9b37ac` | Faults | `bench mixed` | `bench faults` |
 |---|---|---|---|
@@ -252,10 +253,48 @@ nodes, were up after 23 s, of which `CacheWarmer` took 11 and 10 s with the SQL 
 | It empties a node's cache at each start (`d751ef4`) | As strict as before, but production now keeps the cache, which the simulation does not cover. A temporary variant that kept it across restarts passed seeds 2,000,000 to 2,000,299 |
 | `bench faults` does not count the witness as a compute node | As strict. Only `KILL_ALL` hits the witness |
 
+## Check with the realistic profile
+
+Since the last check, tails are decoded lazily, segments share key filters, the topology is split, bulk statements catch up, and `VACUUM FULL` and backups exist.
+A model-run checker that wrote none of that repeated the check. [Guarantees](../docs/guarantees.md#results) has the machines and the gaps.
+
+### A model client
+
+`bench faults` has no DELETE and few column types, so a temporary client ran beside it and `bench mixed`. Three writers shared one table with random keys and
+text, numeric, `jsonb`, date and NULL values. Each kept an exact model of its own keys, and sent each statement to a random group: COPY of up to 60,000 rows, INSERT,
+upserts, MERGE, bulk and point UPDATE and DELETE, and batches with one duplicate key, which a false negative of a key filter would accept. After each statement, a new
+session in a random group had to return the model's sums and up to 20 whole rows. Meanwhile two clients incremented another column of the same rows, `VACUUM FULL` ran
+with pauses of 8 s, and a transaction read a column for the first time 80 s after its snapshot, with 30 s of retention.
+
+### Runs on separate machines
+
+| Run | Faults | `bench mixed` | `bench faults` | Model client |
+|---|---|---|---|---|
+| Rehearsal, `85b2c23`, 2 million rows, 80 s | Power loss of all | 133,844 answers right; others were not checked within 60 s | 77 of 102,041 checks failed, on gaps of up to 29.7 s | 88 comparisons agreed |
+| 1, `830e9cf`, 10 million rows, 400 s | Power loss of a storage node; a killed and a paused owner; two moving partitions; clock steps; an empty disk during a failover; a slow owner | 900,480 answers, all right | 1,031,311 checks passed | 1,358 comparisons agreed; 103 duplicates refused, 22 `VACUUM FULL` |
+
+Eight backups ran during run 1, through all faults but the first, and took 16 to 40 s. The first, fifth and last were restored and passed `verify`. For each of the model's
+writers, they held a state that it had logged, and none older than the start of the backup. The first copied 560 MB in 40 s across the owner's kill.
+Its snapshot of that database was about 20 s later than the command, so a backup's name is only a lower bound on its time.
+
+### Floods
+
+On `2299494`, one run each, with the owner confined to 4 cores and `etl` to one. `etl` committed 100 rows a second, open loop.
+
+| Flood in the owner's group | `etl` p99, ms | Dashboards p99, ms | The owner group's own ingest p99, ms |
+|---|---|---|---|
+| None | 45 | 17 | 37 |
+| 1,000 clients of single-row commits | 53 | 49 | 72 |
+| 100 self-joins | 64 | 8 | 71 |
+| 20 COPY statements of 2 million rows | 101 | 16 | 500 |
+| 500 clients of 500-row COPY statements, 1.6 million rows/s for 30 s | 70 to 74 in each 10 s | 13 | |
+
+The last row is from a temporary client, without the reference load; its dashboards were 100 counts a second. No flood was refused, so these runs show isolation but not the retry signal.
+
 ## Not covered
 
 - The clients are paced, not open loop, so a gap is exact only to about 0.1 s and the latencies are not comparable with `bench mixed`.
-- The workload has no DDL, no DELETE and no `SERIALIZABLE`. `bench mixed` ran under faults only with `--profile baseline`.
+- `bench faults` has no DDL, no DELETE and no `SERIALIZABLE`. Only temporary clients sent DELETE and TRUNCATE under faults.
 - The exit code enforces a gap of 15 s. The targets of 2 s and 5 s, and the promptness of 57P03, must be read from the report.
 - A failed read is excused in the whole group of a faulty node, also on its healthy nodes.
 - The commit simulation never switches threads inside `collectGarbage`, which holds a monitor, except at its storage and network calls.
