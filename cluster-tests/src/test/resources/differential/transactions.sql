@@ -169,6 +169,7 @@ BEGIN;
 SELECT * FROM locked WHERE id = 9 FOR UPDATE;
 SELECT * FROM locked WHERE id = $1 LIMIT $2 FOR NO KEY UPDATE; -- parameters: 2 | 21
 SELECT v AS w, * FROM public.locked l ORDER BY w DESC, 2 LIMIT 2 OFFSET 1 FOR UPDATE;
+SELECT * FROM locked ORDER BY id FOR UPDATE OF locked LIMIT 1 OFFSET 1;
 SELECT * FROM locked_heap FOR UPDATE;
 WITH k AS (SELECT 1 AS id) SELECT * FROM k JOIN locked a USING (id) LEFT JOIN locked_heap USING (id), locked b WHERE b.v = 7 FOR UPDATE OF a, b;
 UPDATE locked SET v = v + 1 WHERE id = 1;

@@ -8,18 +8,22 @@ import io.wharf.sql.ast.TableSyntax;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** FOR UPDATE after {@code query}. Without {@code tableNames}, it applies to all items of the FROM clause. */
 record LockingClause(QuerySyntax query, List<String> tableNames) {
-    /** Parses the part after FOR. */
-    static LockingClause parseClause(TokenStream tokens, QuerySyntax query) {
+    /** Parses an optional locking clause. Returns the names after its OF, or null if it is absent or FOR READ ONLY. */
+    static @Nullable List<String> parseTableNames(TokenStream tokens) {
+        if (tokens.accept("for", "read", "only") || !tokens.accept("for")) {
+            return null;
+        }
         tokens.rejectFeature("FOR SHARE or FOR KEY SHARE", "share", "key");
         tokens.accept("no", "key");
         tokens.expect("update");
         List<String> tableNames = tokens.accept("of") ? tokens.parseList(tokens::parseName) : List.of();
         tokens.rejectFeature("SKIP LOCKED or NOWAIT", "skip", "nowait");
-        tokens.rejectFeature("a further clause after FOR UPDATE", "for", "limit", "offset", "fetch");
-        return new LockingClause(query, tableNames);
+        tokens.rejectFeature("a second locking clause", "for");
+        return tableNames;
     }
 
     /** Throws 0A000 unless the clause ends {@code statement}. */

@@ -132,6 +132,7 @@ final class QueryParser {
         rejectRepeat(with != null && inner.with() != null, "WITH");
         rejectRepeat(tokens.isAt("order") && !inner.orderBy().isEmpty(), "ORDER BY");
         List<SortItem> orderBy = tokens.isAt("order") ? parseOrderBy() : inner.orderBy();
+        List<String> lockedTableNames = LockingClause.parseTableNames(tokens);
         ExpressionSyntax limit = inner.limit();
         ExpressionSyntax skip = inner.skip();
         while (tokens.isAt("limit") || tokens.isAt("fetch") || tokens.isAt("offset")) {
@@ -145,11 +146,12 @@ final class QueryParser {
             }
         }
         QuerySyntax query = new QuerySyntax(with != null ? with : inner.with(), inner.body(), orderBy, limit, skip);
-        if (!tokens.accept("for", "read", "only") && tokens.accept("for")) {
+        lockedTableNames = lockedTableNames != null ? lockedTableNames : LockingClause.parseTableNames(tokens);
+        if (lockedTableNames != null) {
             if (lockingClause != null) {
                 throw LockingClause.createNestingError();
             }
-            lockingClause = LockingClause.parseClause(tokens, query);
+            lockingClause = new LockingClause(query, lockedTableNames);
         }
         return query;
     }
