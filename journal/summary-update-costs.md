@@ -75,3 +75,19 @@ At 4x, about 240,000 rows a second enter or leave the table. The costs come from
 
 Scaled linearly, summaries would take 5 to 6 cores at 20x, against a budget of 2.5. That load was not run. The next step would be to
 share one difference, partitioned by the equality column, among the summaries of all values.
+
+## 6x on 20 million rows
+
+One run of 830e9cfb on four other machines of the same size, with `--rows 20000000` and a profiler attached. **It failed before the MERGE.**
+The dashboard p99 was 12.5; 14.8; 19.9 s before, during and after it, and 116,477 requests failed; the reported cause was the drain timeout. None of 1,211,853
+checked answers was wrong. The node used 6.3 cores. The use of the other 1.7, which also serve the network tunnel, was not measured.
+
+| Work | Share of the node's samples in three profiles of 15 s, the last with the MERGE |
+|---|---|
+| Direct scans of queries that could have a summary | 29 to 30% |
+| Of those, selecting files and searching their indexes | 12 to 13% |
+| Summary updates | 25 to 31% |
+| Of those, finding and narrowing differences | 8 to 11% |
+
+In the last profile, `PagedMask.subtractMask` had the most samples of any method, 4%. No change was tried. Sharing the search for differences would
+save about a tenth of the node. Admitting more summaries before that would add one difference for each of them.
