@@ -272,6 +272,9 @@ with pauses of 8 s, and a transaction read a column for the first time 80 s afte
 |---|---|---|---|---|
 | Rehearsal, `85b2c23`, 2 million rows, 80 s | Power loss of all | 133,844 answers right; others were not checked within 60 s | 77 of 102,041 checks failed, on gaps of up to 29.7 s | 88 comparisons agreed |
 | 1, `830e9cf`, 10 million rows, 400 s | Power loss of a storage node; a killed and a paused owner; two moving partitions; clock steps; an empty disk during a failover; a slow owner | 900,480 answers, all right | 1,031,311 checks passed | 1,358 comparisons agreed; 103 duplicates refused, 22 `VACUUM FULL` |
+| 2, `be10ebd`, 5 million rows, 270 s | A killed owner; an owner paused during the MERGE; power loss of two storage nodes, and of all machines | 608,392 answers, all right | 77 of 567,174 checks failed, on gaps of up to 29.8 s | 430 comparisons agreed; 32 duplicates refused, 6 `VACUUM FULL` |
+
+Every reconciliation was exact. In the rehearsal, the MERGE lost its connection, and its unknown outcome probably delayed the checks.
 
 Eight backups ran during run 1, through all faults but the first, and took 16 to 40 s. The first, fifth and last were restored and passed `verify`. For each of the model's
 writers, they held a state that it had logged, and none older than the start of the backup. The first copied 560 MB in 40 s across the owner's kill.
@@ -290,6 +293,30 @@ On `2299494`, one run each, with the owner confined to 4 cores and `etl` to one.
 | 500 clients of 500-row COPY statements, 1.6 million rows/s for 30 s | 70 to 74 in each 10 s | 13 | |
 
 The last row is from a temporary client, without the reference load; its dashboards were 100 counts a second. No flood was refused, so these runs show isolation but not the retry signal.
+
+### Availability misses
+
+None of these is fixed.
+
+**Power loss of all machines** still exceeds 15 s, so limiting the cache warming to 3 s was not enough. In run 2, the machines lost power one after another:
+
+| Seconds after the first power loss | Event |
+|---|---|
+| 8.4 | All processes have been restarted |
+| 12.9 | Storage votes |
+| 15.5 | `ingest` owns all 42 databases |
+| 16.2, 16.7 | `ingest` and `dashboards` accept clients |
+| 21 to 22 | `etl`, `science` and `dev` accept clients. They share 8 cores with `maintenance` and a witness, and warm their caches for 16 to 43 s |
+| 29 to 37 | Those three answer the model client's first read |
+| About 45 | The dashboards' responses exceed their request rate. Opening the 2,000 connections took 37 s at the start of the run too, 32 at a time |
+| About 70 | Their backlog is gone |
+
+**The return of a second storage node stopped the store for 7.1 s.** Nodes 0 and 1 lost power. Node 0 returned and paired with node 2, but had not completed the exclusion
+of node 1 when that began its rejoin 16 s later. Node 0's membership task then logged a read timeout of 5 s, and rejoined 1.6 s later. The likely cause, not confirmed by a test, is
+that node 1's fence stopped node 0's votes while that task was reading in `MembershipMonitor.excludeNode`, so it could not start its own rejoin until the timeout.
+
+**Smaller misses.** A moving partition took 5.2 s and a pause of the owner 5.1 s, against 5 s. One kill of the owner took about 2.4 s against 2 s; 1.1 s of that preceded
+the recording. An owner limited to 20 Mbit/s was evicted after 5.5 s, against 5 s.
 
 ## Not covered
 
