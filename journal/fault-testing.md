@@ -280,6 +280,12 @@ Eight backups ran during run 1, through all faults but the first, and took 16 to
 writers, they held a state that it had logged, and none older than the start of the backup. The first copied 560 MB in 40 s across the owner's kill.
 Its snapshot of that database was about 20 s later than the command, so a backup's name is only a lower bound on its time.
 
+### Processes and simulation
+
+`bench faults --dir` passed with the seeds 5701, 5702, 5801 and 5802 on `830e9cf`, and 5703 and 5803 on `2299494`. Fault 10 of seed 5701, a kill of a compute node,
+had a write gap of 4.3 s, whose cause was not isolated. The commit simulation used ranges 10,000 apart: from 57,010,000 and 58,010,000 on `85b2c23`, from 57,510,000 and
+58,510,000 on `2299494`, and from 53,010,000, 54,010,000 and 56,010,000 on `be10ebd`, where it was stopped after 669 seeds. The store simulation was not repeated.
+
 ### Floods
 
 On `2299494`, one run each, with the owner confined to 4 cores and `etl` to one. `etl` committed 100 rows a second, open loop.
