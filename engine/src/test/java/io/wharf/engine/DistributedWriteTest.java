@@ -40,6 +40,7 @@ class DistributedWriteTest extends EngineTestBase {
     void loadTables() {
         group.firstWorkerHook = _ -> {};
         group.remoteQueryCount.set(0);
+        group.finishedQueryCount.set(0);
         local.execute("""
                 CREATE TABLE target (id bigint PRIMARY KEY, v bigint NOT NULL CHECK (v >= 0), code text);
                 INSERT INTO target SELECT n, n % 97, 'c' || (100000 + n) FROM generate_series(1, 40000) n;
@@ -270,5 +271,6 @@ class DistributedWriteTest extends EngineTestBase {
         remote.execute("COMMIT");
         assertThat(local.queryValue(SUMMARY)).isEqualTo(expectedSummary);
         assertThat(group.remoteQueryCount).hasValueGreaterThanOrEqualTo(TestWriteGroup.WORKER_COUNT);
+        assertThat(group.finishedQueryCount).hasPositiveValue();
     }
 }

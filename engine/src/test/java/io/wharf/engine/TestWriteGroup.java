@@ -4,6 +4,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Three workers on loopback sockets, which share the coordinator's executor and storage. */
 final class TestWriteGroup {
@@ -33,6 +35,9 @@ final class TestWriteGroup {
 
     /** The number of queries that the workers have started. */
     final AtomicInteger remoteQueryCount = new AtomicInteger();
+
+    /** The number of those queries that have returned all their rows. */
+    final AtomicInteger finishedQueryCount = new AtomicInteger();
 
     /** Runs before each query of the first worker. */
     volatile Consumer<Cancellation> firstWorkerHook = _ -> {};
@@ -72,7 +77,7 @@ final class TestWriteGroup {
                         if (isFirstWorker) {
                             firstWorkerHook.accept(context.cancellation());
                         }
-                        return query.execute(context);
+                        return observeRows(query.execute(context));
                     }
 
                     @Override
@@ -85,6 +90,24 @@ final class TestWriteGroup {
             @Override
             public void warmFiles(TableDefinition table, List<DataFile> files) {
                 executor.warmFiles(table, files);
+            }
+        };
+    }
+
+    private RowStream observeRows(RowStream rows) {
+        return new RowStream() {
+            @Override
+            public @Nullable RowBatch readBatch() {
+                RowBatch batch = rows.readBatch();
+                if (batch == null) {
+                    finishedQueryCount.incrementAndGet();
+                }
+                return batch;
+            }
+
+            @Override
+            public void close() {
+                rows.close();
             }
         };
     }

@@ -2,6 +2,7 @@ package io.wharf.executor.distributed;
 
 import io.wharf.data.SessionContext;
 import io.wharf.data.TimeZones;
+import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.executor.proto.PartRequest;
 import io.wharf.executor.proto.SessionRecord;
 import java.time.ZoneId;
@@ -35,6 +36,7 @@ final class RemoteSession implements SessionContext {
                 .setUserName(session.getUserName())
                 .setDatabaseName(session.getDatabaseName())
                 .setProcessId(session.getProcessId())
+                .setRequiresGeneralExecutor("off".equals(session.findSetting(PhysicalPlanner.ENABLE_LOCAL_EXECUTOR)))
                 .build();
     }
 
@@ -75,6 +77,9 @@ final class RemoteSession implements SessionContext {
 
     @Override
     public @Nullable String findSetting(String name) {
+        if (name.equals(PhysicalPlanner.ENABLE_LOCAL_EXECUTOR)) {
+            return record.getRequiresGeneralExecutor() ? "off" : "on";
+        }
         throw createUnavailable(name);
     }
 
