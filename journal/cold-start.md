@@ -78,6 +78,18 @@ Between the two default runs, the limit on short reads from the store changed fr
 | With 500 lookups/s | 935, 355, 33, 15, 217, then under 20 |
 | With 20 upserts/s of 500 keys, of which 50 exist | 3,066, 2,584, 1,814, 850, 109, then under 80 |
 
+**`mixed` on 100 million rows, on separate machines.** Each storage node had 2 cores and its own disk. Ingest, dashboards, the other groups and the client
+had an 8-core virtual machine each. One run each, with the default warm-up; [benchmarks](../docs/benchmarks.md#mixed-figures) has the phases.
+
+| Keys, file cache | Load, s | Ingest p99 of each 10 s, in s | Dashboard p99 of each 10 s, in s | The ingest node received |
+|---|---|---|---|---|
+| Increasing, 3 GB | 107 | 21, 17, 8, then 0.03 | 0.04, then 0.01 | 3.4 GB, at up to 145 MB/s |
+| uuid, 3 GB | 300 | 51 to 102 | 11, 10, 8, 3, then 0.08 to 0.19 | 15 GB, at 115 MB/s to the end |
+| uuid, 10 GB | 145 | 56, 53, 44, 36, 27, 19; 0.03 after 72 s | 26, 25, 17, 6, then 0.01 | 10 GB in 70 s |
+
+The key indexes of the uuid table take 3.5 GB, and may fill half of the file cache. With 3 GB, ingest held 126 of about 270 and read the others by
+range. It completed at most 52 of 106 requests a second in the open loop, with 17 GB of its disk free. With 10 GB it held all, and the transfer set the recovery time.
+
 ## What failed
 
 - **Faster decoding alone.** With an ingest node behind a tunnel, the backlog reached 41 s while the node used 2 cores. Range reads,
@@ -89,14 +101,14 @@ Between the two default runs, the limit on short reads from the store changed fr
   4.5 s with it, and 5.2 and 5.8 s without. It was removed.
 - **Evicting any object to free the disk.** With 100 million uuid keys and a nearly full disk, the MERGE had not committed after 4 minutes, and free
   space fell while the caches shrank. Evicted key indexes kept 2.2 GB through their mappings, which displaced the column cache. Indexes in use now stay, and lookups
-  download no data file into the reserve. That run was not repeated.
+  download no data file into the reserve. No later run had a nearly full disk.
 - **Unpacking a page in one loop** changed nothing once compiled: 265 and 304 ms against 270. It stays because both decoders share it.
 
 ## Limits
 
 - A new node under the full load misses the goal of 200 ms within 10 s.
-- With uuid keys, the one run on 100 million rows missed widely. Ingest needed 34 s, and had later seconds of up to 2 s. Dashboards, which shared their machine and that
-  nearly full disk with `etl` and a storage node, never recovered.
+- With 100 million uuid keys, ingest does not sustain the reference load unless half of the file cache holds the key indexes. The default of 1/8 of the free
+  disk space therefore needs about 56 GB. The two caches do not lend each other unused capacity.
 - Awaited loads and key index reads share a connection with background downloads, without priority.
 - A load still takes 11 ns a value. A third of it packs values twice, since their bounds are not known in advance.
 - Decoded columns do not survive a restart.

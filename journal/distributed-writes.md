@@ -80,3 +80,57 @@ file with the masks runs at the announcement, outside the commit loop, and was e
 billion rows and wrote 500 million in 42 to 51 s, about 30 million rows read a second on 64 cores. The coordinator then needed
 11 to 15 s to build and upload the delete set, announce it, and catch up with ingest. Its resident memory peaked at 14 GB of 32.
 During the load the 2-core storage nodes were 65% to 95% busy, mostly in the kernel, so they are the next limit.
+
+## 200 GB
+
+### Before range reads
+
+`--rows 1500000000 --merge-rows 500000 --other-rows 16000000 --dashboard-rows 20000000`: 2.1 billion rows, or about 200 GB
+as CSV, under the reference load with 2,000 connections. `ingest`, `etl` and `dashboards` had 2 nodes of 8 cores each,
+`science` had 3, and `dev` and `maintenance` shared a machine. File caches held 4 to 12 GB, a fraction of the large table.
+
+In two of three runs, the owner and a storage node were killed during the `MERGE` and restarted after 30 s, while
+[`bench faults`](../docs/guarantees.md) ran on further databases of the same cluster.
+
+| From the start of the `MERGE` | No failure | Killed, run 1 | Killed, run 2 |
+|---|---|---|---|
+| Ingest p99 (worst 10 s), ms | 44 (60) | 77 (602) | 103 (522) |
+| Dashboard p99 (worst 10 s), ms | 10 (15) | 16 (131) | 22 (112) |
+| Ingest requests refused or failed | 0 | 66 | 48 |
+| Greatest staleness, ms | 299 | 148 | 47 |
+| From the kill to the first takeover, s | | 0.6 | 0.8 |
+| `MERGE`, s | 126 | 130 | 82 |
+| Answers checked | 1,335,185 | 571,278 | 467,525 |
+| Of those, not confirmed | 0 | 150 | 14 |
+| Reconciliation of all 40 databases | Exact | Exact | Exact |
+| Violations in `bench faults` | | 0 of 103,865 checks | 0 of 95,728 checks |
+
+The checker cannot judge an answer while over 30 commits have no known order, as after a kill, and counts it as wrong.
+That was the reason in every example that it kept, which is the first of each query shape.
+
+The `MERGE` is slow because its rows are spread over every file, so two nodes download the whole table. **The dashboards
+reached only the newest 20 million rows.** These runs did not have [range reads](../docs/formats.md#local-cache). With all 2,000 dashboards always busy for what should have been 10 s, the phase
+lasted 38 s and ingest's p99 was 32 s. The single client was probably the cause, but that was not confirmed.
+
+### With lookups over all history
+
+[Scaling](../docs/scaling.md#40-databases-and-200-gb) has the figures. Both targets were missed. Each dashboard node received 130 to 160 MB/s
+and used 5 of its 8 cores. No profile was taken. The slowest shape reads 6,000 consecutive rows of an arbitrary file, for which a node
+loads whole columns or downloads the file; only key lookups read single pages.
+
+**The `MERGE` took 173 s, and the second `etl` node was idle**, although `EXPLAIN` showed two nodes. The first guess, that the planner
+preferred a local key join, was wrong. The planner reads `enable_local_executor` for every query, and a worker's session threw on any
+setting. So every remote part of every write failed, and the scheduler ran it again on the coordinator, with a right result.
+The tests counted the queries that workers started. They now require a finished one, and 24 of 42 fail without the fix, which sends the setting with the part.
+
+The same statement was then repeated without load, once for each row of this table. It now only updates rows that the first run wrote, so these
+times are not comparable with 173 s. Only its row count was checked.
+
+| Build | Caches | Seconds |
+|---|---|---|
+| Before the fix, one node working | As the first `MERGE` left them | 64 |
+| After it, two nodes | Empty, just after a start | 43 |
+| After it, two nodes | As the previous run left them | 9.4 |
+
+In the run of 43 s, each node received about 9 GB at 220 MB/s. At that rate, the 33 GB of the first `MERGE` would need 75 s on two nodes,
+and 8 nodes to take under 20 s.

@@ -72,7 +72,7 @@ change was measured by itself.
 ## Limits
 
 - 500,000 evenly spread keys in 1.5 billion rows are 333 for each file. They touch three quarters of the short pages, so the
-  `MERGE` still transfers most of the table, though no longer through the local disk. That size was not run.
+  `MERGE` still transfers most of the table, though no longer through the local disk. At [that size](distributed-writes.md#200-gb), its node received 33 GB.
 - A new random key passes about one Bloom filter in 500 (an estimate), and each such pass is a request. The cost of an insert
   therefore grows with the number of uncached key indexes.
 - An update of a cold row fetches a page of each column that it keeps, so thousands of them a second need several cores.
