@@ -147,7 +147,7 @@ final class SummaryEntry {
         remainingScanCount.addAndGet(-INITIAL_REQUIRED_SCAN_COUNT);
     }
 
-    private synchronized void recordDirectCost(long cost) {
+    synchronized void recordDirectCost(long cost) {
         directCost.accumulateAndGet(cost, Math::max);
         meanDirectCost = updateAverage(meanDirectCost, cost);
         addCredit(cost);

@@ -194,7 +194,14 @@ record SummaryRequest(
             }
             return rows;
         } catch (FallbackException e) {
-            recordDirectScan(e.isCostLimit() ? SummaryEntry.UNLIMITED_COST : cache.getMinDirectCost());
+            long cost = e.isCostLimit() ? SummaryEntry.UNLIMITED_COST : cache.getMinDirectCost();
+            SummaryEntry announced = isLarge.get() ? cache.findEntry(key) : null;
+            if (announced == null) {
+                recordDirectScan(cost);
+            } else {
+                // Counting the scan again would make a single query look recurrent.
+                announced.recordDirectCost(cost);
+            }
             // Otherwise all the queries that start together would go to the general executor.
             answer = e.isCostLimit() ? findAnswer() : null;
             if (answer == null) {

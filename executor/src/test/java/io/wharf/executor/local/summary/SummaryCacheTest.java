@@ -118,6 +118,12 @@ class SummaryCacheTest {
     }
 
     @Test
+    void buildsNoSummaryForOneQueryThatExceedsItsBudget() {
+        database.insertFacts(300_000);
+        assertThat(fixture.checkQuery("SELECT status, sum(quantity * 7) FROM facts GROUP BY status")).isZero();
+    }
+
+    @Test
     void preparesBulkWritesAndFollowsIdleTables() {
         fixture.repeatQuery(formatQuery(TOTALS, 1000));
         database.insertFacts(70_000);
