@@ -82,7 +82,7 @@ G1's `G1ConcRefinementThreads=0` went too: the idle-priority threads that needed
 Limits of 0 also disable loop predication and the intrinsic that allocates a capturing lambda, which cost 13% of the query CPU in two paired runs. So they
 were timed again: the baseline profile at 14x (28,000 queries/s) on 24 cores, from a just-started cluster, in two series of three alternating runs.
 
-| Series | Limits | Queries/s in the first 10 s | In the fourth 10 s | Dashboards' cores, of 7 | Dashboard p99 after the MERGE, ms |
+| Series | Limits | Queries/s in the first 10 s | In the fourth 10 s | Dashboards' cores, of 8 | Dashboard p99 after the MERGE, ms |
 |---|---|---|---|---|---|
 | 5da7d9e | 0 | 21,230; 22,712; 26,692 | 21,593; 24,041; 28,914 | 6.7; 7.0; 6.8 | Backlog; backlog; 223 |
 | | The JDK's | 3,320; 3,444; 5,191 | 22,433; 31,614; 33,440 | 6.6; 6.8; 7.0 | Backlog; backlog; 705 |

@@ -120,7 +120,8 @@ class SummaryCacheTest {
     @Test
     void buildsNoSummaryForOneQueryThatExceedsItsBudget() {
         database.insertFacts(300_000);
-        assertThat(fixture.checkQuery("SELECT status, sum(quantity * 7) FROM facts GROUP BY status")).isZero();
+        assertThat(fixture.checkQuery("SELECT status, sum(quantity * 7) FROM facts GROUP BY status"))
+                .isZero();
     }
 
     @Test
