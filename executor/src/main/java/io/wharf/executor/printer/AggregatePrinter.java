@@ -2,6 +2,7 @@ package io.wharf.executor.printer;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.Interval;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.executor.printer.SelectBlock.Clause;
@@ -16,6 +17,7 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -68,9 +70,10 @@ final class AggregatePrinter {
     }
 
     SelectBlock printWindow(Plan.Window window, SelectBlock input) {
-        List<String> items = new ArrayList<>(List.of("*"));
+        List<String> items = new ArrayList<>();
+        Map<String, String> limitAliases = new LinkedHashMap<>();
         for (WindowCall call : window.calls()) {
-            String suffix = printFilter(call.filter()) + " OVER (" + printSpecification(call) + ")";
+            String suffix = printFilter(call.filter()) + " OVER (" + printSpecification(call, limitAliases) + ")";
             items.add(printCall(
                     call.symbol(),
                     call.function(),
@@ -81,7 +84,15 @@ final class AggregatePrinter {
                     template -> (call.orderBy().isEmpty() && template.equals("dense_rank()") ? "rank()" : template)
                             + suffix));
         }
-        return input.addClause(Clause.SELECT, String.join(", ", items));
+        String calls = items.stream().map(item -> ", " + item).collect(Collectors.joining());
+        if (limitAliases.isEmpty()) {
+            return input.addClause(Clause.SELECT, "*" + calls);
+        }
+        String limits = limitAliases.entrySet().stream()
+                .map(entry -> entry.getKey() + " AS " + entry.getValue())
+                .collect(Collectors.joining(", "));
+        return input.addClause(Clause.SELECT, "*, " + limits)
+                .addClause(Clause.SELECT, "* EXCLUDE (" + String.join(", ", limitAliases.values()) + ")" + calls);
     }
 
     /** An aggregate of pairs has parts that read only one argument, so DISTINCT would not apply to the pairs. */
@@ -178,13 +189,19 @@ final class AggregatePrinter {
         return filter == null ? "" : " FILTER (WHERE " + ExpressionPrinter.printSymbol(filter) + ")";
     }
 
-    private String printSpecification(WindowCall call) {
-        WindowCall.Frame frame = call.frame();
+    private String printPartitionAndOrder(WindowCall call) {
         return (call.partitionBy().isEmpty()
                         ? ""
                         : "PARTITION BY " + ExpressionPrinter.printKeys(call.partitionBy()) + " ")
-                + (call.orderBy().isEmpty() ? "" : "ORDER BY " + printWindowOrder(call) + " ") + frame.unit()
-                + " BETWEEN " + printBound(call, frame.start()) + " AND " + printBound(call, frame.end())
+                + (call.orderBy().isEmpty() ? "" : "ORDER BY " + printWindowOrder(call) + " ");
+    }
+
+    /** Adds to {@code limitAliases} the SQL and alias of each frame limit that the window's input must compute. */
+    private String printSpecification(WindowCall call, Map<String, String> limitAliases) {
+        WindowCall.Frame frame = call.frame();
+        return printPartitionAndOrder(call) + frame.unit()
+                + " BETWEEN " + printBound(call, frame.start(), limitAliases)
+                + " AND " + printBound(call, frame.end(), limitAliases)
                 + (frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
                         ? ""
                         : " EXCLUDE " + printKeywords(frame.exclusion()));
@@ -211,7 +228,7 @@ final class AggregatePrinter {
                 : sql;
     }
 
-    private String printBound(WindowCall call, WindowCall.Bound bound) {
+    private String printBound(WindowCall call, WindowCall.Bound bound, Map<String, String> limitAliases) {
         if (bound.offset() instanceof Expression.Constant offset) {
             if (offset.value() == null) {
                 throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
@@ -226,15 +243,30 @@ final class AggregatePrinter {
         }
         boolean dependsOnTimeZone = !expressions.isUtc()
                 && call.frame().unit() == WindowCall.FrameUnit.RANGE
-                && call.orderBy().getFirst().symbol().type().kind() == TypeKind.TIMESTAMPTZ;
+                && call.orderBy().getFirst().symbol().type().kind() == TypeKind.TIMESTAMPTZ
+                && !(bound.offset() instanceof Expression.Constant(var _, Interval(var months, var days, var _))
+                        && months == 0
+                        && days == 0);
         Expression offset = dependsOnTimeZone
-                ? new Expression.Coalesce(
-                        SqlType.INTERVAL,
-                        List.of(
-                                Lowering.lowerCalendarOffset(call.orderBy().getFirst(), bound.kind(), bound.offset()),
-                                bound.offset()))
+                ? createCalendarOffset(call, bound.kind(), bound.offset(), limitAliases)
                 : ComparisonPrinter.narrowNumeric(bound.offset());
         return printRangeValue(offset) + " " + printKeywords(bound.kind());
+    }
+
+    /**
+     * Near a time zone transition, the sort key shifted by {@code offset} is not monotonic. PostgreSQL's frame bounds
+     * are, so the limit is the running maximum of the shifted key, or its running minimum in descending order.
+     */
+    private Expression createCalendarOffset(
+            WindowCall call, WindowCall.BoundKind kind, Expression offset, Map<String, String> limitAliases) {
+        SortKey key = call.orderBy().getFirst();
+        String limitSql = (key.descending() ? "min(" : "max(")
+                + expressions.printExpression(Lowering.lowerCalendarLimit(key, kind, offset)) + ") OVER ("
+                + printPartitionAndOrder(call) + "ROWS UNBOUNDED PRECEDING)";
+        String alias = limitAliases.computeIfAbsent(limitSql, _ -> "frame_limit_" + limitAliases.size());
+        Expression limit = expressions.wrapFragment(alias, SqlType.TIMESTAMPTZ);
+        return new Expression.Coalesce(
+                SqlType.INTERVAL, List.of(Lowering.lowerCalendarOffset(key, kind, limit), offset));
     }
 
     private static String printKeywords(Enum<?> constant) {

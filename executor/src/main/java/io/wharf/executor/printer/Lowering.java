@@ -74,12 +74,19 @@ final class Lowering {
                 List.of(number));
     }
 
-    /** Returns, for each row, the elapsed time that {@code offset} spans from {@code key} in the session's time zone. */
-    static Expression lowerCalendarOffset(SortKey key, WindowCall.BoundKind kind, Expression offset) {
+    /** Returns {@code key} shifted by {@code offset} in the session's time zone. */
+    static Expression lowerCalendarLimit(SortKey key, WindowCall.BoundKind kind, Expression offset) {
+        return applyOperator(subtractsOffset(key, kind) ? "-" : "+", new Expression.Column(key.symbol()), offset);
+    }
+
+    /** Returns the elapsed time between {@code key} and {@code limit}. */
+    static Expression lowerCalendarOffset(SortKey key, WindowCall.BoundKind kind, Expression limit) {
         Expression timestamp = new Expression.Column(key.symbol());
-        return (kind == WindowCall.BoundKind.PRECEDING) != key.descending()
-                ? applyOperator("-", timestamp, applyOperator("-", timestamp, offset))
-                : applyOperator("-", applyOperator("+", timestamp, offset), timestamp);
+        return subtractsOffset(key, kind) ? applyOperator("-", timestamp, limit) : applyOperator("-", limit, timestamp);
+    }
+
+    private static boolean subtractsOffset(SortKey key, WindowCall.BoundKind kind) {
+        return (kind == WindowCall.BoundKind.PRECEDING) != key.descending();
     }
 
     static Expression applyOperator(String symbol, Expression left, Expression right) {
