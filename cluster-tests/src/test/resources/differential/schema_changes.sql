@@ -21,6 +21,12 @@ CREATE INDEX p_index ON d.p USING btree (c DESC, lower(b));
 CREATE INDEX ON d.p (nosuch);
 CREATE TABLE d.derived (first) AS SELECT a, c, c * 2 AS doubled, 1.5 AS literal, 0::numeric(6,1) AS cast_value, e, 'x' AS t FROM d.p;
 INSERT INTO d.derived VALUES (9, 1.234, 1.234, 123.456, 1.26, 'e', 't') RETURNING *;
+-- A cast declares the column's type even if the operand's inferred type is the same.
+CREATE TABLE cast_columns AS SELECT (n * 0.37)::numeric(12,2) AS product, n * 0.37 AS inferred, 1.5::numeric(2,1) AS literal, max(n * 0.37)::numeric(12,2) AS maximum FROM generate_series(1, 3) n GROUP BY n;
+INSERT INTO cast_columns VALUES (1.239, 1.239, 1.239, 1.239);
+SELECT * FROM cast_columns;
+SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'cast_columns'::regclass AND attnum > 0;
+DROP TABLE cast_columns;
 CREATE TABLE d.empty AS SELECT * FROM d.p WITH NO DATA;
 SELECT count(*) FROM d.empty;
 CREATE VIEW d.v (first) AS SELECT p.*, 1 AS one FROM d.p;

@@ -39,6 +39,7 @@ final class BindContext {
     private final DerivedCollations collations = new DerivedCollations();
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
+    private boolean retainsNumericCasts;
     private final Set<Symbol> keyDependentSymbols = new HashSet<>();
     private final List<Plan.TableScan> scans = new ArrayList<>();
     private final SchemaHistory history;
@@ -107,6 +108,15 @@ final class BindContext {
 
     boolean mayLackRows() {
         return mayLackRows;
+    }
+
+    /** Keeps an explicit cast of a numeric to its inferred type in the plan, where {@link DeclaredTypes} reads it. */
+    void retainNumericCasts() {
+        retainsNumericCasts = true;
+    }
+
+    boolean isRetainingNumericCasts() {
+        return retainsNumericCasts;
     }
 
     DerivedCollations getCollations() {

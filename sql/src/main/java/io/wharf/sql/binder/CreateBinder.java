@@ -234,6 +234,7 @@ final class CreateBinder {
     }
 
     Command bindCreateTableAs(SchemaSyntax.CreateTableAs create) {
+        context.retainNumericCasts();
         BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
         Plan plan = query.toPlan(context);
         plan.getOutputTypes().forEach(context.getTextForms()::checkType);

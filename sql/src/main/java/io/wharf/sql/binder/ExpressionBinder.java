@@ -216,6 +216,11 @@ final class ExpressionBinder {
         }
         boolean toText = Comparisons.isDirectlyComparable(cast.type(), SqlType.TEXT);
         Expression operand = bind(cast.operand());
+        if (context.isRetainingNumericCasts()
+                && cast.type().scale() != SqlType.UNSPECIFIED
+                && cast.type().equals(operand.type())) {
+            return new Expression.Cast(cast.type(), operand, CastContext.EXPLICIT);
+        }
         return coercions.coerce(
                 toText ? new CatalogCalls(this).convertToNames(List.of(operand)).getFirst() : operand,
                 CatalogVectors.keepLowerBound(operand.type(), cast.type()),
