@@ -93,3 +93,6 @@ The JDK's limits give the best code, but lose the first 10 s to recompilation. O
 
 The runs with the JDK's limits also had a headroom of a fifth of the heap instead of 1 GB. The collector's threads then used 0.12 to 0.17 cores on the ingest and
 dashboards nodes instead of 0.25 to 0.51, so that stayed.
+
+At 20x, a ninth core for the dashboards node, taken from `etl`, was not adopted. In three alternating runs the dashboards' p99 after the MERGE was 582, 1,343 and 309 ms
+against 11,141, 2,163 and 136, and the client was near its own limit at 6.9 to 7.4 of 8 cores.

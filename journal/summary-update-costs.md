@@ -91,3 +91,9 @@ checked answers was wrong. The node used 6.3 cores. The use of the other 1.7, wh
 
 In the last profile, `PagedMask.subtractMask` had the most samples of any method, 4%. No change was tried. Sharing the search for differences would
 save about a tenth of the node. Admitting more summaries before that would add one difference for each of them.
+
+## A single query built a summary
+
+A large scan was counted when it was announced, and again when it exceeded its budget. Two counts admit a summary, so every ad-hoc scan built one, and a MERGE waited
+its whole announcement timeout while `science` and `dev` prepared them all. Thread dumps during the MERGE showed it. Counting once cut the MERGE at 1x from
+4.06, 4.07 and 3.86 s to 1.05, 1.12 and 1.02 s, in alternating runs on 24 cores.
