@@ -14,6 +14,7 @@ final class DateFields {
     private int dayOfYear = 1;
     private int julianDay = ABSENT;
     private boolean hasTwoDigitYear;
+    private boolean hasLeadingMonthNumber;
 
     boolean isEmpty() {
         return year == ABSENT && month == ABSENT;
@@ -26,6 +27,17 @@ final class DateFields {
 
     boolean isComplete() {
         return year != ABSENT && hasDay();
+    }
+
+    /** Returns whether only the order MDY has decided which number is the month and which the day. */
+    boolean startsWithMonthNumber() {
+        return hasLeadingMonthNumber && isComplete();
+    }
+
+    void swapDayAndMonth() {
+        int firstNumber = month;
+        month = day;
+        day = firstNumber;
     }
 
     boolean addNumber(String digits, boolean followsMonthName) {
@@ -41,6 +53,7 @@ final class DateFields {
             year = value;
             hasTwoDigitYear = digits.length() <= 2;
         } else if (month == ABSENT) {
+            hasLeadingMonthNumber = year == ABSENT;
             month = value;
         } else {
             day = value;
@@ -57,6 +70,7 @@ final class DateFields {
             day = month;
         }
         month = namedMonth;
+        hasLeadingMonthNumber = false;
         return true;
     }
 

@@ -12,6 +12,8 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +61,32 @@ final class DateTimeParser {
 
     /** Returns the value of type {@code kind}. {@code timeZone} applies to a timestamptz that names no zone. */
     static long parseValue(String text, TypeKind kind, ZoneId timeZone) {
+        return parseText(text, kind, timeZone, parser -> parser.computeValue(kind));
+    }
+
+    static DateTimeInput parseInput(String text, TypeKind kind, ZoneId timeZone, BooleanSupplier isDayFirst) {
+        return parseText(text, kind, timeZone, parser -> {
+            if (parser.date.startsWithMonthNumber() && isDayFirst.getAsBoolean()) {
+                parser.date.swapDayAndMonth();
+            }
+            TypeKind exactKind = parser.findExactKind();
+            return new DateTimeInput(exactKind, parser.computeValue(exactKind));
+        });
+    }
+
+    private TypeKind findExactKind() {
+        if (specialValue != null || (kind == TypeKind.DATE && computeTime() == 0)) {
+            return kind;
+        }
+        return zone == null ? TypeKind.TIMESTAMP : TypeKind.TIMESTAMPTZ;
+    }
+
+    private static <T> T parseText(
+            String text, TypeKind kind, ZoneId timeZone, Function<DateTimeParser, T> computeResult) {
         DateTimeParser parser = new DateTimeParser(text, kind, timeZone);
         try {
             parser.readTokens();
-            return parser.computeValue();
+            return computeResult.apply(parser);
         } catch (NumberFormatException | ArithmeticException | DateTimeException exception) {
             throw parser.createOverflowError();
         }
@@ -250,7 +274,7 @@ final class DateTimeParser {
         zone = assignOnce(zone, new ZoneReference(ZoneOffset.UTC));
     }
 
-    private long computeValue() {
+    private long computeValue(TypeKind resultKind) {
         if (specialValue != null) {
             return specialValue;
         }
@@ -258,7 +282,7 @@ final class DateTimeParser {
         date.checkRanges(isBeforeCommonEra);
         long epochDay = date.isComplete() ? date.computeEpochDay(isBeforeCommonEra) : 0;
         long time = computeTime();
-        if (kind == TypeKind.TIME) {
+        if (resultKind == TypeKind.TIME) {
             checkSyntax(timeMicros != null);
             if (date.isEmpty()
                     && zone != null
@@ -270,11 +294,11 @@ final class DateTimeParser {
         }
         checkSyntax(date.isComplete());
         DateTimes.checkDate(epochDay);
-        if (kind == TypeKind.DATE) {
+        if (resultKind == TypeKind.DATE) {
             return epochDay;
         }
         long timestamp = DateTimes.convertDateToTimestamp(epochDay) + time;
-        return kind == TypeKind.TIMESTAMP
+        return resultKind == TypeKind.TIMESTAMP
                 ? DateTimes.checkTimestamp(timestamp)
                 : (zone == null ? new ZoneReference(timeZone) : zone).convertLocalToUtc(timestamp);
     }

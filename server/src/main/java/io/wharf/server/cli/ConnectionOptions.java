@@ -1,5 +1,8 @@
 package io.wharf.server.cli;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.data.TimeZones;
+import io.wharf.server.UsageException;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.local.ClusterLayout;
 import io.wharf.server.local.LocalNode;
@@ -11,14 +14,19 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.ZoneId;
 import java.util.Comparator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that connect to a compute node as a SQL client. */
 final class ConnectionOptions {
+    private static final Pattern AMBIGUOUS_OFFSET = Pattern.compile("(?i)(?=.*[1-9])((UTC|GMT)[+-]|[+-]?\\d+:)[\\d:]+");
+
     private static final class Target {
         @Option(
                 names = "--dir",
@@ -43,10 +51,19 @@ final class ConnectionOptions {
     private String database = ComputeNode.INITIAL_DATABASE;
 
     /** Replaces the zone of this machine, which the driver sends, so that results are the same on every machine. */
-    static void setTimeZone(Connection connection, String timeZone) throws SQLException {
+    @CanIgnoreReturnValue
+    static ZoneId setTimeZone(Connection connection, String timeZone) throws SQLException {
+        if (AMBIGUOUS_OFFSET.matcher(timeZone).matches()) {
+            throw new UsageException(
+                    "the sign of --time-zone " + timeZone
+                            + " means east of UTC in ISO 8601, but west in PostgreSQL; write a name such as Asia/Kolkata, or the hours east of UTC, such as +5.5");
+        }
         try (PreparedStatement statement = connection.prepareStatement("SELECT set_config('TimeZone', ?, false)")) {
             statement.setString(1, timeZone);
-            statement.execute();
+            try (ResultSet rows = statement.executeQuery()) {
+                rows.next();
+                return TimeZones.parseZone(rows.getString(1));
+            }
         }
     }
 

@@ -1,6 +1,5 @@
 package io.wharf.server.cli;
 
-import io.wharf.data.TimeZones;
 import io.wharf.server.load.CsvDialect;
 import io.wharf.server.load.FileLoader;
 import io.wharf.server.load.SourceFile;
@@ -12,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,13 +39,13 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--encoding", description = "The encoding of CSV files. Default: ${DEFAULT-VALUE}.")
     private Charset encoding = StandardCharsets.UTF_8;
 
-    @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "How to read CSV dates such as 01/02/2024.")
+    @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "How to read dates such as 01/02/2024.")
     private CsvDialect.@Nullable DateOrder dateOrder;
 
     @Option(
             names = "--decimal-mark",
             paramLabel = "point|comma",
-            description = "How to read CSV numbers such as 1,234. It also allows thousands separators.")
+            description = "How to read numbers such as 1,234. It also allows thousands separators.")
     private CsvDialect.@Nullable DecimalMark decimalMark;
 
     @Option(
@@ -73,14 +73,14 @@ final class LoadCommand implements Callable<Integer> {
             files.addAll(SourceFile.findFiles(path));
         }
         try (Connection connection = connectionOptions.openConnection()) {
-            ConnectionOptions.setTimeZone(connection, timeZone);
+            ZoneId sessionZone = ConnectionOptions.setTimeZone(connection, timeZone);
             connection.setAutoCommit(false);
             FileLoader loader = new FileLoader(
                     connection,
                     table,
                     skippedColumns,
                     new CsvDialect(encoding, dateOrder, decimalMark),
-                    new TimeOptions(TimeZones.parseZone(timeZone), roundsNanoseconds));
+                    new TimeOptions(sessionZone, roundsNanoseconds));
             long rowCount;
             try {
                 rowCount = loader.loadFiles(
@@ -90,6 +90,9 @@ final class LoadCommand implements Callable<Integer> {
             }
             connection.commit();
             System.out.printf("Loaded %,d rows into %s.%n", rowCount, table);
+            if (loader.getSkippedRowCount() > 0) {
+                System.err.printf("Skipped %,d title lines and empty rows.%n", loader.getSkippedRowCount());
+            }
             return 0;
         }
     }

@@ -1,13 +1,20 @@
 package io.wharf.server.load;
 
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.format.DateTimeInput;
+import io.wharf.data.format.TextFormat;
 import io.wharf.server.UsageException;
 import java.nio.charset.Charset;
-import java.util.regex.Matcher;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The properties of a CSV file that cannot be told from its content. A null component was not stated. */
+/** The properties of the text in a file that cannot be told from its content. A null component was not stated. */
 public record CsvDialect(
         Charset encoding,
         @Nullable DateOrder dateOrder,
@@ -24,8 +31,11 @@ public record CsvDialect(
 
     private static final char MINUS_SIGN = '−';
     private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
-    private static final Pattern YEAR_LAST_DATE =
-            Pattern.compile("(\\d{1,2})[./-](\\d{1,2})[./-](\\d{2,4})(?!\\d)(.*)");
+    private static final Pattern SIX_DIGIT_DATE = Pattern.compile("\\W*\\d{6}(?![\\d-])");
+    /** A number with separators, other than the seconds of a time. */
+    private static final Pattern INTERVAL_QUANTITY = Pattern.compile("(?<![\\d:.,])\\d++(?:[.,]\\d++)++");
+
+    private static final Pattern SECONDS_COMMA = Pattern.compile("(?<=\\d:\\d\\d?),(?=\\d)");
     private static final Pattern ABBREVIATION_PERIOD = Pattern.compile("\\.(?<=[A-Za-z]{3}\\.)(?![A-Za-z\\d])");
     /** A weekday or time before a delimited date, which COPY accepts only after it. */
     private static final Pattern PREFIXED_DATE = Pattern.compile(
@@ -39,7 +49,7 @@ public record CsvDialect(
 
     /** Returns {@code field} in PostgreSQL's spelling, or throws if its meaning depends on an option that is missing. */
     @Nullable
-    String convertField(String field, SqlType type) {
+    String convertField(String field, SqlType type, ZoneId timeZone) {
         TypeFamily family = TypeFamily.classifyKind(type.kind());
         if (family == TypeFamily.TEXT || family == TypeFamily.BINARY) {
             return field;
@@ -48,8 +58,15 @@ public record CsvDialect(
         if (value.isEmpty()) {
             return null;
         }
+        SqlType elementType = type.elementType();
+        if (elementType != null) {
+            return convertArray(value, elementType, timeZone);
+        }
+        if (family == TypeFamily.DATE_TIME) {
+            return convertDate(value, type.kind(), timeZone);
+        }
         if (!family.isNumber()) {
-            return family == TypeFamily.DATE_TIME ? convertDate(value) : value;
+            return type.kind() == TypeKind.INTERVAL ? convertInterval(value) : value;
         }
         String number = convertNumber(value.replace(MINUS_SIGN, '-'));
         return family == TypeFamily.INTEGER && number.contains(".")
@@ -57,25 +74,53 @@ public record CsvDialect(
                 : number;
     }
 
+    /** As {@link #convertField}, for text that does not stand for NULL if it is blank. */
+    String convertText(String text, SqlType type, ZoneId timeZone) {
+        return Objects.requireNonNullElse(convertField(text, type, timeZone), text);
+    }
+
     static UsageException createDecimalMarkError(String value) {
         return new UsageException(
                 "the decimal mark of \"" + value + "\" is unknown; add --decimal-mark point or --decimal-mark comma");
     }
 
-    private String convertDate(String field) {
+    private String convertArray(String value, SqlType elementType, ZoneId timeZone) {
+        SqlType textArray = SqlType.createArray(SqlType.TEXT);
+        List<@Nullable String> elements = new ArrayList<>();
+        for (Object element : (List<?>) TextFormat.parseValue(value, textArray, timeZone)) {
+            elements.add(element instanceof String text ? convertText(text, elementType, timeZone) : null);
+        }
+        return TextFormat.formatValue(elements, textArray, timeZone);
+    }
+
+    private String convertInterval(String value) {
+        String converted = INTERVAL_QUANTITY.matcher(value).replaceAll(quantity -> convertNumber(quantity.group()));
+        return SECONDS_COMMA.matcher(converted).replaceAll(".");
+    }
+
+    private String convertDate(String field, TypeKind kind, ZoneId timeZone) {
         String value = PREFIXED_DATE
                 .matcher(ABBREVIATION_PERIOD.matcher(field).replaceAll(""))
                 .replaceFirst("$2$3 $1")
                 .strip();
-        Matcher date = YEAR_LAST_DATE.matcher(value);
-        if (!date.matches()) {
-            return value;
+        if (dateOrder != null && SIX_DIGIT_DATE.matcher(value).lookingAt()) {
+            throw new UsageException("--date-order does not apply to \"" + field
+                    + "\"; add separators, or omit the option if it has the form YYMMDD");
         }
+        DateTimeInput input = DateTimeInput.parseText(value, kind, timeZone, () -> isDayFirst(field));
+        return ScalarConversions.convertDateTime(
+                TextFormat.formatValue(input.value(), SqlType.of(input.kind()), ZoneOffset.UTC),
+                input.kind(),
+                kind,
+                timeZone);
+    }
+
+    private boolean isDayFirst(String field) {
         if (dateOrder == null) {
             throw new UsageException("the order of day and month in \"" + field
                     + "\" is unknown; add --date-order dmy or --date-order mdy");
         }
-        return date.replaceFirst(dateOrder == DateOrder.DMY ? "$2/$1/$3$4" : "$1/$2/$3$4");
+        return dateOrder == DateOrder.DMY;
     }
 
     private String convertNumber(String value) {

@@ -1,6 +1,7 @@
 package io.wharf.server.load;
 
 import com.google.common.io.CountingInputStream;
+import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.server.UsageException;
@@ -11,13 +12,14 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -32,6 +34,7 @@ final class CsvFile implements InputFile {
     private record Field(int index, ResultColumn column, DecimalPointCheck pointCheck) {}
 
     private final CsvDialect dialect;
+    private final ZoneId timeZone;
     private final long sizeBytes;
     private final CountingInputStream input;
     private final CsvHeader header;
@@ -42,15 +45,28 @@ final class CsvFile implements InputFile {
     private final TreeMap<Long, Long> lineOffsets = new TreeMap<>(Map.of(0L, 0L));
 
     private long rowCount;
+    private long emptyRowCount;
     private long lineNumber;
 
-    CsvFile(InputStream content, long sizeBytes, boolean compressed, TargetTable table, CsvDialect dialect)
+    CsvFile(
+            InputStream content,
+            long sizeBytes,
+            boolean compressed,
+            TargetTable table,
+            CsvDialect dialect,
+            ZoneId timeZone)
             throws IOException {
+        this.timeZone = timeZone;
         this.dialect = dialect;
         this.sizeBytes = sizeBytes;
         input = new CountingInputStream(content);
         BufferedReader reader = new BufferedReader(new InputStreamReader(
-                compressed ? new GZIPInputStream(input) : input,
+                compressed
+                        ? GzipCompressorInputStream.builder()
+                                .setInputStream(input)
+                                .setDecompressConcatenated(true)
+                                .get()
+                        : input,
                 dialect.encoding().newDecoder()));
         try {
             header = CsvHeader.readHeader(reader, table);
@@ -58,8 +74,7 @@ final class CsvFile implements InputFile {
             throw createEncodingError(exception);
         }
         fields = table.matchColumns(header.names()).entrySet().stream()
-                .map(entry -> new Field(
-                        entry.getKey(), entry.getValue(), new DecimalPointCheck(entry.getValue(), header, dialect)))
+                .map(entry -> new Field(entry.getKey(), entry.getValue(), createPointCheck(entry.getValue())))
                 .toList();
         // With this quote mode, an empty field is NULL only if it has no quotes.
         parser = CSVFormat.RFC4180
@@ -93,7 +108,9 @@ final class CsvFile implements InputFile {
         List<List<@Nullable String>> rows = new ArrayList<>();
         while (rows.size() < BATCH_ROW_COUNT && hasNextRecord()) {
             CSVRecord record = records.next();
-            if (!record.stream().allMatch(CsvFile::isBlank)) {
+            if (isEmptyRow(record)) {
+                emptyRowCount++;
+            } else {
                 rows.add(convertRecord(record));
                 rowCount++;
                 if (lineOffsets.lastEntry().getValue() != lineNumber - rowCount) {
@@ -117,6 +134,33 @@ final class CsvFile implements InputFile {
         }
     }
 
+    long getSkippedRowCount() {
+        return header.countTitleLines() + emptyRowCount;
+    }
+
+    private DecimalPointCheck createPointCheck(ResultColumn column) {
+        boolean hasCommaDelimiter = header.delimiter() == ',' && header.names().size() > 1;
+        return new DecimalPointCheck(
+                column,
+                hasCommaDelimiter && TypeFamily.classifyKind(column.type().kind()) == TypeFamily.FRACTIONAL,
+                dialect);
+    }
+
+    /** In a record with all fields, {@code ""} is a value, and so is white space in a text column. */
+    private boolean isEmptyRow(CSVRecord record) {
+        return record.stream().allMatch(CsvFile::isBlank)
+                && (record.size() < header.names().size()
+                        || fields.stream().noneMatch(field -> {
+                            String text = record.get(field.index());
+                            return text != null
+                                    && (text.isEmpty()
+                                            || TypeFamily.classifyKind(field.column()
+                                                            .type()
+                                                            .kind())
+                                                    == TypeFamily.TEXT);
+                        }));
+    }
+
     private boolean hasNextRecord() {
         lineNumber = header.endLineNumber() + 1L + parser.getCurrentLineNumber();
         try {
@@ -128,7 +172,8 @@ final class CsvFile implements InputFile {
                     new UsageException("line " + lineNumber + ": a quoted field is malformed or never ends", exception);
                 case null, default ->
                     new UsageException(
-                            "line " + lineNumber + ": the file cannot be read: " + exception.getMessage(), exception);
+                            "line " + lineNumber + ": the file cannot be read: " + InputFile.describeError(exception),
+                            exception);
             };
         }
     }
@@ -146,10 +191,10 @@ final class CsvFile implements InputFile {
                 row.add(null);
                 continue;
             }
-            field.pointCheck().checkField(text, lineNumber);
+            field.pointCheck().checkField(text, "line", lineNumber);
             try {
-                row.add(dialect.convertField(text, field.column().type()));
-            } catch (UsageException exception) {
+                row.add(dialect.convertField(text, field.column().type(), timeZone));
+            } catch (UsageException | WharfException exception) {
                 throw InputFile.createValueError("line " + lineNumber, field.column(), exception);
             }
         }

@@ -1,5 +1,7 @@
 package io.wharf.server.load;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Doubles;
 import io.wharf.server.UsageException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The record near the start of a CSV file that names the most columns of the table.
@@ -30,12 +33,14 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
         List<String> lines =
                 peekText(reader).replace(BYTE_ORDER_MARK, "").lines().toList();
         CsvHeader best = new CsvHeader(0, ',', false, List.of());
+        List<CsvHeader> records = new ArrayList<>();
         int lineIndex = 0;
         while (lineIndex < Math.min(lines.size(), MAX_LINE_NUMBER)) {
             String text = String.join("\n", lines.subList(lineIndex, lines.size()));
             int nextLineIndex = lineIndex + 1;
             for (char delimiter : DELIMITERS) {
                 CsvHeader candidate = parseRecord(text, lineIndex, delimiter).orElse(best);
+                records.add(candidate);
                 nextLineIndex = Math.max(nextLineIndex, candidate.endLineNumber);
                 if (candidate.countMatches(table) > best.countMatches(table)) {
                     best = candidate;
@@ -50,10 +55,52 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
                             : "none of the first " + MAX_LINE_NUMBER + " lines is a header that names a column; "
                                     + table.describeColumns());
         }
+        best.rejectEarlierRows(records, table);
         for (int lineNumber = 1; lineNumber <= best.endLineNumber; lineNumber++) {
             reader.readLine();
         }
         return best;
+    }
+
+    int countTitleLines() {
+        return endLineNumber - 1 - CharMatcher.is('\n').countIn(String.join("", names));
+    }
+
+    /** Throws if one of {@code records} above this header is a row of data, by its values or by a header of its own. */
+    private void rejectEarlierRows(List<CsvHeader> records, TargetTable table) {
+        List<CsvHeader> earlierHeaders = new ArrayList<>();
+        for (CsvHeader record : records) {
+            if (record.endLineNumber >= endLineNumber || record.names.isEmpty()) {
+                continue;
+            }
+            if (acceptsValues(record, table)
+                    || earlierHeaders.stream()
+                            .anyMatch(header -> header.endLineNumber < record.endLineNumber
+                                    && header.delimiter == record.delimiter
+                                    && (header.names.size() > 1 || record.names.size() == 1))) {
+                throw new UsageException(
+                        "line %d is a row of data, but is above the header in line %d; remove it, or split the file before line %d"
+                                .formatted(record.endLineNumber, endLineNumber, endLineNumber));
+            }
+            if (record.countMatches(table) >= Math.min(2, record.names.size())) {
+                earlierHeaders.add(record);
+            }
+        }
+    }
+
+    /** Returns whether {@code record} starts with a number, unlike a title, and has one in each of this header's number columns. */
+    private boolean acceptsValues(CsvHeader record, TargetTable table) {
+        List<Integer> numberIndexes = IntStream.range(0, names.size())
+                .filter(index -> table.findColumn(names.get(index))
+                        .filter(column ->
+                                TypeFamily.classifyKind(column.type().kind()).isNumber())
+                        .isPresent())
+                .boxed()
+                .toList();
+        return record.delimiter == delimiter
+                && record.names.size() == names.size()
+                && numberIndexes.contains(0)
+                && numberIndexes.stream().allMatch(index -> Doubles.tryParse(record.names.get(index)) != null);
     }
 
     private long countMatches(TargetTable table) {

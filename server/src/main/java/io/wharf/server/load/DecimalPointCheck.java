@@ -6,34 +6,32 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a number such as {@code 25.000} in a CSV column, where the point may separate thousands, unless another value
+ * Refuses a number such as {@code 25.000} in a column of texts, where the point may separate thousands, unless another value
  * of the column, such as {@code 0.125} or {@code 2.5}, shows that it is the decimal mark.
  */
 final class DecimalPointCheck {
     private static final Pattern POSSIBLE_THOUSANDS = Pattern.compile("\\s*[+−-]?[1-9]\\d{0,2}(\\.\\d{3})++\\s*");
 
     private final ResultColumn column;
-    private final TypeFamily family;
+
     private boolean isResolved;
     private @Nullable UsageException firstError;
 
-    DecimalPointCheck(ResultColumn column, CsvHeader header, CsvDialect dialect) {
+    DecimalPointCheck(ResultColumn column, boolean isPointImplied, CsvDialect dialect) {
         this.column = column;
-        family = TypeFamily.classifyKind(column.type().kind());
-        boolean hasCommaDelimiter = header.delimiter() == ',' && header.names().size() > 1;
-        isResolved = dialect.decimalMark() != null
-                || !family.isNumber()
-                || (family == TypeFamily.FRACTIONAL && hasCommaDelimiter);
+        isResolved = isPointImplied
+                || dialect.decimalMark() != null
+                || !TypeFamily.classifyKind(column.type().kind()).isNumber();
     }
 
-    void checkField(String field, long lineNumber) {
+    void checkField(String field, String positionUnit, long position) {
         if (isResolved || field.indexOf('.') < 0) {
             return;
         }
         isResolved = !POSSIBLE_THOUSANDS.matcher(field).matches();
         if (!isResolved && firstError == null) {
-            firstError =
-                    InputFile.createValueError("line " + lineNumber, column, CsvDialect.createDecimalMarkError(field));
+            firstError = InputFile.createValueError(
+                    positionUnit + " " + position, column, CsvDialect.createDecimalMarkError(field));
         }
     }
 

@@ -12,7 +12,6 @@ import io.wharf.server.UsageException;
 import io.wharf.sql.command.CopyOptions;
 import io.wharf.sql.command.ResultColumn;
 import java.io.BufferedInputStream;
-import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +27,6 @@ import java.util.function.ObjDoubleConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.zip.ZipException;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.util.PSQLException;
@@ -44,6 +42,7 @@ public final class FileLoader {
     private final TargetTable table;
     private final CsvDialect dialect;
     private final TimeOptions timeOptions;
+    private long skippedRowCount;
 
     public FileLoader(
             Connection connection,
@@ -69,23 +68,36 @@ public final class FileLoader {
         return rowCount;
     }
 
-    private long loadFile(SourceFile source, ParquetWorkspace workspace, DoubleConsumer progressListener)
-            throws IOException {
+    /** Returns the number of title lines and empty rows in the loaded files. */
+    public long getSkippedRowCount() {
+        return skippedRowCount;
+    }
+
+    private long loadFile(SourceFile source, ParquetWorkspace workspace, DoubleConsumer progressListener) {
         Path path = source.path();
         try (BufferedInputStream input = new BufferedInputStream(new FileInputStream(path.toFile()));
                 InputFile file = openFile(path, input, workspace)) {
-            return copyRows(
+            long rowCount = copyRows(
                     new PartitionedFile(file, source, table, dialect, timeOptions.timeZone()), progressListener);
-        } catch (UsageException | WharfException | ZipException | EOFException exception) {
-            throw new UsageException(path + ": " + exception.getMessage() + "\nNothing was loaded.", exception);
+            skippedRowCount += file instanceof CsvFile csvFile ? csvFile.getSkippedRowCount() : 0;
+            return rowCount;
+        } catch (UsageException | WharfException | IOException exception) {
+            throw new UsageException(
+                    path + ": " + InputFile.describeError(exception) + "\nNothing was loaded.", exception);
         }
     }
 
     private InputFile openFile(Path path, BufferedInputStream input, ParquetWorkspace workspace) throws IOException {
         FileFormat format = FileFormat.detectFormat(input);
         return format == FileFormat.PARQUET
-                ? new ParquetFile(path, table, timeOptions, workspace)
-                : new CsvFile(input, Files.size(path), format == FileFormat.GZIPPED_CSV, table, dialect);
+                ? new ParquetFile(path, table, dialect, timeOptions, workspace)
+                : new CsvFile(
+                        input,
+                        Files.size(path),
+                        format == FileFormat.GZIPPED_CSV,
+                        table,
+                        dialect,
+                        timeOptions.timeZone());
     }
 
     private long copyRows(InputFile file, DoubleConsumer progressListener) {

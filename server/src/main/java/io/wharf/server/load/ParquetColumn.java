@@ -39,13 +39,20 @@ final class ParquetColumn {
             .build());
 
     private final Iterator<ParquetFooter.Leaf> leaves;
+    private final CsvDialect dialect;
     private final TimeOptions options;
     private final String sql;
     private final UnaryOperator<String> conversion;
 
     /** Throws if {@code source}, the type of the DuckDB expression {@code columnSql}, cannot be loaded into {@code target}. */
     ParquetColumn(
-            String columnSql, SourceType source, List<ParquetFooter.Leaf> leaves, SqlType target, TimeOptions options) {
+            String columnSql,
+            SourceType source,
+            List<ParquetFooter.Leaf> leaves,
+            SqlType target,
+            CsvDialect dialect,
+            TimeOptions options) {
+        this.dialect = dialect;
         this.leaves = leaves.iterator();
         this.options = options;
         if (source.equals(new Scalar("GEOMETRY"))) {
@@ -83,7 +90,8 @@ final class ParquetColumn {
                 leaves.next(),
                 TypeFamily.classifyKind(target.kind()).isNumber(),
                 options);
-        UnaryOperator<String> cast = ScalarConversions.createConversion(decoder.kind(), target, options.timeZone());
+        UnaryOperator<String> cast =
+                ScalarConversions.createConversion(decoder.kind(), target, dialect, options.timeZone());
         return cast.equals(ScalarDecoder.IDENTITY)
                 ? decoder.function()
                 : text -> cast.apply(decoder.function().apply(text));

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +28,13 @@ final class ParquetFile implements InputFile {
     private final String source;
     private final List<ResultColumn> columns;
     private final List<ParquetColumn> sourceColumns = new ArrayList<>();
+    private final List<DecimalPointCheck> pointChecks = new ArrayList<>();
     private final long totalRowCount;
     private final RowStream rows;
     private long rowCount;
 
-    ParquetFile(Path path, TargetTable table, TimeOptions options, ParquetWorkspace workspace) throws IOException {
+    ParquetFile(Path path, TargetTable table, CsvDialect dialect, TimeOptions options, ParquetWorkspace workspace)
+            throws IOException {
         if (!Files.isRegularFile(path)) {
             throw new UsageException("Parquet needs random access, so it cannot be read from a pipe");
         }
@@ -55,7 +58,10 @@ final class ParquetFile implements InputFile {
                         SourceType.parseType(sourceTypes.get(index)),
                         footer.getLeaves(index),
                         column.type(),
+                        dialect,
                         options));
+                pointChecks.add(new DecimalPointCheck(
+                        column, !Set.of("VARCHAR", "BLOB").contains(sourceTypes.get(index)), dialect));
             } catch (UsageException exception) {
                 throw createColumnError(column, exception);
             }
@@ -113,6 +119,7 @@ final class ParquetFile implements InputFile {
             throw locateError(exception);
         }
         if (batch == null) {
+            pointChecks.forEach(DecimalPointCheck::checkEndOfFile);
             return null;
         }
         List<ColumnVector> vectors = IntStream.range(0, columns.size())
@@ -134,9 +141,12 @@ final class ParquetFile implements InputFile {
         }
         VectorBuilder builder = new VectorBuilder(SqlType.TEXT, texts.size());
         for (int index = 0; index < texts.size(); index++) {
+            String text = (String) texts.getValue(index);
+            if (text != null) {
+                pointChecks.get(columnIndex).checkField(text, "row", rowCount + index + 1);
+            }
             try {
-                builder.appendValue(
-                        texts.getValue(index) instanceof String text ? sourceColumn.convertValue(text) : null);
+                builder.appendValue(text == null ? null : sourceColumn.convertValue(text));
             } catch (UsageException | WharfException exception) {
                 throw InputFile.createValueError(
                         describeRow(rowCount + index + 1), columns.get(columnIndex), exception);

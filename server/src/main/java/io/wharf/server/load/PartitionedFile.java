@@ -127,7 +127,7 @@ final class PartitionedFile implements InputFile {
         return text == null ? null : Values.normalizeValue(TextFormat.parseValue(text, column.type(), timeZone));
     }
 
-    private static @Nullable String convertValue(String encodedText, ResultColumn column, CsvDialect dialect) {
+    private @Nullable String convertValue(String encodedText, ResultColumn column, CsvDialect dialect) {
         // Some versions of DuckDB write NULL for a null value, and every writer does so for that string.
         if (encodedText.equals("NULL") && TypeFamily.classifyKind(column.type().kind()) == TypeFamily.TEXT) {
             throw new UsageException("NULL is ambiguous; rename it to " + NULL_MARKER
@@ -137,7 +137,7 @@ final class PartitionedFile implements InputFile {
             return null;
         }
         return new CsvDialect(dialect.encoding(), dialect.dateOrder(), null)
-                .convertField(decodeEscapes(encodedText), column.type());
+                .convertField(decodeEscapes(encodedText), column.type(), timeZone);
     }
 
     /** A plus sign, and a percent sign that begins no escape, are literal. */

@@ -19,18 +19,24 @@ final class ScalarConversions {
     private ScalarConversions() {}
 
     /** Throws if no value of {@code source} has an equivalent in {@code target}. */
-    static UnaryOperator<String> createConversion(TypeKind source, SqlType target, ZoneId timeZone) {
+    static UnaryOperator<String> createConversion(
+            TypeKind source, SqlType target, CsvDialect dialect, ZoneId timeZone) {
         TypeFamily targetFamily = TypeFamily.classifyKind(target.kind());
         if (source == target.kind() || (targetFamily == TypeFamily.TEXT && source != TypeKind.BYTEA)) {
             return ScalarDecoder.IDENTITY;
         }
+        UnaryOperator<String> textConversion = targetFamily == TypeFamily.JSON
+                ? ScalarDecoder.IDENTITY
+                : text -> dialect.convertText(text, target, timeZone);
         UnaryOperator<String> conversion = switch (TypeFamily.classifyKind(source)) {
             case TEXT, JSON ->
                 targetFamily == TypeFamily.BINARY
                         ? text -> formatValue(text.getBytes(StandardCharsets.UTF_8), TypeKind.BYTEA)
-                        : ScalarDecoder.IDENTITY;
+                        : textConversion;
             case BINARY ->
-                target.kind() == TypeKind.UUID ? ScalarConversions::convertBinaryToUuid : ScalarConversions::decodeUtf8;
+                target.kind() == TypeKind.UUID
+                        ? ScalarConversions::convertBinaryToUuid
+                        : text -> textConversion.apply(decodeUtf8(text));
             case INTEGER, FRACTIONAL ->
                 switch (target.kind()) {
                     case SMALLINT, INTEGER, BIGINT, OID, BOOLEAN ->
@@ -120,7 +126,7 @@ final class ScalarConversions {
         return integerText;
     }
 
-    private static String convertDateTime(String text, TypeKind source, TypeKind target, ZoneId timeZone) {
+    static String convertDateTime(String text, TypeKind source, TypeKind target, ZoneId timeZone) {
         if (source == TypeKind.DATE || target == TypeKind.TIMESTAMPTZ) {
             return text;
         }

@@ -10,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,7 +54,8 @@ class CsvFileTest {
     void convertsDateSpellingsThatCopyRejects() throws IOException {
         CsvDialect dialect = new CsvDialect(StandardCharsets.UTF_8, CsvDialect.DateOrder.DMY, null);
         assertThat(readRows("day\nDec. 5 2023\nThu 01.02.2024\n10:00 PM 2023-03-12", dialect))
-                .containsExactly(List.of("Dec 5 2023"), List.of("02/01/2024 Thu"), List.of("2023-03-12 10:00 PM"));
+                .containsExactly(
+                        List.of("2023-12-05 00:00:00"), List.of("2024-02-01 00:00:00"), List.of("2023-03-12 22:00:00"));
     }
 
     @Test
@@ -67,7 +69,7 @@ class CsvFileTest {
         assertThat(readRows(
                         content,
                         new CsvDialect(StandardCharsets.UTF_8, CsvDialect.DateOrder.DMY, CsvDialect.DecimalMark.COMMA)))
-                .containsExactly(List.of("1234", "02/01/2024 10:00"));
+                .containsExactly(List.of("1234", "2024-02-01 10:00:00"));
     }
 
     @ParameterizedTest
@@ -127,7 +129,13 @@ class CsvFileTest {
     }
 
     private List<List<Object>> readRows(String content, CsvDialect dialect) throws IOException {
-        return new CsvFile(new ByteArrayInputStream(content.getBytes(StandardCharsets.UTF_8)), 0, false, TABLE, dialect)
+        return new CsvFile(
+                        new ByteArrayInputStream(content.getBytes(StandardCharsets.UTF_8)),
+                        0,
+                        false,
+                        TABLE,
+                        dialect,
+                        ZoneOffset.UTC)
                 .readAllBatches().stream()
                         .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch::getRow))
                         .toList();

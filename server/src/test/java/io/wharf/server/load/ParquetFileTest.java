@@ -9,6 +9,7 @@ import io.wharf.data.format.TextFormat;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -149,8 +150,12 @@ class ParquetFileTest {
                         .filter(name -> !name.equals(columnName))
                         .toList();
         TargetTable table = new TargetTable("t", List.of(new ResultColumn(columnName, type)), otherNames);
-        try (ParquetFile input =
-                new ParquetFile(path, table, new TimeOptions(TIME_ZONE, roundsNanoseconds), workspace)) {
+        try (ParquetFile input = new ParquetFile(
+                path,
+                table,
+                new CsvDialect(StandardCharsets.UTF_8, null, null),
+                new TimeOptions(TIME_ZONE, roundsNanoseconds),
+                workspace)) {
             String text = (String) input.readBatch().getColumn(0).getValue(0);
             return text == null
                     ? null

@@ -1,0 +1,153 @@
+package io.wharf.cluster.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import io.wharf.cluster.harness.Programs;
+import io.wharf.cluster.harness.TestCluster;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.parquet.ParquetWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code wharf load} stores each row of a file exactly, or refuses the file with the cause. */
+class LoadExactnessTest {
+    @TempDir
+    static Path directory;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.start(directory, "etl");
+    }
+
+    @AfterAll
+    static void killCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void loadsRowsOfEmptyAndBlankText() throws Exception {
+        Programs.Result result = loadFile("a text, b text", "Title\na,b\nx,y\n\"\",\"\"\n ,\n,\n  \n".getBytes(UTF_8));
+        assertThat(cluster.runPsql("etl-0", "SELECT length(a), length(b) FROM target ORDER BY a"))
+                .isEqualTo("0|0\n1|\n1|1\n");
+        assertThat(result.errors()).contains("Skipped 3 title lines and empty rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,a\n1,Ann\nid,a,b\n3,Cid,Oslo\n", "a\nAnn\na;b\nCid;Oslo\n", "\n1,Ann\nid,a\n3,Cid\n"})
+    void refusesRowsAboveTheHeader(String content) throws Exception {
+        assertRefused(loadFile("id int, a text, b text", content.getBytes(UTF_8)), "line 2 is a row of data");
+    }
+
+    @Test
+    void loadsAllGzipMembersOrNone() throws Exception {
+        byte[] firstMember = compressText("a\n1\n2\n");
+        byte[] content = Bytes.concat(firstMember, compressText("3\n4\n"));
+        assertThat(loadFile("a int", content).getCheckedOutput()).contains("Loaded 4 rows");
+        assertRefused(loadFile("a int", Arrays.copyOf(content, firstMember.length + 5)), "truncated");
+        content[firstMember.length] = 0;
+        assertRefused(loadFile("a int", content), ".gz");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesOptionsToEverySpelling(boolean isParquet) throws Exception {
+        List<String> names = List.of("a", "b", "c", "d", "e", "f", "g", "h");
+        List<String> values = List.of(
+                "01 02 2024",
+                "=\"01/02/2024\"",
+                "{01/02/2024,NULL}",
+                "25.000",
+                "1,5 hours",
+                "2024-01-15T23:45:00-08:00",
+                "00:00:01,5",
+                "1 Feb 24");
+        loadFile(
+                        "a date, b date, c date[], d numeric(8,2), e interval, f timestamp, g interval, h date",
+                        encodeRow(isParquet, names, values),
+                        "--date-order=dmy",
+                        "--decimal-mark=comma",
+                        "--time-zone=+02")
+                .getCheckedOutput();
+        assertThat(cluster.runPsql("etl-0", "TABLE target"))
+                .isEqualTo(
+                        "2024-02-01|2024-02-01|{2024-02-01,NULL}|25000.00|01:30:00|2024-01-16 09:45:00|00:00:01.5|2024-02-01\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | date      | 01.02.2024          | --time-zone=UTC    | --date-order
+            true  | numeric   | 25.000              | --time-zone=UTC    | --decimal-mark
+            false | date      | 01 02 2024          | --time-zone=UTC    | --date-order
+            false | date      | 010212              | --date-order=dmy   | YYMMDD
+            false | interval  | 1,5 hours           | --time-zone=UTC    | --decimal-mark
+            false | date      | 2024-01-15 23:45:00 | --time-zone=UTC    | time of day
+            false | timestamp | 2024-01-15 23:45:00 | --time-zone=+02:00 | east of UTC
+            """)
+    void refusesAmbiguousOrLossyValue(boolean isParquet, String type, String value, String option, String cause)
+            throws Exception {
+        assertRefused(loadFile("a " + type, encodeRow(isParquet, List.of("a"), List.of(value)), option), cause);
+    }
+
+    @Test
+    void numericZoneIsEastOfUtcForParquetInstants() throws Exception {
+        Path file = directory.resolve("instant.parquet");
+        cluster.runWharf("export", "--query=SELECT timestamptz '2024-01-01 12:00Z' AS a", file.toString());
+        loadFile("a timestamp", Files.readAllBytes(file), "--time-zone=+02").getCheckedOutput();
+        assertThat(cluster.runPsql("etl-0", "TABLE target")).isEqualTo("2024-01-01 14:00:00\n");
+    }
+
+    private static void assertRefused(Programs.Result result, String expectedCause) throws Exception {
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains(expectedCause);
+        assertThat(cluster.queryLong("etl-0", "SELECT count(*) FROM target")).isZero();
+    }
+
+    private static Programs.Result loadFile(String columns, byte[] content, String... options) throws Exception {
+        cluster.executeSql("etl-0", "DROP TABLE IF EXISTS target; CREATE TABLE target (" + columns + ")");
+        Path file = Files.write(directory.resolve("input"), content);
+        return cluster.tryWharf(Stream.concat(Stream.of("load", "--table=target", file.toString()), Stream.of(options))
+                .toArray(String[]::new));
+    }
+
+    private static byte[] encodeRow(boolean isParquet, List<String> names, List<String> values) throws IOException {
+        if (!isParquet) {
+            List<String> fields = values.stream()
+                    .map(value -> '"' + value.replace("\"", "\"\"") + '"')
+                    .toList();
+            return (String.join(";", names) + "\n" + String.join(";", fields)).getBytes(UTF_8);
+        }
+        List<SqlType> types = Collections.nCopies(names.size(), SqlType.TEXT);
+        ParquetWriter writer = new ParquetWriter(names, types, List.of(RowBatch.of(types, List.of(values))));
+        Path file = Files.createTempDirectory(directory, "parquet").resolve("strings");
+        writer.writeFile(file, List.of(writer.encodeRowGroup(0)));
+        return Files.readAllBytes(file);
+    }
+
+    private static byte[] compressText(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+}
