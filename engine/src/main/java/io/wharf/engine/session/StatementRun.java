@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import io.wharf.common.Cancellation;
+import io.wharf.common.CancellationPoints;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.settings.SettingValues;
@@ -91,7 +92,10 @@ final class StatementRun implements StatementScope, SchemaHistory {
         BoundPlan plan = statement.refreshPlan(session.createEnvironment(catalog, getSettingValues()), this);
         pastTables = plan.getBoundStatement().pastTables();
         session.access.checkStatement(plan.getBoundStatement(), catalog, transaction);
-        plan.getQueries().checkConstants(context);
+        CancellationPoints.runCancellable(getCancellation()::throwIfCancelled, () -> {
+            plan.getQueries().checkConstants(context);
+            return plan;
+        });
         return plan;
     }
 
