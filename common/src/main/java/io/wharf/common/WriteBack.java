@@ -28,7 +28,7 @@ public final class WriteBack {
 
     private WriteBack() {}
 
-    /** Queues the complete file at {@code path}. The caller may delete it at any time. */
+    /** Queues the complete file at {@code path}. The caller may delete it at any time, and a failed write does. */
     public static void scheduleFile(Path path) {
         EXECUTOR.execute(() -> writeFile(path));
     }
@@ -42,8 +42,12 @@ public final class WriteBack {
                 mapping.asSlice(offset, Math.min(STEP_BYTES, mapping.byteSize() - offset))
                         .force();
             }
-        } catch (IOException | UncheckedIOException exception) {
-            LOGGER.debug("Cannot write back cache file {}", path, exception);
+        } catch (IOException exception) {
+            LOGGER.debug("Cannot open cache file {}", path, exception);
+        } catch (UncheckedIOException exception) {
+            // The kernel may drop the pages that it could not write, and later reads would return other bytes.
+            LOGGER.warn("Cannot write back cache file {}, so it is deleted", path, exception);
+            var _ = path.toFile().delete();
         }
     }
 }

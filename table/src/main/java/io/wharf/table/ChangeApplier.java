@@ -80,6 +80,9 @@ final class ChangeApplier {
 
     /** Replaces the inputs with the outputs, in which the rows that were deleted during the rewrite are masked. */
     private static TableState applyRewrite(TableStorage storage, TableState table, Rewrite rewrite) {
+        if (!ChangeValidator.areInputsPresent(table, rewrite)) {
+            return SegmentRealignment.applyRewrite(storage, table, rewrite);
+        }
         SegmentTree tree = table.getTree();
         RowIdSet.Builder liveIdBuilder = new RowIdSet.Builder();
         for (Rewrite.Input input : rewrite.getInputsList()) {
@@ -88,11 +91,17 @@ final class ChangeApplier {
             tree = tree.removeSegment(segment);
         }
         RowIdSet liveIds = liveIdBuilder.build();
+        int movedRowCount = 0;
         for (SegmentRecord output : rewrite.getOutputsList()) {
             RowIdSet rowIds = RowIdSet.decodeSet(output.getRowIds());
             StoredFile file = new StoredFile(storage, output.getFile(), rowIds, table.getKeyColumns());
-            tree = tree.putSegment(new TableSegment(file, PagedMask.EMPTY).deleteIds(rowIds.subtract(liveIds)));
+            TableSegment segment = new TableSegment(file, PagedMask.EMPTY).deleteIds(rowIds.subtract(liveIds));
+            movedRowCount += segment.getLiveRowCount();
+            tree = tree.putSegment(segment);
         }
-        return table.withTree(tree);
+        // The inputs may have live rows that the writer of the rewrite held in other segments.
+        return movedRowCount == liveIds.size()
+                ? table.withTree(tree)
+                : SegmentRealignment.applyRewrite(storage, table, rewrite);
     }
 }

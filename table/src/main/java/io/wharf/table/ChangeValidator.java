@@ -95,7 +95,7 @@ final class ChangeValidator {
         return Optional.empty();
     }
 
-    private static boolean areInputsPresent(TableState table, Rewrite rewrite) {
+    static boolean areInputsPresent(TableState table, Rewrite rewrite) {
         for (Rewrite.Input input : rewrite.getInputsList()) {
             TableSegment segment = table.getTree().findSegment(input.getFirstRowId());
             if (segment == null || !SegmentRewriter.describeInput(segment).equals(input)) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.encoding.AccessEncoding;
@@ -20,6 +21,7 @@ import io.wharf.table.proto.TableCounters;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,8 +125,8 @@ public final class Checkpoint {
                 .withCounters(TableState.decodeCounters(counters), counters.getChangeCount());
         List<List<TableSegment>> chunks = storage.getTransferWorkers()
                 .mapInParallel(relation.getChunksList(), object -> downloadChunk(storage, table, object));
-        return table.withTree(
-                SegmentTree.createTree(chunks.stream().flatMap(List::stream).toList()));
+        return table.withTree(SegmentTree.createTree(SegmentRealignment.removeOverlaps(
+                table, chunks.stream().flatMap(List::stream).toList())));
     }
 
     private static List<TableSegment> downloadChunk(TableStorage storage, TableState table, ObjectReference object) {
@@ -147,9 +149,17 @@ public final class Checkpoint {
                 .setDeletedPositions(segment.getMask().toPositions().encodeSet());
         switch (segment.getRows()) {
             case StoredFile file -> stored.setFile(file.getDescriptor());
-            case MemoryChunk rows ->
-                stored.setInlineRows(RowBatchEncoding.encodeRows(rows.decodeColumns(table.columns())))
+            case MemoryChunk rows -> {
+                List<ColumnDefinition> columns =
+                        rows.listCopiedColumns(table.columns(), ColumnLists.listKeyColumns(table));
+                stored.setInlineRows(RowBatchEncoding.encodeRows(rows.decodeColumns(columns)))
                         .setSealed(rows.isSealed());
+                Set<Integer> columnIds = Set.copyOf(ColumnLists.listColumnIds(columns));
+                table.columns().stream()
+                        .map(ColumnDefinition::id)
+                        .filter(id -> !columnIds.contains(id))
+                        .forEach(stored::addAbsentColumnIds);
+            }
         }
         return stored.build();
     }
@@ -163,12 +173,14 @@ public final class Checkpoint {
         if (stored.hasFile()) {
             return new StoredFile(storage, stored.getFile(), rowIds, table.getKeyColumns());
         }
+        List<ColumnDefinition> columns = table.getDefinition().columns().stream()
+                .filter(column -> !stored.getAbsentColumnIdsList().contains(column.id()))
+                .toList();
         LazyRows rows = LazyRows.selectRows(
-                RowBatchEncoding.splitColumns(stored.getInlineRows(), table.getColumnTypes()),
+                RowBatchEncoding.splitColumns(stored.getInlineRows(), ColumnLists.listColumnTypes(columns)),
                 0,
                 RowBatchEncoding.readRowCount(stored.getInlineRows()));
-        MemoryChunk chunk = MemoryChunk.createChunk(
-                null, rowIds.getFirstId(), table.getDefinition().columns(), table.getKeyColumns(), rows);
+        MemoryChunk chunk = MemoryChunk.createChunk(null, rowIds.getFirstId(), columns, table.getKeyColumns(), rows);
         return stored.getSealed() ? chunk.sealChunk() : chunk;
     }
 }

@@ -56,10 +56,7 @@ final class ChunkBuffer {
             Column column = columns[columnIndex];
             LazyVector vector = rows.columns().get(columnIndex);
             column.appendBatch(vector, rows.rowCount());
-            // The size of an array column is not a sum: it is estimated from a sample of all its values.
-            column.sizeBytes = column.type.elementType() == null
-                    ? column.sizeBytes + vector.getSizeBytes()
-                    : column.readView(rowCount).getSizeBytes();
+            column.sizeBytes += vector.getSizeBytes();
             sizeBytes += column.sizeBytes;
         }
         return sizeBytes;

@@ -4,6 +4,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
 import io.wharf.table.key.DuplicateKeySearch;
 import io.wharf.table.key.DuplicateKeySearch.Duplicate;
 import io.wharf.table.key.KeyRange;
@@ -122,7 +123,14 @@ final class ConstraintChecks {
                 return false;
             }
         }
-        return findFirstNull(segment.loadLiveRows(List.of(column), 0).getColumn(0)) >= 0;
+        try (RowStream rows = segment.readLiveRows(List.of(column))) {
+            for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                if (findFirstNull(batch.getColumn(0)) >= 0) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 
     private static int findFirstNull(ColumnVector vector) {

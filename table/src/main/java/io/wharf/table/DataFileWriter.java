@@ -15,7 +15,6 @@ import io.wharf.table.parquet.EncodedRowGroup;
 import io.wharf.table.parquet.ParquetWriter;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +152,7 @@ final class DataFileWriter implements AutoCloseable {
                             encodings.stream().map(CompletableFuture::join).toList();
                     return DataFileDescriptor.newBuilder()
                             .setObject(storage.createObject(
-                                    scope.createDataKey("parquet"), path -> writer.writeFile(path, rowGroups)))
+                                    scope.createDataKey("parquet"), output -> writer.writeFile(output, rowGroups)))
                             .setLayoutVersion(ParquetFiles.LAYOUT_VERSION)
                             .setRowCount(batches.stream()
                                     .mapToInt(RowBatch::rowCount)
@@ -193,8 +192,8 @@ final class DataFileWriter implements AutoCloseable {
         KeyBatch keys = KeyBatch.encodeKeys(ColumnLists.concatenateKeys(table, batches));
         KeyRange range = keys.computeRange();
         return Optional.of(KeyIndexDescriptor.newBuilder()
-                .setObject(storage.createObject(scope.createDataKey("keys"), path -> {
-                    Files.write(path, KeyIndexEncoder.encodeIndex(keys));
+                .setObject(storage.createObject(scope.createDataKey("keys"), output -> {
+                    output.write(KeyIndexEncoder.encodeIndex(keys));
                     return 0;
                 }))
                 .addAllColumnIds(ColumnLists.listColumnIds(keyColumns))

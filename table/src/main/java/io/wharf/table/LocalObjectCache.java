@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Immutable objects on local disk, by key. Above its capacity the cache evicts unpinned objects in CLOCK order, so that
  * using a mapped key index takes no lock. A download counts from before it starts. Only pinned objects can exceed
- * the capacity. The files of an earlier process are never synced, so each is verified at its first use.
+ * the capacity. The files of an earlier process are never synced, so each is verified at its first use. A file is verified
+ * again if its {@link FileVersion} changes, and is loaded again if it is damaged or absent.
  */
 final class LocalObjectCache {
     /** Keeps the number of memory mappings well below Linux's default limit of 65,530 for a process. */
@@ -55,13 +56,15 @@ final class LocalObjectCache {
     private static final BaseEncoding KEY_ENCODING = BaseEncoding.base64Url().omitPadding();
     private static final int MAX_ENCODED_KEY_LENGTH = 200;
     private static final long USE_TIME_RESOLUTION_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long INDEX_CHECK_INTERVAL_NANOS =
+            Duration.ofMillis(100).toNanos();
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalObjectCache.class);
 
     /** Creates the file of an object that is not cached. */
     interface Loader {
         void writeFile(Path path) throws IOException;
 
-        /** Returns whether the file that an earlier process left at {@code path} is known to be the object. */
+        /** Returns whether the file at {@code path} is known to be the object. */
         default boolean verifyFile(Path path) {
             return false;
         }
@@ -124,9 +127,9 @@ final class LocalObjectCache {
     private Pin openObject(String key, long expectedSizeBytes, Loader loader) {
         Pin pin = pinObject(key, expectedSizeBytes);
         try {
-            loadEntry(pin.entry, loader);
+            pin.path = loadEntry(pin.entry, loader);
             return pin;
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | Error exception) {
             pin.close();
             if (isDiskFull(exception)) {
                 evictObjects(getSizeBytes() / 2);
@@ -207,6 +210,14 @@ final class LocalObjectCache {
         deleteFile(entry.path);
     }
 
+    /** Makes the next {@link #openObject} verify the object's file. */
+    void requireVerification(String key) {
+        Entry entry = findEntry(key);
+        if (entry != null) {
+            entry.verifiedFile = null;
+        }
+    }
+
     synchronized boolean isLoaded(String key) {
         Entry entry = entries.get(key);
         return entry != null && entry.loaded;
@@ -244,7 +255,7 @@ final class LocalObjectCache {
             pinnedBytes += entry.sizeBytes;
             pinnedCount++;
         }
-        entry.recordUse();
+        entry.recordUse(System.nanoTime());
         return new Pin(entry);
     }
 
@@ -261,23 +272,28 @@ final class LocalObjectCache {
         }
     }
 
-    private void loadEntry(Entry entry, Loader loader) {
-        if (entry.verified) {
-            return;
+    /** Returns the path of the entry's verified file. */
+    private Path loadEntry(Entry entry, Loader loader) {
+        VerifiedFile file = entry.findUnchangedFile();
+        if (file != null) {
+            return file.path;
         }
         entry.lock.lock();
         try {
-            if (entry.loaded && !entry.verified && !(Files.exists(entry.path) && loader.verifyFile(entry.path))) {
-                markUnloaded(entry);
-                deleteFile(entry.path);
+            file = entry.findUnchangedFile();
+            if (file == null) {
+                entry.mappedIndex = null;
+                file = entry.loaded ? verifyEntry(entry, loader) : null;
             }
-            if (!entry.loaded) {
+            if (file == null) {
                 evictObjects(capacityBytes);
+                Files.createDirectories(directory);
                 loader.writeFile(entry.path);
-                markLoaded(entry, Files.size(entry.path));
+                file = new VerifiedFile(entry.path, FileVersion.readVersion(entry.path));
+                markLoaded(entry, file.version.sizeBytes());
                 WriteBack.scheduleFile(entry.path);
             }
-            entry.verified = true;
+            entry.verifiedFile = file;
         } catch (IOException exception) {
             throw createIoError(entry.path, exception);
         } catch (UncheckedIOException exception) {
@@ -289,11 +305,29 @@ final class LocalObjectCache {
             entry.lock.unlock();
         }
         evictObjects(capacityBytes);
+        return file.path;
+    }
+
+    /** Returns null, and unloads {@code entry}, unless its file is intact. */
+    private @Nullable VerifiedFile verifyEntry(Entry entry, Loader loader) {
+        try {
+            FileVersion version = FileVersion.readVersion(entry.path);
+            if (loader.verifyFile(entry.path)) {
+                return new VerifiedFile(entry.path, version);
+            }
+        } catch (IOException | WharfException exception) {
+            LOGGER.debug("Cannot read cached file {}", entry.path, exception);
+        }
+        LOGGER.info("Cached file {} cannot be verified, and is loaded again", entry.path);
+        deleteFile(entry.path);
+        markUnloaded(entry);
+        return null;
     }
 
     private synchronized void markUnloaded(Entry entry) {
         pendingBytes += entry.sizeBytes;
         entry.loaded = false;
+        entry.path = createPath(entry.key);
         evictionQueue.remove(entry);
     }
 
@@ -351,7 +385,7 @@ final class LocalObjectCache {
         }
     }
 
-    private static boolean isDiskFull(RuntimeException exception) {
+    private static boolean isDiskFull(Throwable exception) {
         return exception instanceof WharfException error && error.getSqlState() == SqlState.DISK_FULL;
     }
 
@@ -364,16 +398,19 @@ final class LocalObjectCache {
                 cause);
     }
 
+    private record VerifiedFile(Path path, FileVersion version) {}
+
     /** One object. It may be held after its eviction. */
     static final class Entry {
         private final String key;
-        private final Path path;
+        private volatile Path path;
         private final ReentrantLock lock = new ReentrantLock();
         private int pinCount;
         private long sizeBytes;
         private boolean isIndex;
         private volatile long lastUseNanos = System.nanoTime() - Long.MAX_VALUE / 2;
-        private volatile boolean verified;
+        private volatile @Nullable VerifiedFile verifiedFile;
+        private volatile long indexCheckNanos = System.nanoTime();
 
         private volatile boolean loaded;
         private volatile boolean referenced;
@@ -384,16 +421,27 @@ final class LocalObjectCache {
             this.path = path;
         }
 
-        /** Returns the result of {@link #mapIndex}, or null after eviction. */
+        /** Returns the result of {@link #mapIndex}, or null after eviction or a change of the file. */
         @Nullable
         KeyIndex findMappedIndex() {
-            recordUse();
+            long nowNanos = System.nanoTime();
+            recordUse(nowNanos);
+            if (nowNanos - indexCheckNanos > INDEX_CHECK_INTERVAL_NANOS) {
+                if (findUnchangedFile() == null) {
+                    mappedIndex = null;
+                }
+                indexCheckNanos = nowNanos;
+            }
             return mappedIndex;
         }
 
+        private @Nullable VerifiedFile findUnchangedFile() {
+            VerifiedFile file = verifiedFile;
+            return file != null && file.version.matchesFile(file.path) ? file : null;
+        }
+
         /** It seldom writes, since all cores read an index's entry. */
-        private void recordUse() {
-            long nowNanos = System.nanoTime();
+        private void recordUse(long nowNanos) {
             if (!referenced || nowNanos - lastUseNanos > USE_TIME_RESOLUTION_NANOS) {
                 referenced = true;
                 lastUseNanos = nowNanos;
@@ -424,10 +472,12 @@ final class LocalObjectCache {
     /** Keeps an object's file until it is closed. */
     final class Pin implements DataFileCache.LocalFile {
         private final Entry entry;
+        private Path path;
         private boolean closed;
 
         private Pin(Entry entry) {
             this.entry = entry;
+            this.path = entry.path;
         }
 
         /** Maps the object as a key index. */
@@ -441,7 +491,7 @@ final class LocalObjectCache {
 
         @Override
         public Path getPath() {
-            return entry.path;
+            return path;
         }
 
         @Override

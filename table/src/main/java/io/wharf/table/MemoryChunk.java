@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable prefix of an append-only buffer of rows with consecutive ids. Columns stay encoded until they are read. */
 final class MemoryChunk implements MemoryRows, SegmentRows {
-    // Every node must seal a chunk after the same commit, so these limits are part of the log format.
+    // All running nodes seal a chunk after the same commit. The replay of a log does not depend on these limits.
     private static final int SEALING_ROW_COUNT = 60_000;
     private static final long SEALING_SIZE_BYTES = 16L << 20;
 
@@ -108,6 +108,24 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
         return sealed ? this : new MemoryChunk(buffer, keyIndex, keyRange, firstRowId, rowCount, sizeBytes, true);
     }
 
+    /** Returns those of {@code columns} that a copy of this chunk needs: the stored ones and {@code keyColumns}. */
+    List<ColumnDefinition> listCopiedColumns(List<ColumnDefinition> columns, List<ColumnDefinition> keyColumns) {
+        return columns.stream()
+                .filter(column -> storesColumn(column) || keyColumns.contains(column))
+                .toList();
+    }
+
+    RowBatch readPositions(List<ColumnDefinition> columns, int[] positions) {
+        List<ColumnVector> vectors = new ArrayList<>(columns.size());
+        for (ColumnDefinition column : columns) {
+            vectors.add(
+                    storesColumn(column)
+                            ? getColumn(column).gather(positions, positions.length)
+                            : MissingValues.createVector(column, positions.length));
+        }
+        return new RowBatch(vectors, positions.length);
+    }
+
     RowBatch selectColumns(List<ColumnDefinition> columns) {
         return getVectors(columns, true);
     }
@@ -161,6 +179,11 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
     }
 
     @Override
+    public boolean storesColumn(ColumnDefinition column) {
+        return buffer.findColumn(column) != null;
+    }
+
+    @Override
     public ColumnVector getColumn(ColumnDefinition column) {
         return getVector(column, true);
     }
@@ -195,7 +218,9 @@ final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public RowStream readColumns(List<ColumnDefinition> columns) {
-        return RowStream.of(List.of(selectColumns(columns)));
+        List<ColumnDefinition> storedColumns =
+                columns.stream().filter(this::storesColumn).toList();
+        return MissingValues.convertStream(RowStream.of(List.of(selectColumns(storedColumns))), storedColumns, columns);
     }
 
     @Override

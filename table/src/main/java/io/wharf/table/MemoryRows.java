@@ -17,6 +17,11 @@ public non-sealed interface MemoryRows extends SegmentData {
     /** Returns the approximate heap size of the rows once they are decoded. It is the same on every node. */
     long getSizeBytes();
 
-    /** Returns the values at all positions. A column that was added later yields its missing value. */
+    /** Returns false if {@code column} was added after these rows, all of which then have its missing value. */
+    default boolean storesColumn(ColumnDefinition column) {
+        return true;
+    }
+
+    /** Returns the values at all positions. Unless {@link #storesColumn}, it copies the missing value for each row. */
     ColumnVector getColumn(ColumnDefinition column);
 }

@@ -30,31 +30,63 @@ final class ObjectTrailer {
         FormatVersions.checkVersion("object trailer", content.getInt(0), FormatVersions.OBJECT_TRAILER);
     }
 
-    /** Inserts the checksums before the last {@code footerLength} bytes of a large file, and returns the fields that describe them. */
-    static ObjectReference insertTrailer(Path path, int footerLength) throws IOException {
+    /**
+     * Inserts the checksums before the last {@code footerLength} bytes of a large file, and returns the reference to the result.
+     * Throws XX001 unless the file has the content of {@code object}.
+     */
+    static ObjectReference insertTrailer(ObjectReference object, Path path, int footerLength) throws IOException {
+        if (object.getSizeBytes() < MIN_OBJECT_BYTES) {
+            return object;
+        }
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            if (file.length() < MIN_OBJECT_BYTES) {
-                return ObjectReference.getDefaultInstance();
-            }
-            long trailerOffset = file.length() - footerLength;
-            int blockCount = Math.toIntExact(Math.ceilDiv(trailerOffset, BLOCK_BYTES));
-            ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES * (1 + blockCount) + footerLength)
-                    .order(ByteOrder.LITTLE_ENDIAN)
-                    .putInt(FormatVersions.OBJECT_TRAILER);
-            byte[] block = new byte[BLOCK_BYTES];
-            for (long offset = 0; offset < trailerOffset; offset += BLOCK_BYTES) {
-                int length = (int) Math.min(BLOCK_BYTES, trailerOffset - offset);
-                file.readFully(block, 0, length);
-                trailer.putInt(computeChecksum(ByteBuffer.wrap(block, 0, length)));
-            }
-            file.readFully(trailer.array(), trailer.arrayOffset() + trailer.position(), footerLength);
-            file.seek(trailerOffset);
-            file.write(trailer.array(), trailer.arrayOffset(), trailer.capacity());
-            return ObjectReference.newBuilder()
-                    .setTrailerOffset(trailerOffset)
-                    .setTrailerCrc32C(computeChecksum(trailer.clear()))
+            CRC32C checksum = new CRC32C();
+            ObjectTrailer trailer = computeTrailer(object, file, footerLength, checksum);
+            byte[] content = new byte[trailer.content.capacity()];
+            trailer.content.get(0, content);
+            checksum.update(content);
+            file.seek(trailer.object.getTrailerOffset());
+            file.write(content);
+            return trailer.object.toBuilder()
+                    .setSizeBytes(trailer.object.getTrailerOffset() + content.length)
+                    .setCrc32C((int) checksum.getValue())
                     .build();
         }
+    }
+
+    /** Returns block checksums for {@code object}, which has no trailer. Throws XX001 unless {@code path} has its content. */
+    static ObjectTrailer computeTrailer(ObjectReference object, Path path) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            return computeTrailer(object, file, 0, new CRC32C());
+        }
+    }
+
+    /** Also adds the bytes before the footer to {@code blockChecksum}. */
+    private static ObjectTrailer computeTrailer(
+            ObjectReference object, RandomAccessFile file, int footerLength, CRC32C blockChecksum) throws IOException {
+        long trailerOffset = object.getSizeBytes() - footerLength;
+        int blockCount = Math.toIntExact(Math.ceilDiv(trailerOffset, BLOCK_BYTES));
+        ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES * (1 + blockCount) + footerLength)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(FormatVersions.OBJECT_TRAILER);
+        CRC32C fileChecksum = new CRC32C();
+        byte[] block = new byte[BLOCK_BYTES];
+        for (long offset = 0; offset < trailerOffset; offset += BLOCK_BYTES) {
+            int length = (int) Math.min(BLOCK_BYTES, trailerOffset - offset);
+            file.readFully(block, 0, length);
+            trailer.putInt(computeChecksum(ByteBuffer.wrap(block, 0, length)));
+            fileChecksum.update(block, 0, length);
+            blockChecksum.update(block, 0, length);
+        }
+        file.readFully(trailer.array(), trailer.arrayOffset() + trailer.position(), footerLength);
+        fileChecksum.update(trailer);
+        ObjectTransfers.verifyObject(
+                object, ObjectTransfers.createReference(object.getKey(), file.length(), fileChecksum));
+        return new ObjectTrailer(
+                object.toBuilder()
+                        .setTrailerOffset(trailerOffset)
+                        .setTrailerCrc32C(computeChecksum(trailer.clear()))
+                        .build(),
+                trailer);
     }
 
     static boolean hasTrailer(ObjectReference object) {
@@ -63,6 +95,10 @@ final class ObjectTrailer {
 
     static ByteRange getRange(ObjectReference object) {
         return ByteRange.createRange(object.getTrailerOffset(), object.getSizeBytes());
+    }
+
+    int getSizeBytes() {
+        return content.capacity();
     }
 
     /** Returns the smallest range of whole blocks that contains {@code range}. */

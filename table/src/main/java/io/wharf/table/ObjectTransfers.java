@@ -31,11 +31,13 @@ final class ObjectTransfers {
         return describeBytes(key, content);
     }
 
-    ObjectReference uploadFile(String key, Path path) {
-        return callStore(key, () -> {
-            store.putFile(key, path);
-            return describeFile(key, path);
+    /** Throws XX001 if the file is not {@code object} after the upload. */
+    void uploadFile(ObjectReference object, Path path) {
+        var _ = callStore(object.getKey(), () -> {
+            store.putFile(object.getKey(), path);
+            return object;
         });
+        verifyFile(object, path);
     }
 
     ByteString downloadBytes(ObjectReference object) {
@@ -88,7 +90,12 @@ final class ObjectTransfers {
         if (!callStore(key, () -> store.getFile(key, path))) {
             throw createAbsentError(key);
         }
-        verifyObject(object, describeFile(key, path));
+        verifyFile(object, path);
+    }
+
+    /** Throws XX001 unless {@link #isCopy}. */
+    static void verifyFile(ObjectReference object, Path path) {
+        verifyObject(object, describeFile(object.getKey(), path));
     }
 
     private static ObjectReference describeBytes(String key, ByteString content) {
@@ -110,7 +117,7 @@ final class ObjectTransfers {
         }
     }
 
-    private static ObjectReference createReference(String key, long sizeBytes, CRC32C checksum) {
+    static ObjectReference createReference(String key, long sizeBytes, CRC32C checksum) {
         return ObjectReference.newBuilder()
                 .setKey(key)
                 .setSizeBytes(sizeBytes)
@@ -118,7 +125,7 @@ final class ObjectTransfers {
                 .build();
     }
 
-    private static void verifyObject(ObjectReference expected, ObjectReference actual) {
+    static void verifyObject(ObjectReference expected, ObjectReference actual) {
         if (!hasSameContent(expected, actual)) {
             throw new WharfException(
                     SqlState.DATA_CORRUPTED,

@@ -70,7 +70,7 @@ final class PagedRowReader {
                 return fetchRows(remoteFile, index, columns, positions, selection);
             }
         }
-        try (PagedFile localFile = new PagedFile(storage.openObject(object))) {
+        try (PagedFile localFile = new PagedFile(storage, object)) {
             PageIndex index = loadPageIndex(object, localFile);
             return memory.runTask(
                     selectPages(index, columns, positions).maxPageBytes(),
@@ -93,7 +93,7 @@ final class PagedRowReader {
         }
         storage.openObject(object).close();
         return consumer -> {
-            try (PagedFile localFile = new PagedFile(storage.openObject(object))) {
+            try (PagedFile localFile = new PagedFile(storage, object)) {
                 return streamColumn(loadPageIndex(object, localFile), localFile, file, column, consumer);
             }
         };
@@ -114,7 +114,7 @@ final class PagedRowReader {
     /** Reads all rows from the local copy. */
     RowStream streamRows(StoredFile file, List<ColumnDefinition> columns) {
         ObjectReference object = file.getDescriptor().getObject();
-        PagedFile localFile = new PagedFile(storage.openObject(object));
+        PagedFile localFile = new PagedFile(storage, object);
         ParquetReader reader;
         try {
             reader = new ParquetReader(loadPageIndex(object, localFile), localFile);

@@ -1,10 +1,9 @@
 package io.wharf.table;
 
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.TypeWidening;
-import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.table.proto.ObjectReference;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,27 +72,16 @@ final class ParquetFileCache implements DataFileCache {
     @Override
     public RowStream readColumns(DataFile file, List<ColumnDefinition> columns) {
         List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
-        if (storedColumns.isEmpty()) {
-            return RowStream.of(
-                    List.of(convertStoredRows(new RowBatch(List.of(), file.getRowCount()), storedColumns, columns)));
+        return MissingValues.convertStream(readStoredColumns((StoredFile) file, storedColumns), storedColumns, columns);
+    }
+
+    private RowStream readStoredColumns(StoredFile file, List<ColumnDefinition> columns) {
+        if (columns.isEmpty()) {
+            return RowStream.of(List.of(new RowBatch(List.of(), file.getRowCount())));
         }
-        if (file.isPaged()) {
-            return convertStream(
-                    pagedRows.streamRows((StoredFile) file, storedColumns), storedColumns, columns, () -> {});
-        }
-        LocalFile localFile = openFile(file);
-        RowStream source;
-        try {
-            source = storage.getParquetFiles()
-                    .readColumns(
-                            localFile.getPath(),
-                            listColumnNames(storedColumns),
-                            ColumnLists.listColumnTypes(storedColumns));
-        } catch (RuntimeException exception) {
-            localFile.close();
-            throw exception;
-        }
-        return convertStream(source, storedColumns, columns, localFile::close);
+        return file.isPaged()
+                ? pagedRows.streamRows(file, columns)
+                : readUnpagedColumns(file.getDescriptor().getObject(), columns);
     }
 
     @Override
@@ -112,21 +100,31 @@ final class ParquetFileCache implements DataFileCache {
         };
     }
 
-    private static RowStream convertStream(
-            RowStream source,
-            List<ColumnDefinition> storedColumns,
-            List<ColumnDefinition> columns,
-            Reservation reservation) {
+    /** DuckDB verifies no checksum, so the whole file is verified before the first batch and after the last. */
+    private RowStream readUnpagedColumns(ObjectReference object, List<ColumnDefinition> columns) {
+        storage.getObjectCache().requireVerification(object.getKey());
+        LocalFile localFile = storage.openObject(object);
+        RowStream source;
+        try {
+            source = storage.getParquetFiles()
+                    .readColumns(localFile.getPath(), listColumnNames(columns), ColumnLists.listColumnTypes(columns));
+        } catch (RuntimeException exception) {
+            localFile.close();
+            throw exception;
+        }
         return new RowStream() {
             @Override
             public @Nullable RowBatch readBatch() {
                 RowBatch batch = source.readBatch();
-                return batch == null ? null : convertStoredRows(batch, storedColumns, columns);
+                if (batch == null) {
+                    ObjectTransfers.verifyFile(object, localFile.getPath());
+                }
+                return batch;
             }
 
             @Override
             public void close() {
-                try (reservation) {
+                try (localFile) {
                     source.close();
                 }
             }
@@ -137,7 +135,7 @@ final class ParquetFileCache implements DataFileCache {
     public RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
         if (file.isPaged()) {
             List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
-            return convertStoredRows(
+            return MissingValues.convertRows(
                     pagedRows.readRows((StoredFile) file, storedColumns, positions), storedColumns, columns);
         }
         List<RowBatch> parts = new ArrayList<>();
@@ -163,19 +161,5 @@ final class ParquetFileCache implements DataFileCache {
                                 new ColumnDefinition(column.id(), column.name(), statistics.storedType(), false)))
                 .distinct()
                 .toList();
-    }
-
-    private static RowBatch convertStoredRows(
-            RowBatch batch, List<ColumnDefinition> storedColumns, List<ColumnDefinition> columns) {
-        List<ColumnVector> vectors = new ArrayList<>(columns.size());
-        List<Integer> storedIds = ColumnLists.listColumnIds(storedColumns);
-        for (ColumnDefinition column : columns) {
-            int storedIndex = storedIds.indexOf(column.id());
-            vectors.add(
-                    storedIndex < 0
-                            ? MissingValues.createVector(column, batch.rowCount())
-                            : TypeWidening.widenVector(batch.getColumn(storedIndex), column.type()));
-        }
-        return new RowBatch(vectors, batch.rowCount());
     }
 }

@@ -35,7 +35,7 @@ public final class RowReader {
         }
         return segment instanceof StoredFile file
                 ? file.getStorage().getFileCache().readRows(file, columns, positions)
-                : ((MemoryChunk) segment).selectColumns(columns).gather(positions, positions.length);
+                : ((MemoryChunk) segment).readPositions(columns, positions);
     }
 
     /** Returns {@code columns} at the ascending {@code addresses}. It calls {@code reader} for several files in parallel. */

@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.HeapBudget;
 import io.wharf.duckdb.DuckDbInstance;
@@ -10,10 +11,14 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.SharedKeyFilters;
 import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /** One node's access to the objects of tables: the store, the local caches and the workers. Thread-safe. */
 public final class TableStorage implements AutoCloseable {
@@ -25,7 +30,7 @@ public final class TableStorage implements AutoCloseable {
     /** Writes a new object. */
     interface ContentWriter {
         /** Returns the length of the footer, which must remain at the end of the object. */
-        int writeContent(Path path) throws IOException;
+        int writeContent(OutputStream output) throws IOException;
     }
 
     /**
@@ -199,10 +204,24 @@ public final class TableStorage implements AutoCloseable {
     /** Creates an object in the cache with {@code writer}, and uploads it. */
     ObjectReference createObject(String key, ContentWriter writer) {
         ObjectReference.Builder object = ObjectReference.newBuilder();
-        try (LocalObjectCache.Pin pin = objectCache.openObject(
-                key, path -> object.mergeFrom(ObjectTrailer.insertTrailer(path, writer.writeContent(path))))) {
-            return object.mergeFrom(transfers.uploadFile(key, pin.getPath())).build();
+        try (LocalObjectCache.Pin pin =
+                objectCache.openObject(key, path -> object.mergeFrom(writeObject(key, path, writer)))) {
+            transfers.uploadFile(object.build(), pin.getPath());
+            return object.build();
         }
+    }
+
+    /** The checksum is that of the bytes in memory, so damage to the file cannot get a valid one. */
+    private static ObjectReference writeObject(String key, Path path, ContentWriter writer) throws IOException {
+        CRC32C checksum = new CRC32C();
+        CountingOutputStream output =
+                new CountingOutputStream(new CheckedOutputStream(Files.newOutputStream(path), checksum));
+        int footerLength;
+        try (output) {
+            footerLength = writer.writeContent(output);
+        }
+        return ObjectTrailer.insertTrailer(
+                ObjectTransfers.createReference(key, output.getCount(), checksum), path, footerLength);
     }
 
     /** Adds to the size of the rows that writers hold for files that have not ended, and returns whether it is too large. */

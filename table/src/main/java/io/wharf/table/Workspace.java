@@ -6,6 +6,8 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.RelationPrecondition;
@@ -151,7 +153,10 @@ public final class Workspace {
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.assumeVacantKeys();
             for (TableSegment chunk : chunks) {
-                writer.appendRows(chunk.loadLiveRows(target.getDefinition().columns(), 0));
+                RowStream rows = chunk.readLiveRows(target.getDefinition().columns());
+                for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                    writer.appendRows(batch);
+                }
             }
             return writer.finish();
         }

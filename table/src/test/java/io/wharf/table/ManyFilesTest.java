@@ -147,9 +147,19 @@ class ManyFilesTest {
     private void removeFile(int index) {
         if (getTable().getSegments().get(index).data() instanceof DataFile file) {
             database.head = database.head.applyChanges(Changes.createBuilder()
+                    .addWrites(TableWrite.newBuilder()
+                            .setTableId(TABLE_ID)
+                            .setDeletedRowIds(SegmentDifferences.collectCommittedIds(List.of(database.head
+                                            .getTableState(TABLE_ID)
+                                            .getTree()
+                                            .getSegmentAt(index)))
+                                    .encodeSet()))
                     .addRewrites(Rewrite.newBuilder()
                             .setTableId(TABLE_ID)
-                            .addInputs(Rewrite.Input.newBuilder().setFirstRowId(file.getFirstRowId())))
+                            .addInputs(Rewrite.Input.newBuilder()
+                                    .setFirstRowId(file.getFirstRowId())
+                                    .setRowCount(file.getRowCount())
+                                    .setObjectKey(file.getObjectKey())))
                     .build());
         }
     }

@@ -1,5 +1,6 @@
 package io.wharf.data.format;
 
+import io.wharf.common.ArrayLengths;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -101,7 +102,7 @@ public final class OutputBuffer {
 
     private void reserveBytes(int count) {
         if (count > bytes.length - size) {
-            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), bytes.length * 2));
+            bytes = Arrays.copyOf(bytes, ArrayLengths.chooseLength((long) size + count, bytes.length * 2L));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.wharf.data.vector;
 
 import io.wharf.data.SqlType;
+import io.wharf.data.VectorKind;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,12 @@ public final class ObjectVector extends ColumnVector {
     public static final int ESTIMATED_VALUE_BYTES = 48;
 
     private static final int ESTIMATED_ELEMENT_BYTES = 24;
-    private static final int MAX_SAMPLED_ARRAY_COUNT = 32;
 
     private final @Nullable Object[] values;
     private final long @Nullable [] decimalSlots;
+
+    /** Computed at the first use, or 0. */
+    private volatile long sizeBytes;
 
     public ObjectVector(SqlType type, int size, boolean @Nullable [] nulls, @Nullable Object[] values) {
         this(type, size, nulls, values, null);
@@ -44,16 +47,33 @@ public final class ObjectVector extends ColumnVector {
 
     @Override
     public long getSizeBytes() {
+        SqlType elementType = getType().elementType();
+        if (elementType == null) {
+            return (long) ESTIMATED_VALUE_BYTES * size();
+        }
+        if (sizeBytes == 0) {
+            sizeBytes = (long) ESTIMATED_VALUE_BYTES * size() + measureElementBytes(elementType);
+        }
+        return sizeBytes;
+    }
+
+    private long measureElementBytes(SqlType elementType) {
         long elementBytes = 0;
-        int sampleCount = getType().elementType() == null ? 0 : Math.min(size(), MAX_SAMPLED_ARRAY_COUNT);
-        for (long sample = 0; sample < sampleCount; sample++) {
-            if (values[(int) (sample * size() / sampleCount)] instanceof List<?> array) {
-                for (Object element : array) {
-                    elementBytes += ESTIMATED_ELEMENT_BYTES + (element instanceof String text ? text.length() : 0);
+        for (int index = 0; index < size(); index++) {
+            if (values[index] instanceof List<?> array) {
+                elementBytes += (long) ESTIMATED_ELEMENT_BYTES * array.size();
+                if (elementType.getVectorKind() == VectorKind.BYTES) {
+                    for (Object element : array) {
+                        elementBytes += switch (element) {
+                            case String text -> text.length();
+                            case byte[] bytes -> bytes.length;
+                            case null, default -> 0;
+                        };
+                    }
                 }
             }
         }
-        return (ESTIMATED_VALUE_BYTES + elementBytes / Math.max(1, sampleCount)) * size();
+        return elementBytes;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.wharf.data.vector;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.ArrayLengths;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
@@ -272,7 +273,7 @@ public final class VectorBuilder {
         for (int entry = start; entry < end; entry++) {
             byteCount += sourceOffsets[indexes[entry] + 1] - sourceOffsets[indexes[entry]];
         }
-        reserveBytes(Math.toIntExact(byteCount), end - start);
+        reserveBytes(ArrayLengths.chooseLength(byteCount, byteCount), end - start);
         int offset = offsets[size];
         for (int entry = start; entry < end; entry++) {
             int length = source.getLength(indexes[entry]);
@@ -321,17 +322,18 @@ public final class VectorBuilder {
     @CanIgnoreReturnValue
     public byte[] reserveBytes(int byteCount, int valueCount) {
         if (byteCount > bytes.length - offsets[size]) {
-            growBytes(Math.addExact(offsets[size], byteCount), size + valueCount);
+            growBytes((long) offsets[size] + byteCount, size + valueCount);
         }
         return bytes;
     }
 
     /** Extrapolates from the first {@code valueCount} values to the capacity, so that few bytes are copied. */
-    private void growBytes(int requiredLength, int valueCount) {
-        long remainingLength = (long) requiredLength * Math.max(0, capacity - valueCount) / valueCount;
+    private void growBytes(long requiredLength, int valueCount) {
+        long remainingLength = requiredLength * Math.max(0, capacity - valueCount) / valueCount;
         long estimatedLength = Math.min(
                 requiredLength + remainingLength * 9 / 8,
-                Math.min((long) MAX_GROWTH_FACTOR * requiredLength, MAX_ESTIMATED_BYTES));
-        bytes = Arrays.copyOf(bytes, Math.max(Math.max(requiredLength, bytes.length * 2), (int) estimatedLength));
+                Math.min(MAX_GROWTH_FACTOR * requiredLength, MAX_ESTIMATED_BYTES));
+        bytes = Arrays.copyOf(
+                bytes, ArrayLengths.chooseLength(requiredLength, Math.max(bytes.length * 2L, estimatedLength)));
     }
 }

@@ -7,6 +7,7 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.MemoryRows;
+import io.wharf.table.RowReader;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
 import java.util.List;
@@ -26,9 +27,7 @@ record SegmentColumns(Plan.TableScan scan, DataFileCache files) {
         return switch (segment) {
             case DataFile file when !columns.isEmpty() -> files.readRows(file, columns, positions);
             case DataFile _ -> new RowBatch(List.of(), positions.length);
-            case MemoryRows rows ->
-                new RowBatch(columns.stream().map(rows::getColumn).toList(), rows.getRowCount())
-                        .gather(positions, positions.length);
+            case MemoryRows rows -> RowReader.readPositions(rows, columns, positions);
         };
     }
 }

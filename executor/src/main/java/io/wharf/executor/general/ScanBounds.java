@@ -1,7 +1,7 @@
 package io.wharf.executor.general;
 
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.VectorKind;
 import io.wharf.data.vector.LongVector;
 import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
@@ -21,7 +21,7 @@ final class ScanBounds {
                     bound,
                     segment.data() instanceof DataFile file
                             ? getFileBound(file, column)
-                            : computeVectorBound(((MemoryRows) segment.data()).getColumn(column)));
+                            : computeVectorBound((MemoryRows) segment.data(), column));
         }
         return bound;
     }
@@ -36,8 +36,8 @@ final class ScanBounds {
         return statistics != null && statistics.nullCount() == file.getRowCount() ? 0 : Double.POSITIVE_INFINITY;
     }
 
-    private static double computeVectorBound(ColumnVector vector) {
-        if (!(vector instanceof LongVector longs)) {
+    private static double computeVectorBound(MemoryRows rows, ColumnDefinition column) {
+        if (column.type().getVectorKind() != VectorKind.LONG || !(rows.getColumn(column) instanceof LongVector longs)) {
             return Double.POSITIVE_INFINITY;
         }
         long[] values = longs.getValues();
@@ -46,6 +46,6 @@ final class ScanBounds {
             magnitudeBits |= values[index] ^ (values[index] >> (Long.SIZE - 1));
         }
         return ((double) magnitudeBits + 1)
-                / Math.pow(10, Math.max(0, vector.getType().scale()));
+                / Math.pow(10, Math.max(0, longs.getType().scale()));
     }
 }

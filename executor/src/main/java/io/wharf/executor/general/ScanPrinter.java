@@ -68,7 +68,7 @@ final class ScanPrinter {
                 segments,
                 files -> printSelect(
                         listOutputNames(),
-                        resources.addStreamedFiles(listTypes(needsAddress), files, cache, filePrinter)));
+                        resources.addStreamedFiles(listTypes(columns, needsAddress), files, cache, filePrinter)));
     }
 
     private String printUnion(List<Segment> segments, Function<List<Segment>, String> filePrinter) {
@@ -144,16 +144,48 @@ final class ScanPrinter {
                 : "CAST(" + sql + " AS " + DuckDbTypes.formatType(column.type()) + ")";
     }
 
-    /** If needed, an extra column holds each row's address, or -1 for a deleted row. */
     private String printMemoryRows(List<Segment> segments) {
-        boolean hasDeletions = segments.stream().anyMatch(ScanPrinter::hasDeletions);
-        boolean hasAddressColumn = needsAddress || hasDeletions || columns.isEmpty();
-        return printSelect(
-                        listOutputNames(), resources.addMemorySegments(listTypes(hasAddressColumn), segments, columns))
-                + (hasDeletions ? " WHERE c" + columns.size() + " <> -1" : "");
+        if (segments.isEmpty()) {
+            return printMemoryGroup(segments, columns);
+        }
+        return segments.stream()
+                .collect(Collectors.groupingBy(
+                        segment -> columns.stream()
+                                .filter(((MemoryRows) segment.data())::storesColumn)
+                                .toList(),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .entrySet()
+                .stream()
+                .map(group -> printMemoryGroup(group.getValue(), group.getKey()))
+                .collect(Collectors.joining(" UNION ALL "));
     }
 
-    private List<SqlType> listTypes(boolean hasAddressColumn) {
+    /** If needed, an extra column holds each row's address, or -1 for a deleted row. */
+    private String printMemoryGroup(List<Segment> segments, List<ColumnDefinition> storedColumns) {
+        boolean hasDeletions = segments.stream().anyMatch(ScanPrinter::hasDeletions);
+        boolean hasAddressColumn = needsAddress || hasDeletions || storedColumns.isEmpty();
+        String addressName = "c" + storedColumns.size();
+        List<String> items = new ArrayList<>();
+        int storedIndex = 0;
+        for (ColumnDefinition column : columns) {
+            items.add(
+                    storedIndex < storedColumns.size()
+                                    && storedColumns.get(storedIndex).id() == column.id()
+                            ? "c" + storedIndex++
+                            : ConstantPrinter.printConstant(column.type(), column.parseMissingValue()));
+        }
+        if (needsAddress) {
+            items.add(addressName);
+        }
+        return printSelect(
+                        items,
+                        resources.addMemorySegments(
+                                listTypes(storedColumns, hasAddressColumn), segments, storedColumns))
+                + (hasDeletions ? " WHERE " + addressName + " <> -1" : "");
+    }
+
+    private static List<SqlType> listTypes(List<ColumnDefinition> columns, boolean hasAddressColumn) {
         List<SqlType> types =
                 new ArrayList<>(columns.stream().map(ColumnDefinition::type).toList());
         if (hasAddressColumn) {

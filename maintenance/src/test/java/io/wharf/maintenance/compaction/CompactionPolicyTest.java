@@ -9,12 +9,14 @@ import io.wharf.data.TableDefinition;
 import io.wharf.maintenance.compaction.CompactionPolicy.FileSize;
 import io.wharf.maintenance.compaction.CompactionPolicy.Range;
 import io.wharf.store.InMemoryObjectStore;
+import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.Workspace;
 import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.nio.file.Path;
@@ -128,8 +130,15 @@ class CompactionPolicyTest {
     }
 
     private static void removeFiles(List<Segment> files, TransactionChanges.Builder changes) {
+        files.forEach(file -> changes.addWritesBuilder()
+                .setTableId(TABLE_ID)
+                .setDeletedRowIds(RowIdSet.createRange(
+                                file.data().getFirstRowId(), file.data().getRowCount())
+                        .encodeSet()));
         Rewrite.Builder rewrite = changes.addRewritesBuilder().setTableId(TABLE_ID);
-        files.forEach(
-                file -> rewrite.addInputsBuilder().setFirstRowId(file.data().getFirstRowId()));
+        files.forEach(file -> rewrite.addInputsBuilder()
+                .setFirstRowId(file.data().getFirstRowId())
+                .setRowCount(file.data().getRowCount())
+                .setObjectKey(((DataFile) file.data()).getObjectKey()));
     }
 }

@@ -2,6 +2,7 @@ package io.wharf.table.encoding;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.common.ArrayLengths;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -18,7 +19,7 @@ public final class ByteWriter {
     /** Returns the buffer, with at least {@code byteCount} bytes remaining. It is valid until the next call. */
     public ByteBuffer reserveBytes(int byteCount) {
         if (buffer.remaining() < byteCount) {
-            int capacity = Math.max(Math.addExact(buffer.position(), byteCount), buffer.capacity() * 2);
+            int capacity = ArrayLengths.chooseLength((long) buffer.position() + byteCount, buffer.capacity() * 2L);
             buffer =
                     ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
         }

@@ -5,9 +5,9 @@ import io.wharf.common.WharfException;
 
 /** The versions of this module's stored formats. A reader refuses a version that it does not know. */
 public final class FormatVersions {
-    public static final int TRANSACTION_CHANGES = 2;
+    public static final int TRANSACTION_CHANGES = 3;
     public static final int CHECKPOINT = 2;
-    public static final int CHECKPOINT_CHUNK = 1;
+    public static final int CHECKPOINT_CHUNK = 2;
     public static final int ROW_BATCH = 3;
     public static final int ROW_ID_SET = 1;
     public static final int KEY_INDEX = 1;

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowBatchEncoding {
     private static final int UNCOMPRESSED_VERSION = 1;
 
+    /** The heap size of arrays is several times their encoded size. The buffer grows if necessary. */
+    private static final int MAX_INITIAL_BUFFER_BYTES = 16 << 20;
+
     private interface ColumnReader<T> {
         T readColumn(ByteReader reader, SqlType type, int size, int version);
     }
@@ -41,8 +44,9 @@ public final class RowBatchEncoding {
     }
 
     private static ByteString encodeRows(RowBatch rows, int version) {
-        ByteWriter writer = new ByteWriter(
-                Math.toIntExact(rows.getSizeBytes() + 16L * rows.columns().size() + 32));
+        ByteWriter writer = new ByteWriter((int) Math.min(
+                MAX_INITIAL_BUFFER_BYTES,
+                rows.getSizeBytes() + 16L * rows.columns().size() + 32));
         writer.writeByte(version);
         writer.writeVarint(rows.rowCount());
         writer.writeVarint(rows.columns().size());

@@ -9,6 +9,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -75,8 +76,13 @@ public final class ParquetWriter {
     /** {@code rowGroups} are all results of {@link #encodeRowGroup}, in order. Returns the length of the footer, to the end of the file. */
     @CanIgnoreReturnValue
     public int writeFile(Path path, List<EncodedRowGroup> rowGroups) throws IOException {
+        return writeFile(Files.newOutputStream(path), rowGroups);
+    }
+
+    /** Like {@link #writeFile(Path, List)}. It closes {@code file}. */
+    public int writeFile(OutputStream file, List<EncodedRowGroup> rowGroups) throws IOException {
         try (CountingOutputStream output =
-                new CountingOutputStream(new BufferedOutputStream(Files.newOutputStream(path), OUTPUT_BUFFER_BYTES))) {
+                new CountingOutputStream(new BufferedOutputStream(file, OUTPUT_BUFFER_BYTES))) {
             output.write(MAGIC);
             List<RowGroup> descriptions = new ArrayList<>();
             Queue<OffsetIndex> offsetIndexes = new ArrayDeque<>();

@@ -2,6 +2,7 @@ package io.wharf.executor.local.cache;
 
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.VectorKind;
+import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.column.BufferStore;
 import io.wharf.executor.local.column.ColumnFunction;
@@ -11,6 +12,7 @@ import io.wharf.executor.local.column.OrderedIndex;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
+import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.vector.BufferValueIds;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.SegmentData;
@@ -29,6 +31,9 @@ final class BufferColumn implements ColumnStructures {
     /** The same for an index of a function, which a query must call for each row that is not covered. */
     private static final int MAX_UNEVALUATED_ROW_COUNT = 1024;
 
+    /** The most characters in all copies of a missing value. */
+    private static final int MAX_MISSING_VALUE_LENGTH = 4 << 20;
+
     private final ColumnDefinition column;
     private final Map<ColumnFunction, FunctionIndex> functionIndexes = new ConcurrentHashMap<>();
     private final BufferValueIds valueIds = new BufferValueIds();
@@ -42,9 +47,21 @@ final class BufferColumn implements ColumnStructures {
         this.column = column;
     }
 
+    /** Throws {@link FallbackException} if the copies of the missing value of {@code column} would be too large. */
+    static ColumnVector readVector(SegmentData data, ColumnDefinition column) {
+        MemoryRows rows = (MemoryRows) data;
+        String missingValue = column.missingValueText();
+        if (missingValue != null
+                && (long) missingValue.length() * rows.getRowCount() > MAX_MISSING_VALUE_LENGTH
+                && !rows.storesColumn(column)) {
+            throw new FallbackException("column " + column.name() + " has a long missing value");
+        }
+        return rows.getColumn(column);
+    }
+
     @Override
     public StoredColumn getValues(SegmentData data) {
-        return StoredColumn.wrapVector(((MemoryRows) data).getColumn(column), valueIds);
+        return StoredColumn.wrapVector(readVector(data, column), valueIds);
     }
 
     @Override

@@ -127,7 +127,7 @@ public final class SegmentReader {
         IntArrayList positions = new IntArrayList((int) candidateCount);
         buckets.forEach(bucket -> bucket.selectRange(0, indexedRowCount).appendTo(positions));
         if (indexedRowCount < rowCount) {
-            keys.scanColumn(((MemoryRows) data).getColumn(column), indexedRowCount, positions);
+            keys.scanColumn(BufferColumn.readVector(data, column), indexedRowCount, positions);
         }
         return keys.size() > 1 ? Positions.sortPositions(positions, rowCount) : Positions.of(positions);
     }
@@ -151,7 +151,7 @@ public final class SegmentReader {
             IntArrayList candidates = index.findPositions(range, maxCount);
             return candidates == null ? null : Positions.sortPositions(candidates, rowCount);
         }
-        BytesVector values = (BytesVector) ((MemoryRows) data).getColumn(column);
+        BytesVector values = (BytesVector) BufferColumn.readVector(data, column);
         IntArrayList positions = new IntArrayList();
         for (int position = 0; position < rowCount; position++) {
             if (range.includesValue(values, position)) {
