@@ -7,6 +7,7 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.node.FailureDetector;
 import io.wharf.commit.node.WriteProbe;
 import io.wharf.commit.owner.LeaseTransfers;
+import io.wharf.common.FatalErrors;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
@@ -92,7 +93,7 @@ final class NodeTasks implements AutoCloseable {
             } catch (StoreUnavailableException | WharfException e) {
                 LOG.warn("{} failed: {}", name, e.getMessage());
             } catch (RuntimeException | Error e) {
-                LOG.error("{} failed", name, e);
+                FatalErrors.reportFailure(e);
             }
         };
         var _ = scheduler.scheduleWithFixedDelay(

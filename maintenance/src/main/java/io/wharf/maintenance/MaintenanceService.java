@@ -7,8 +7,11 @@ import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
+import io.wharf.common.FatalErrors;
 import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.maintenance.compaction.Compactor;
+import io.wharf.maintenance.compaction.OwnedTailSealer;
+import io.wharf.maintenance.compaction.RewriteFailures;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.List;
@@ -32,26 +35,31 @@ public final class MaintenanceService implements AutoCloseable {
     private static final List<String> PREFERRED_GROUPS = List.of("maintenance", "etl", "dev");
 
     private static final Duration COMPACTION_INTERVAL = Duration.ofMillis(100);
+    private static final Duration SEAL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration FAILURE_EXCHANGE_INTERVAL = Duration.ofSeconds(2);
     private static final Duration VERSION_READ_INTERVAL = Duration.ofSeconds(1);
     private static final long MIN_COLLECTION_INTERVAL_SECONDS = 1;
     private static final long MAX_COLLECTION_INTERVAL_SECONDS = 10;
 
     private final CommitService commitService;
     private final NodeChooser nodeChooser;
+    private final RewriteFailures failures;
     private final Compactor compactor;
     private final GarbageCollector garbageCollector;
     private final Supplier<Map<String, Long>> latestVersions;
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().name("maintenance-", 0).daemon().factory());
+            4, Thread.ofPlatform().name("maintenance-", 0).daemon().factory());
 
     // Guarded by this.
+    private FailingNodes failingNodes = FailingNodes.EMPTY;
     private long assignedRevision = -1;
     private List<DatabaseRecord> assignedDatabases = List.of();
 
     private MaintenanceService(CommitService commitService, Duration retention) {
         this.commitService = commitService;
         this.nodeChooser = NodeChooser.createForGroup(commitService.getNode().getGroupName());
-        this.compactor = new Compactor(commitService);
+        this.failures = new RewriteFailures(commitService.getEnvironment());
+        this.compactor = new Compactor(commitService, failures);
         this.garbageCollector = new GarbageCollector(commitService, retention);
         this.latestVersions = Suppliers.memoizeWithExpiration(
                 () -> commitService.readLatestVersions(listLiveDatabases()), VERSION_READ_INTERVAL);
@@ -65,10 +73,17 @@ public final class MaintenanceService implements AutoCloseable {
     public static MaintenanceService start(CommitService commitService, Duration retention) {
         MaintenanceService service = new MaintenanceService(commitService, retention);
         service.repeatTask("compaction", service::scheduleCompaction, COMPACTION_INTERVAL);
+        service.repeatTask("sealing", () -> OwnedTailSealer.sealLargestTails(commitService), SEAL_INTERVAL);
+        service.repeatTask("failure exchange", service::exchangeFailures, FAILURE_EXCHANGE_INTERVAL);
         long collectionSeconds =
                 Math.clamp(retention.toSeconds(), MIN_COLLECTION_INTERVAL_SECONDS, MAX_COLLECTION_INTERVAL_SECONDS);
         service.repeatTask("garbage collection", service::collectGarbage, Duration.ofSeconds(collectionSeconds));
         return service;
+    }
+
+    /** Returns whether this node cannot write files to its cache directory. */
+    public boolean hasDiskFailure() {
+        return failures.hasDiskFailure();
     }
 
     @Override
@@ -104,6 +119,27 @@ public final class MaintenanceService implements AutoCloseable {
         compactor.scheduleWork(listLiveDatabases(), latestVersions.get());
     }
 
+    private void exchangeFailures() {
+        failures.expireFailures();
+        try {
+            setFailingNodes(FailingNodes.exchangeState(
+                    commitService.getEnvironment().store(), commitService.getNode(), failures.isFailing()));
+        } catch (StoreUnavailableException exception) {
+            failures.clearCommitFailures();
+            throw exception;
+        }
+    }
+
+    private synchronized void setFailingNodes(FailingNodes nodes) {
+        if (!nodes.incarnations().equals(failingNodes.incarnations())) {
+            LOG.warn(
+                    "the nodes that cannot flush are now {}",
+                    nodes.incarnations().keySet());
+            failingNodes = nodes;
+            assignedRevision = -1;
+        }
+    }
+
     private void collectGarbage() {
         garbageCollector.collectGarbage(getAssignedDatabases());
     }
@@ -118,8 +154,8 @@ public final class MaintenanceService implements AutoCloseable {
         Topology topology = commitService.getTopology();
         if (topology.revision() != assignedRevision) {
             assignedRevision = topology.revision();
-            assignedDatabases =
-                    listAssignedDatabases(topology, commitService.getNode().address(), nodeChooser);
+            assignedDatabases = listAssignedDatabases(
+                    failingNodes.excludeNodes(topology), commitService.getNode().address(), nodeChooser);
         }
         return assignedDatabases;
     }
@@ -135,6 +171,8 @@ public final class MaintenanceService implements AutoCloseable {
                         if (!scheduler.isShutdown()) {
                             LOG.warn("{} failed", name, exception);
                         }
+                    } catch (Error error) {
+                        FatalErrors.reportFailure(error);
                     }
                 },
                 interval.toMillis(),

@@ -1,5 +1,6 @@
 package io.wharf.pgwire;
 
+import io.wharf.common.FatalErrors;
 import io.wharf.common.admission.SessionScheduler;
 import io.wharf.common.admission.SessionThread;
 import io.wharf.common.admission.SocketPoller;
@@ -46,7 +47,10 @@ public final class ProtocolServer implements AutoCloseable {
         server.serverSocket.bind(options.listenAddress(), ACCEPT_BACKLOG);
         long periodMillis = DEADLINE_CHECK_PERIOD.toMillis();
         var _ = server.deadlineTimer.scheduleWithFixedDelay(
-                server.registry::closeExpiredConnections, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+                FatalErrors.guardTask(server.registry::closeExpiredConnections),
+                periodMillis,
+                periodMillis,
+                TimeUnit.MILLISECONDS);
         Thread.ofPlatform().name("sql-accept").daemon().start(server::acceptConnections);
         return server;
     }

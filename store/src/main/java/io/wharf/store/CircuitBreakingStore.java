@@ -1,6 +1,7 @@
 package io.wharf.store;
 
 import com.google.protobuf.ByteString;
+import io.wharf.common.FatalErrors;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +37,8 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
         long tickNanos = timeout.toNanos() / TICKS_PER_TIMEOUT;
         var _ = scheduler.scheduleWithFixedDelay(
                 silentTickCount::incrementAndGet, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
-        var _ = scheduler.scheduleWithFixedDelay(this::probeIfSilent, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+        var _ = scheduler.scheduleWithFixedDelay(
+                FatalErrors.guardTask(this::probeIfSilent), tickNanos, tickNanos, TimeUnit.NANOSECONDS);
     }
 
     public ObjectStore getDelegate() {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.HeapBudget;
+import io.wharf.common.WharfException;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.store.ObjectStore;
@@ -15,6 +16,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
@@ -23,6 +25,7 @@ import java.util.zip.CheckedOutputStream;
 /** One node's access to the objects of tables: the store, the local caches and the workers. Thread-safe. */
 public final class TableStorage implements AutoCloseable {
     private static final int TRANSFER_THREAD_COUNT = 8;
+    private static final int WRITE_PROBE_BYTES = 32 << 20;
 
     /** The most uncached key indexes that one search reads at a time. */
     static final int MAX_CONCURRENT_INDEX_READS = 32;
@@ -114,6 +117,27 @@ public final class TableStorage implements AutoCloseable {
     /** Returns the size of the cached files and key indexes. */
     public long getCacheSizeBytes() {
         return objectCache.getSizeBytes();
+    }
+
+    /** Returns whether the cache's disk accepts a file of the size of a typical flush. */
+    public boolean canCreateObjects() {
+        String key = "write-probe-" + UUID.randomUUID();
+        try {
+            objectCache
+                    .openObject(key, path -> {
+                        try (OutputStream output = Files.newOutputStream(path)) {
+                            byte[] block = new byte[ObjectTrailer.MIN_OBJECT_BYTES];
+                            for (int offset = 0; offset < WRITE_PROBE_BYTES; offset += block.length) {
+                                output.write(block);
+                            }
+                        }
+                    })
+                    .close();
+            objectCache.evictObject(key);
+            return true;
+        } catch (WharfException _) {
+            return false;
+        }
     }
 
     /** Downloads and maps as much of the key indexes of {@code files} as fits, so that lookups in them do not wait. */

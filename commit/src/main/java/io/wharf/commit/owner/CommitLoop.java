@@ -10,6 +10,7 @@ import io.wharf.commit.node.Responses;
 import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.replica.Replica;
+import io.wharf.common.FatalErrors;
 import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
@@ -162,19 +163,23 @@ final class CommitLoop {
     }
 
     private void runBatches() {
-        for (List<PendingRequest> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
-            boolean committed = false;
+        while (true) {
+            List<PendingRequest> batch = List.of();
             try {
-                committed = commitBatch(batch);
+                batch = takeBatch();
+                if (batch.isEmpty()) {
+                    return;
+                }
+                if (commitBatch(batch)) {
+                    continue;
+                }
             } catch (RuntimeException | Error e) {
-                LOG.error(
-                        "the commit loop of database {} failed in epoch {}", replica.getDatabaseId(), head.epoch(), e);
+                LOG.error("the commit loop of database {} failed in epoch {}", replica.getDatabaseId(), head.epoch());
+                FatalErrors.reportFailure(e);
             }
-            if (!committed) {
-                // An earlier attempt of the put may have succeeded, so only the log can tell the writers the outcome.
-                stopLoop();
-                batch.forEach(request -> request.response().complete(Responses.OUTCOME_UNKNOWN));
-            }
+            // An earlier attempt of the put may have succeeded, so only the log can tell the writers the outcome.
+            stopLoop();
+            batch.forEach(request -> request.response().complete(Responses.OUTCOME_UNKNOWN));
         }
     }
 

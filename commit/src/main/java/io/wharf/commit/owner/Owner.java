@@ -34,6 +34,7 @@ final class Owner {
     private final Lease lease;
     private final Replica replica;
     private final WriteProbe writeProbe;
+    private final NodeTailLimit nodeTailLimit;
     private final CommitEnvironment environment;
     private final Executor executor;
     private final Subscribers subscribers;
@@ -46,10 +47,17 @@ final class Owner {
     /** Since when the takeover has been writing its fence or failing to reach storage. */
     private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
 
-    Owner(Lease lease, Replica replica, WriteProbe writeProbe, CommitEnvironment environment, Executor executor) {
+    Owner(
+            Lease lease,
+            Replica replica,
+            WriteProbe writeProbe,
+            NodeTailLimit nodeTailLimit,
+            CommitEnvironment environment,
+            Executor executor) {
         this.lease = lease;
         this.replica = replica;
         this.writeProbe = writeProbe;
+        this.nodeTailLimit = nodeTailLimit;
         this.environment = environment;
         this.executor = executor;
         this.subscribers = new Subscribers(replica.getDatabaseId(), false);
@@ -136,6 +144,7 @@ final class Owner {
 
     synchronized void stopOwner() {
         stopped = true;
+        nodeTailLimit.recordTailBytes(replica.getDatabaseId(), 0);
         if (loop != null) {
             loop.stopLoop();
         }
@@ -198,6 +207,7 @@ final class Owner {
     private synchronized void startLoop(LogHead head) {
         if (!stopped) {
             replica.getFollower().setLocallyOwnedEpoch(lease.epoch());
+            recordTailBytes();
             loop = new CommitLoop(replica, head, this::handleDurableEntry, environment, executor);
             LOG.info(
                     "owning database {} in epoch {} from version {}",
@@ -207,7 +217,15 @@ final class Owner {
         }
     }
 
+    private synchronized void recordTailBytes() {
+        if (!stopped) {
+            nodeTailLimit.recordTailBytes(
+                    replica.getDatabaseId(), replica.getHead().state().getTailBytes());
+        }
+    }
+
     private void handleDurableEntry(StoredEntry entry) {
+        recordTailBytes();
         subscribers.pushEntry(entry.content());
         checkpoints.recordEntry(entry);
         writeProbe.recordCommittedBytes(entry.content().size());

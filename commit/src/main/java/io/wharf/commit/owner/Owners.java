@@ -36,6 +36,7 @@ public final class Owners {
     private final Prefetcher prefetcher;
     private final CommitEnvironment environment;
     private final Executor executor;
+    private final NodeTailLimit nodeTailLimit;
     private final LongAdder commitRequestBytes = new LongAdder();
 
     /** An owner stays here until its lease changes, so that no epoch ever has two. */
@@ -54,6 +55,7 @@ public final class Owners {
         this.prefetcher = prefetcher;
         this.environment = environment;
         this.executor = executor;
+        this.nodeTailLimit = new NodeTailLimit(environment.options().maxTailBytes());
     }
 
     /** Stops the owners whose lease has moved, and starts a takeover for each new lease. It does not block. */
@@ -75,6 +77,7 @@ public final class Owners {
                         database.lease(),
                         replicas.openReplica(database.id()),
                         membership.getWriteProbe(),
+                        nodeTailLimit,
                         environment,
                         executor);
                 owners.put(database.id(), owner);
@@ -105,6 +108,14 @@ public final class Owners {
             // Flushes, TRUNCATE and DROP continue, because they make the next checkpoint smaller.
             pending.response()
                     .complete(Responses.createResponse(Status.OVERLOADED, "the database's log waits for a checkpoint"));
+        } else if (pending.changes().getWritesCount() > 0
+                && pending.uploads().isEmpty()
+                && nodeTailLimit.refusesDatabase(request.getDatabaseId())) {
+            pending.response()
+                    .complete(Responses.createResponse(
+                            Status.OVERLOADED,
+                            "%d bytes of rows wait to be flushed on its owner"
+                                    .formatted(nodeTailLimit.getTotalBytes())));
         } else if (pending.uploads().isEmpty()) {
             loop.submitRequest(pending);
         } else {

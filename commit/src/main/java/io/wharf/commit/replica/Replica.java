@@ -12,6 +12,7 @@ import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.SharedRefresh;
+import io.wharf.common.FatalErrors;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -206,8 +208,8 @@ public final class Replica {
                 && snapshotCounts.values().stream().allMatch(count -> count.get() == 0);
     }
 
-    Duration getIdleDuration() {
-        return Duration.ofNanos(ticker.read() - usedAtNanos);
+    Duration getIdleDuration(long nowNanos) {
+        return Duration.ofNanos(nowNanos - usedAtNanos);
     }
 
     boolean wasUsedWithin(Duration duration) {
@@ -262,6 +264,9 @@ public final class Replica {
                 follower.applyEntry(entry);
             } catch (RuntimeException e) {
                 LOG.warn("cannot apply a pushed entry of database {}: {}", databaseId, e.toString());
+            } catch (Error e) {
+                // An Error would stop the sequential executor until the next push.
+                FatalErrors.reportFailure(e);
             } finally {
                 queuedPushBytes.addAndGet(-content.size());
             }
@@ -291,7 +296,9 @@ public final class Replica {
         }
         if (queuedPushBytes.get() > 0) {
             // Storage would send the queued entries a second time.
-            CompletableFuture.runAsync(() -> {}, pushExecutor).join();
+            CompletableFuture.runAsync(() -> {}, pushExecutor)
+                    .completeOnTimeout(null, CONFIRMATION_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                    .join();
         }
         follower.readToEnd();
     }

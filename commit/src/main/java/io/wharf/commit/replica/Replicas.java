@@ -100,10 +100,12 @@ public final class Replicas {
                 <= budgetBytes) {
             return;
         }
+        // One time for all candidates, or a delay between two of them would make the later one appear older.
+        long nowNanos = environment.ticker().read();
         List<Candidate> candidates = followed.stream()
                 .map(replica -> new Candidate(
                         replica,
-                        replica.getIdleDuration(),
+                        replica.getIdleDuration(nowNanos),
                         replica.getHead().state().measureTailHeapBytes()))
                 .sorted(Comparator.comparing(Candidate::idleDuration))
                 .toList();

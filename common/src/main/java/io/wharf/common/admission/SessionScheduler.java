@@ -1,6 +1,7 @@
 package io.wharf.common.admission;
 
 import com.google.common.base.Suppliers;
+import io.wharf.common.FatalErrors;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -52,10 +53,10 @@ public final class SessionScheduler {
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("session-monitor").daemon().factory())
                 .scheduleWithFixedDelay(
-                        () -> {
+                        FatalErrors.guardTask(() -> {
                             fastPool.monitorCarriers();
                             slowPool.monitorCarriers();
-                        },
+                        }),
                         periodNanos,
                         periodNanos,
                         TimeUnit.NANOSECONDS);

@@ -26,7 +26,7 @@ public final class CopyInput implements AutoCloseable {
         this.stream = stream;
         try {
             this.firstBatches = readFirstBatches(reservation);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             reservation.releaseAll();
             stream.close();
             throw e;

@@ -129,7 +129,7 @@ public final class KeyJoinExecutor implements AutoCloseable {
                             permits::release),
                     workers,
                     context.cancellation());
-        } catch (RuntimeException | StackOverflowError failure) {
+        } catch (RuntimeException | Error failure) {
             permits.release();
             throw failure;
         }

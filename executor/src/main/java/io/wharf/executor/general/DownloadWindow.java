@@ -1,6 +1,8 @@
 package io.wharf.executor.general;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.Segment;
@@ -90,6 +92,10 @@ final class DownloadWindow implements AutoCloseable {
             }
         } catch (RuntimeException downloadFailure) {
             failure = downloadFailure;
+        } catch (Error error) {
+            failure = new WharfException(
+                    SqlState.INTERNAL_ERROR, "the download of a scanned file failed: " + error, error);
+            throw error;
         }
     }
 

@@ -3,6 +3,7 @@ package io.wharf.executor.general;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FatalErrors;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -63,10 +64,10 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         this.lightLane = new Lane("light", settings.light(), settings);
         this.heavyLane = new Lane("heavy", settings.heavy(), settings);
         interruptTask = timer.scheduleWithFixedDelay(
-                () -> {
+                FatalErrors.guardTask(() -> {
                     lightLane.enforceDeadlines();
                     heavyLane.enforceDeadlines();
-                },
+                }),
                 TIMER_PERIOD_MILLIS,
                 TIMER_PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -184,7 +185,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             }
             result.addReleaseAction(files::close);
             return result;
-        } catch (RuntimeException | StackOverflowError failure) {
+        } catch (RuntimeException | Error failure) {
             files.close();
             throw failure;
         }

@@ -189,7 +189,7 @@ final class ResultStream implements RowStream {
                 }
             });
             lastReadNanos = System.nanoTime();
-        } catch (RuntimeException | StackOverflowError failure) {
+        } catch (RuntimeException | Error failure) {
             close();
             cancellation.throwIfCancelled();
             throw failure;

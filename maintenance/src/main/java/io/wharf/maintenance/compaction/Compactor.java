@@ -21,7 +21,10 @@ public final class Compactor implements AutoCloseable {
     private final RewritePool compactionPool = new RewritePool("compaction-", 1);
     private final Map<String, DatabaseCompactor> compactors = new HashMap<>();
 
-    public Compactor(CommitService commitService) {
+    private final RewriteFailures failures;
+
+    public Compactor(CommitService commitService, RewriteFailures failures) {
+        this.failures = failures;
         this.commitService = commitService;
     }
 
@@ -41,7 +44,8 @@ public final class Compactor implements AutoCloseable {
                                         commitService.getDatabase(database),
                                         commitService.getEnvironment(),
                                         flushPool,
-                                        compactionPool))
+                                        compactionPool,
+                                        failures))
                         .scheduleWork(latestVersion);
             } catch (WharfException exception) {
                 LOG.debug("cannot inspect database {}: {}", database.name(), exception.getMessage());

@@ -67,6 +67,7 @@ final class DatabaseCompactor {
     private final CompactionPolicy policy;
     private final RewritePool flushPool;
     private final RewritePool compactionPool;
+    private final RewriteFailures failures;
     private final Ticker ticker;
     private final long maxTailBytes;
     private final AtomicLong committedVersion = new AtomicLong();
@@ -75,7 +76,12 @@ final class DatabaseCompactor {
     private boolean workPending;
 
     DatabaseCompactor(
-            Database database, CommitEnvironment environment, RewritePool flushPool, RewritePool compactionPool) {
+            Database database,
+            CommitEnvironment environment,
+            RewritePool flushPool,
+            RewritePool compactionPool,
+            RewriteFailures failures) {
+        this.failures = failures;
         this.database = database;
         this.policy =
                 new CompactionPolicy(environment.tableStorage().getOptions().fileRowCount());
@@ -163,6 +169,12 @@ final class DatabaseCompactor {
         return new TaskKey(TaskKind.FLUSH, chunk.data().getFirstRowId());
     }
 
+    static long sumOpenBytes(List<Segment> chunks) {
+        return sumSizeBytes(chunks.stream()
+                .filter(chunk -> !((MemoryRows) chunk.data()).isSealed())
+                .toList());
+    }
+
     private static long sumSizeBytes(List<Segment> chunks) {
         return chunks.stream()
                 .mapToLong(chunk -> ((MemoryRows) chunk.data()).getSizeBytes())
@@ -180,9 +192,7 @@ final class DatabaseCompactor {
     }
 
     private void inspectOpenChunks(long tableId, TableProgress progress, List<Segment> freeChunks, long waitingBytes) {
-        long openBytes = sumSizeBytes(freeChunks.stream()
-                .filter(chunk -> !((MemoryRows) chunk.data()).isSealed())
-                .toList());
+        long openBytes = sumOpenBytes(freeChunks);
         if (openBytes != progress.openBytes) {
             progress.openBytes = openBytes;
             progress.tailChangeNanos = ticker.read();
@@ -212,6 +222,7 @@ final class DatabaseCompactor {
             try {
                 delayNanos = task.getAsBoolean() ? ticker.read() - startNanos : 0;
             } catch (RuntimeException exception) {
+                failures.recordFailure(exception);
                 LOG.warn(
                         "{} in database {} failed and will be retried: {}",
                         kind,
@@ -264,5 +275,6 @@ final class DatabaseCompactor {
 
     private void commitChanges(TransactionChanges changes) {
         committedVersion.accumulateAndGet(database.commitMaintenance(changes), Math::max);
+        failures.clearCommitFailures();
     }
 }

@@ -3,6 +3,7 @@ package io.wharf.server.console;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import io.wharf.commit.CommitService;
+import io.wharf.common.FatalErrors;
 import io.wharf.engine.Engine;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.pgwire.ProtocolServer;
@@ -37,7 +38,7 @@ public final class ActivityRecorder implements AutoCloseable {
         // Windows end at multiples of their length on the wall clock, so that those of a group's nodes can be added.
         long windowMillis = WINDOW.toMillis();
         var _ = timer.scheduleAtFixedRate(
-                this::finishWindow,
+                FatalErrors.guardTask(this::finishWindow),
                 windowMillis - System.currentTimeMillis() % windowMillis,
                 windowMillis,
                 TimeUnit.MILLISECONDS);

@@ -6,6 +6,7 @@ import io.wharf.catalog.DatabaseRecord;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.replica.Prefetcher.FollowedTable;
+import io.wharf.common.FatalErrors;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.cache.WorkingSet;
 import io.wharf.store.ObjectStore;
@@ -63,7 +64,7 @@ final class CacheWarmer implements AutoCloseable {
     void warmCaches() {
         awaitTask(CompletableFuture.runAsync(this::loadTables, saver), WARMING_TIMEOUT);
         var _ = saver.scheduleWithFixedDelay(
-                this::saveUsage, SAVE_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+                FatalErrors.guardTask(this::saveUsage), SAVE_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.wharf.common.FatalErrors;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -26,6 +27,7 @@ public final class NodeRuntime {
 
     /** Locks {@code directory}, and serves monitoring unless {@code monitoringAddress} is null. */
     public NodeRuntime(Path directory, @Nullable InetSocketAddress monitoringAddress) throws IOException {
+        FatalErrors.installHandler();
         addService(new NodeDirectory(directory).lockDirectory());
 
         Runtime.getRuntime().addShutdownHook(new Thread(this::closeServices, "shutdown"));

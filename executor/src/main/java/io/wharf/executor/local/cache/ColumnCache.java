@@ -2,6 +2,7 @@ package io.wharf.executor.local.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.common.FatalErrors;
 import io.wharf.common.HeapBudget;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.table.DataFileCache;
@@ -55,7 +56,8 @@ public final class ColumnCache implements AutoCloseable {
         this.protectionSeconds = settings.protection().toSeconds();
         this.storage = new ColumnStorage(settings);
         this.evictor = new ColumnEvictor(storage, this::listFiles, protectionSeconds);
-        var _ = sweeper.scheduleWithFixedDelay(this::sweepTables, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
+        var _ = sweeper.scheduleWithFixedDelay(
+                FatalErrors.guardTask(this::sweepTables), SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
     }
 
     public TableCache getTable(long tableId) {

@@ -2,6 +2,7 @@ package io.wharf.executor.local.summary;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.common.FatalErrors;
 import io.wharf.common.HeapBudget;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -76,7 +77,7 @@ public final class SummaryCache implements AutoCloseable {
     /** Starts the sweeps. {@code latestSnapshots} returns the newest snapshot of each database that the node follows. */
     public void followDatabases(Supplier<List<DatabaseSnapshot>> latestSnapshots) {
         var _ = sweeper.scheduleWithFixedDelay(
-                () -> sweepSummaries(latestSnapshots.get(), System.nanoTime() - SWEEP_NANOS),
+                FatalErrors.guardTask(() -> sweepSummaries(latestSnapshots.get(), System.nanoTime() - SWEEP_NANOS)),
                 SWEEP_NANOS,
                 SWEEP_NANOS,
                 TimeUnit.NANOSECONDS);
