@@ -84,3 +84,60 @@ WITH s AS (SELECT id FROM users_old) SELECT id, id / 7e9 AS r INTO TEMP TABLE co
 SELECT * FROM copied;
 SELECT * FROM (SELECT 1 INTO nested) s;
 INSERT INTO copied SELECT 1 INTO nested;
+
+-- A type change keeps the meaning of the literals in checks and defaults.
+SET TIME ZONE 'Asia/Tokyo';
+CREATE TABLE zoned (at timestamp CHECK (at >= '2024-01-01' AND at < timestamp '2026-01-01' AND at <> ALL ('{2025-06-01}') AND extract('year' FROM at) > 0));
+INSERT INTO zoned VALUES ('2024-01-01 03:00');
+ALTER TABLE zoned ALTER at TYPE timestamptz;
+INSERT INTO zoned VALUES ('2024-01-01 00:00');
+INSERT INTO zoned VALUES ('2025-06-01 00:00');
+INSERT INTO zoned VALUES ('2025-06-01 09:00');
+RESET TIME ZONE;
+CREATE TABLE retyped (at timestamp CHECK (at >= '2024-01-01 12:00'), ratio real CHECK (ratio <= '0.1'), amount numeric CHECK (amount > '0.5'), code text CHECK (code > '10'), padded char(3) CHECK (padded <> 'a '));
+ALTER TABLE retyped ALTER at TYPE date, ALTER ratio TYPE float8, ALTER amount TYPE int, ALTER padded TYPE text;
+ALTER TABLE retyped ALTER code TYPE int USING code::int;
+INSERT INTO retyped (at) VALUES ('2024-01-01');
+INSERT INTO retyped (ratio) VALUES (0.1::real);
+INSERT INTO retyped (amount) VALUES (1);
+INSERT INTO retyped (padded) VALUES ('a');
+CREATE TABLE periods (last_day timestamp(3) DEFAULT '2023-12-31 23:59:59.999999', share numeric(5, 2) DEFAULT '1.239', code char(3) DEFAULT 'ab');
+ALTER TABLE periods ALTER last_day TYPE date, ALTER share TYPE float8, ALTER code TYPE text;
+INSERT INTO periods DEFAULT VALUES RETURNING *;
+
+-- A new column keeps the modifiers that all of its sources declare.
+CREATE TABLE prices (net numeric(10, 2), gross numeric(12, 2), code varchar(3), at timestamp(0));
+INSERT INTO prices VALUES (1, 2);
+CREATE TABLE derived_union AS SELECT net, net AS cast_null, net AS literal, code, at FROM prices UNION ALL SELECT NULL, NULL::numeric(10, 2), 1, NULL, NULL;
+CREATE TABLE derived_choice AS SELECT coalesce(net, net) a, coalesce(net, 0) b, coalesce(net, gross) c, CASE WHEN net > 0 THEN net ELSE net END d, CASE WHEN net > 0 THEN net END e, nullif(net, 0) f, greatest(net, net) g, least(net, 1) h, (SELECT net FROM prices) i, ARRAY[net, net] j, (ARRAY[net])[1] k, coalesce(at, at) l FROM prices;
+CREATE TABLE derived_values AS VALUES (1::numeric(5, 2), 1::numeric(5, 2), 1.25, 'a'::varchar(2)), (2::numeric(5, 2), NULL, 10.5, 'b'::varchar(2));
+CREATE TABLE derived_groups AS SELECT net, max(gross), max(net) OVER () AS largest FROM prices GROUP BY net;
+CREATE TABLE derived_join AS SELECT net FROM prices a FULL JOIN prices b USING (net);
+SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relname LIKE 'derived%' AND attnum > 0 AND atttypmod >= 0;
+
+-- In WITH RECURSIVE, a later query hides a table too.
+WITH RECURSIVE first AS (SELECT net FROM prices), prices AS (SELECT 7.00 AS net) TABLE first;
+WITH RECURSIVE a AS (SELECT x.n FROM b x, b y), b AS (TABLE c), c (n) AS (SELECT 1 UNION ALL SELECT n + step FROM c, d WHERE n < 3), d AS (SELECT 1 AS step) SELECT * FROM a, d;
+WITH RECURSIVE a AS (TABLE b), b AS (TABLE a) TABLE a;
+
+-- NOT NULL constraints are dropped and renamed by name.
+CREATE TABLE required (id int PRIMARY KEY, body text CONSTRAINT body_required NOT NULL, title text NOT NULL, author text NOT NULL);
+ALTER TABLE required ALTER body TYPE varchar(9);
+ALTER TABLE required RENAME CONSTRAINT required_author_not_null TO author_required;
+SELECT conname FROM pg_constraint WHERE conrelid = 'required'::regclass;
+ALTER TABLE required DROP CONSTRAINT IF EXISTS body_required;
+ALTER TABLE required DROP CONSTRAINT required_title_not_null, DROP CONSTRAINT author_required;
+ALTER TABLE required DROP CONSTRAINT required_id_not_null;
+INSERT INTO required VALUES (1);
+ALTER TABLE required DROP CONSTRAINT body_required;
+
+-- A view's schema-qualified columns follow SET SCHEMA.
+CREATE SCHEMA moved;
+CREATE SCHEMA sibling;
+CREATE TABLE sibling.prices AS SELECT 5 AS net;
+INSERT INTO prices VALUES (3, 4);
+CREATE VIEW qualified AS SELECT public.prices.net, sibling.prices.net AS sibling_net FROM prices, sibling.prices;
+CREATE VIEW nested_qualified AS SELECT (SELECT public.prices.net FROM prices WHERE gross = 4) FROM public.prices;
+ALTER TABLE prices SET SCHEMA moved;
+TABLE qualified;
+TABLE nested_qualified;

@@ -10,24 +10,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner and the grants of one object. Roles appear by id, so a new role inherits nothing from a dropped one of the same name.
  *
- * @param owner the role that has every privilege and may alter, drop and grant; null if only superusers may
+ * @param owner the role that may alter, drop and grant; null if only superusers may
  * @param privilegesByGrantee keyed by role id or {@link #PUBLIC}
  * @param hiddenColumnIdsByGrantee the columns that had already been dropped when the grantee received SELECT
+ * @param revokedOwnerPrivileges the owner has every other privilege without a grant
  */
 public record AccessList(
         @Nullable String owner,
         Map<String, Set<Privilege>> privilegesByGrantee,
-        Map<String, Set<Integer>> hiddenColumnIdsByGrantee) {
+        Map<String, Set<Integer>> hiddenColumnIdsByGrantee,
+        Set<Privilege> revokedOwnerPrivileges) {
     /** The grantee that stands for every role. */
     public static final String PUBLIC = "public";
 
-    /** {@code hiddenColumnIdsByGrantee} is optional in stored JSON. */
+    /** {@code hiddenColumnIdsByGrantee} and {@code revokedOwnerPrivileges} are optional in stored JSON. */
     public AccessList {
         hiddenColumnIdsByGrantee = Objects.requireNonNullElse(hiddenColumnIdsByGrantee, Map.of());
+        revokedOwnerPrivileges = Objects.requireNonNullElse(revokedOwnerPrivileges, Set.of());
     }
 
     public AccessList(@Nullable String owner, Map<String, Set<Privilege>> privilegesByGrantee) {
-        this(owner, privilegesByGrantee, Map.of());
+        this(owner, privilegesByGrantee, Map.of(), Set.of());
     }
 
     public Set<Privilege> getPrivileges(String grantee) {
@@ -42,13 +45,20 @@ public record AccessList(
     public AccessList grantPrivileges(String grantee, Set<Privilege> privileges, Set<Integer> droppedColumnIds) {
         Set<Privilege> held = getPrivileges(grantee);
         return withGrant(
-                grantee,
-                Sets.union(held, privileges),
-                held.contains(Privilege.SELECT) ? getHiddenColumnIds(grantee) : droppedColumnIds);
+                        grantee,
+                        Sets.union(held, privileges),
+                        held.contains(Privilege.SELECT) ? getHiddenColumnIds(grantee) : droppedColumnIds)
+                .withOwnerRevocations(grantee, Sets.difference(revokedOwnerPrivileges, privileges));
     }
 
     public AccessList revokePrivileges(String grantee, Set<Privilege> privileges) {
-        return withGrant(grantee, Sets.difference(getPrivileges(grantee), privileges), getHiddenColumnIds(grantee));
+        return withGrant(grantee, Sets.difference(getPrivileges(grantee), privileges), getHiddenColumnIds(grantee))
+                .withOwnerRevocations(grantee, Sets.union(revokedOwnerPrivileges, privileges));
+    }
+
+    /** Removes the grants to {@code grantee}, but not the privileges that it has as the owner. */
+    public AccessList removeGrantee(String grantee) {
+        return withGrant(grantee, Set.of(), Set.of());
     }
 
     /** Returns a list in which no grant of SELECT covers {@code columnIds}. */
@@ -62,11 +72,17 @@ public record AccessList(
     }
 
     public AccessList withOwner(@Nullable String roleId) {
-        return new AccessList(roleId, privilegesByGrantee, hiddenColumnIdsByGrantee);
+        return new AccessList(roleId, privilegesByGrantee, hiddenColumnIdsByGrantee, revokedOwnerPrivileges);
     }
 
     public boolean referencesRole(String roleId) {
         return roleId.equals(owner) || privilegesByGrantee.containsKey(roleId);
+    }
+
+    private AccessList withOwnerRevocations(String grantee, Set<Privilege> privileges) {
+        return grantee.equals(owner)
+                ? new AccessList(owner, privilegesByGrantee, hiddenColumnIdsByGrantee, Set.copyOf(privileges))
+                : this;
     }
 
     private AccessList withGrant(String grantee, Set<Privilege> privileges, Set<Integer> hiddenColumnIds) {
@@ -76,6 +92,6 @@ public record AccessList(
         Map<String, Set<Integer>> newHiddenIds = new TreeMap<>(hiddenColumnIdsByGrantee);
         newHiddenIds.put(grantee, privileges.contains(Privilege.SELECT) ? Set.copyOf(hiddenColumnIds) : Set.of());
         newHiddenIds.values().removeIf(Set::isEmpty);
-        return new AccessList(owner, newPrivileges, newHiddenIds);
+        return new AccessList(owner, newPrivileges, newHiddenIds, revokedOwnerPrivileges);
     }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaultSql the text of the DEFAULT expression, or null if there is none
  * @param missingValueText the value, in text format, of rows written before the column was added; null for NULL
  * @param hasAsciiCollation whether the collation is "C" or "POSIX", in which only ASCII characters are letters
+ * @param notNullName the name of the NOT NULL constraint; null if there is none, or if it has the default name
  */
 public record ColumnDefinition(
         int id,
@@ -20,7 +21,8 @@ public record ColumnDefinition(
         boolean notNull,
         @Nullable String defaultSql,
         @Nullable String missingValueText,
-        boolean hasAsciiCollation) {
+        boolean hasAsciiCollation,
+        @Nullable String notNullName) {
     public ColumnDefinition(
             int id,
             String name,
@@ -28,7 +30,7 @@ public record ColumnDefinition(
             boolean notNull,
             @Nullable String defaultSql,
             @Nullable String missingValueText) {
-        this(id, name, type, notNull, defaultSql, missingValueText, false);
+        this(id, name, type, notNull, defaultSql, missingValueText, false, null);
     }
 
     public ColumnDefinition(int id, String name, SqlType type, boolean notNull) {
@@ -36,19 +38,39 @@ public record ColumnDefinition(
     }
 
     public ColumnDefinition withName(String newName) {
-        return new ColumnDefinition(id, newName, type, notNull, defaultSql, missingValueText, hasAsciiCollation);
+        return new ColumnDefinition(
+                id, newName, type, notNull, defaultSql, missingValueText, hasAsciiCollation, notNullName);
     }
 
     public ColumnDefinition withNotNull(boolean newNotNull) {
-        return new ColumnDefinition(id, name, type, newNotNull, defaultSql, missingValueText, hasAsciiCollation);
+        return new ColumnDefinition(
+                id,
+                name,
+                type,
+                newNotNull,
+                defaultSql,
+                missingValueText,
+                hasAsciiCollation,
+                newNotNull ? notNullName : null);
+    }
+
+    public ColumnDefinition withNotNullName(@Nullable String newName) {
+        return new ColumnDefinition(id, name, type, notNull, defaultSql, missingValueText, hasAsciiCollation, newName);
+    }
+
+    /** Returns the name of the NOT NULL constraint, given that this is a column of {@code tableName}. */
+    public String getNotNullName(String tableName) {
+        return notNullName == null ? tableName + "_" + name + "_not_null" : notNullName;
     }
 
     public ColumnDefinition withDefaultSql(@Nullable String newDefaultSql) {
-        return new ColumnDefinition(id, name, type, notNull, newDefaultSql, missingValueText, hasAsciiCollation);
+        return new ColumnDefinition(
+                id, name, type, notNull, newDefaultSql, missingValueText, hasAsciiCollation, notNullName);
     }
 
     public ColumnDefinition withMissingValueText(@Nullable String newMissingValueText) {
-        return new ColumnDefinition(id, name, type, notNull, defaultSql, newMissingValueText, hasAsciiCollation);
+        return new ColumnDefinition(
+                id, name, type, notNull, defaultSql, newMissingValueText, hasAsciiCollation, notNullName);
     }
 
     /**

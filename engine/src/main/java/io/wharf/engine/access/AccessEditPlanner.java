@@ -16,6 +16,7 @@ import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PrivilegeChange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -54,6 +55,7 @@ final class AccessEditPlanner {
                         edit.relationNames().stream().map(this::resolveRelation).toList());
             case AccessEdit.ChangeAllRelationPrivileges edit -> {
                 edit.schemaNames().forEach(this::requireSchema);
+                edit.schemaNames().forEach(name -> checker.requireSchemaPrivilege(user, name, Privilege.USAGE));
                 changeRelationPrivileges(
                         edit.change(),
                         catalog.getRelations().stream()
@@ -74,7 +76,8 @@ final class AccessEditPlanner {
         List<SchemaChange> changes = new ArrayList<>();
         updatedLists.forEach((key, list) -> {
             boolean removed = key instanceof AccessKey.DefaultPrivileges
-                    && list.privilegesByGrantee().isEmpty();
+                    && list.privilegesByGrantee().isEmpty()
+                    && list.revokedOwnerPrivileges().isEmpty();
             changes.add(new SchemaChange.ReplaceAccessList(
                     key, catalog.getAccessLists().get(key), removed ? null : list));
         });
@@ -123,7 +126,8 @@ final class AccessEditPlanner {
 
     private void transferRelation(RelationDefinition relation, Role owner) {
         updateRelation(relation, list -> transferList(list, owner));
-        if (!user.isSuperuser()) {
+        if (!user.isSuperuser()
+                && !isOwnedBy(database.getRelation(catalog, relation), Collections.singleton(owner.id()))) {
             checker.requireSchemaPrivilege(
                     new Principal(user.getPolicy(), owner.name()), relation.schemaName(), Privilege.CREATE);
         }
@@ -141,7 +145,11 @@ final class AccessEditPlanner {
     }
 
     static AccessList removeGrantees(AccessList list, Set<String> granteeIds) {
-        return new ResolvedGrant(false, Set.of(Privilege.values()), List.copyOf(granteeIds)).updateList(list, Set.of());
+        AccessList updated = list;
+        for (String granteeId : granteeIds) {
+            updated = updated.removeGrantee(granteeId);
+        }
+        return updated;
     }
 
     private void reassignOwned(AccessEdit.ReassignOwned edit) {
@@ -155,16 +163,15 @@ final class AccessEditPlanner {
     private void dropOwned(AccessEdit.DropOwned edit) {
         Set<String> roleIds = user.resolveOwnRoleIds(edit.roleNames());
         Map<AccessKey, AccessList> lists = new HashMap<>(catalog.getAccessLists());
-        database.listObjects(catalog).forEach((key, object) -> lists.put(key, object.getOwnList(user.getPolicy())));
+        Map<AccessKey, Securable> objects = database.listObjects(catalog);
+        objects.forEach((key, object) -> lists.put(key, object.getOwnList(user.getPolicy())));
         lists.forEach((key, list) -> {
-            if (roleIds.stream().anyMatch(list::referencesRole)) {
-                updatedLists.put(
-                        key,
-                        removeGrantees(
-                                list,
-                                roleIds.contains(list.owner())
-                                        ? list.privilegesByGrantee().keySet()
-                                        : roleIds));
+            Securable object = objects.get(key);
+            boolean mayRevoke = object == null ? user.isOwner(list) : user.isOwner(object);
+            if (roleIds.contains(list.owner())) {
+                updatedLists.put(key, new AccessList(list.owner(), Map.of()));
+            } else if (mayRevoke && roleIds.stream().anyMatch(list::referencesRole)) {
+                updatedLists.put(key, removeGrantees(list, roleIds));
             }
         });
         List<String> schemaNames = listOwnedSchemas(roleIds);
@@ -227,9 +234,11 @@ final class AccessEditPlanner {
     }
 
     private RelationDefinition resolveRelation(List<String> nameParts) {
-        return findRelation(nameParts)
+        RelationDefinition relation = findRelation(nameParts)
                 .orElseThrow(() ->
                         GrantEditor.createUndefined(SqlState.UNDEFINED_TABLE, "relation", String.join(".", nameParts)));
+        checker.requireSchemaUsage(relation);
+        return relation;
     }
 
     private Optional<RelationDefinition> findRelation(List<String> nameParts) {

@@ -76,6 +76,16 @@ public final class Principal {
         return superuser || (otherName != null && effectiveRoles.contains(otherName));
     }
 
+    /** As {@link #actsAs}, for a role that may have been dropped, and whose name another role may have taken. */
+    public boolean actsAsRoleId(String roleId) {
+        return superuser || granteeIds.contains(roleId);
+    }
+
+    /** Returns whether this role has no attribute or membership that gives it more grants than {@code earlier} had. */
+    boolean hasOnlyRolesOf(Principal earlier) {
+        return earlier.superuser || (!superuser && earlier.granteeIds.containsAll(granteeIds));
+    }
+
     boolean isOwner(Securable object) {
         return isOwner(object.getAccessList(policy));
     }
@@ -92,7 +102,8 @@ public final class Principal {
 
     public boolean hasPrivilege(Securable object, Privilege privilege) {
         AccessList accessList = object.getAccessList(policy);
-        if (isOwner(object)) {
+        if (superuser
+                || (isOwner(accessList) && !accessList.revokedOwnerPrivileges().contains(privilege))) {
             return true;
         }
         for (String granteeId : granteeIds) {

@@ -37,6 +37,8 @@ public final class SessionAccess {
     private final String roleId;
 
     private Principal principal;
+    /** The user's rights when the current snapshot was taken. */
+    private Principal snapshotPrincipal;
     /** Whether a snapshot of this session may lack lists that {@link AccessMigration} has removed from the policy. */
     private final boolean predatesMigration;
 
@@ -63,9 +65,14 @@ public final class SessionAccess {
                 .map(Role::id)
                 .orElse("");
         this.principal = getPrincipal();
+        this.snapshotPrincipal = principal;
         this.predatesMigration = AccessMigration.isPending(principal.getPolicy(), database);
         // The head has every list that the policy no longer has.
         snapshots.acquireSnapshot(true).close();
+    }
+
+    public String getRoleId() {
+        return roleId;
     }
 
     public Securable getDatabase() {
@@ -91,7 +98,11 @@ public final class SessionAccess {
      * 4 s old, whatever the age of the snapshot. A denial is confirmed on the current policy and the head of the log.
      */
     public void checkStatement(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
+
         Principal user = getPrincipal();
+        if (!transaction.reusesSnapshot()) {
+            advanceSnapshotPrincipal(user, catalog, transaction);
+        }
         for (String roleName : statement.roleNames()) {
             if (user.getPolicy()
                     .findRole(roleName)
@@ -103,7 +114,8 @@ public final class SessionAccess {
         if (user.isSuperuser()) {
             return;
         }
-        CurrentObjects objects = !transaction.reusesSnapshot() && !predatesMigration
+        boolean hasNewRoles = !user.hasOnlyRolesOf(snapshotPrincipal);
+        CurrentObjects objects = !transaction.reusesSnapshot() && !predatesMigration && !hasNewRoles
                 ? new CurrentObjects(database, catalog, catalog, catalog)
                 : readCurrentObjects(catalog, transaction, false);
         try {
@@ -129,7 +141,7 @@ public final class SessionAccess {
                 : new Command.ChangeSchema(
                         ddl.commandTag(),
                         ddl.changes().stream()
-                                .flatMap(change -> addOwnership(change, environment.catalog()))
+                                .flatMap(change -> addOwnership(change, ddl.commandTag(), environment.catalog()))
                                 .toList(),
                         ddl.notices());
     }
@@ -139,8 +151,20 @@ public final class SessionAccess {
         return isTemporary(schemaName) || getPrincipal().isOwner(object);
     }
 
+    Principal getSnapshotPrincipal() {
+        return snapshotPrincipal;
+    }
+
     boolean isTemporary(String schemaName) {
         return temporarySchemaFilter.test(schemaName);
+    }
+
+    /** A new snapshot can be older than a new membership, so the membership counts only once the catalog is confirmed. */
+    private void advanceSnapshotPrincipal(Principal user, SchemaCatalog catalog, Transaction transaction) {
+        if (user.hasOnlyRolesOf(snapshotPrincipal)
+                || transaction.findBaseCatalog().orElse(catalog).equals(snapshots.getCatalog(true))) {
+            snapshotPrincipal = user;
+        }
     }
 
     private CurrentObjects readCurrentObjects(SchemaCatalog catalog, Transaction transaction, boolean confirmHead) {
@@ -171,7 +195,7 @@ public final class SessionAccess {
     }
 
     /** Gives a new object its access list. A temporary object has none, and belongs to the session. */
-    private Stream<SchemaChange> addOwnership(SchemaChange change, SchemaCatalog catalog) {
+    private Stream<SchemaChange> addOwnership(SchemaChange change, String commandTag, SchemaCatalog catalog) {
         return switch (change) {
             case SchemaChange.CreateSchema(String name)
             when !isTemporary(name) ->
@@ -187,7 +211,9 @@ public final class SessionAccess {
                         new SchemaChange.ReplaceAccessList(
                                 new AccessKey.Relation(relation.id()),
                                 null,
-                                createInitialList(relation.schemaName(), catalog)));
+                                commandTag.equals(Command.CloneTable.RESTORE_TAG)
+                                        ? new AccessList(roleId, Map.of())
+                                        : createInitialList(relation.schemaName(), catalog)));
             case SchemaChange.AlterRelation(RelationDefinition relation)
             when !relation.schemaName()
                     .equals(StatementChecker.getRelation(catalog, relation.id()).schemaName()) ->
@@ -216,6 +242,8 @@ public final class SessionAccess {
                         .forEach((grantee, privileges) -> grants.merge(grantee, privileges, Sets::union));
             }
         }
-        return new AccessList(roleId, grants);
+        AccessList globalDefaults = catalog.getAccessLists().get(new AccessKey.DefaultPrivileges(roleId, null));
+        return new AccessList(
+                roleId, grants, Map.of(), globalDefaults == null ? Set.of() : globalDefaults.revokedOwnerPrivileges());
     }
 }

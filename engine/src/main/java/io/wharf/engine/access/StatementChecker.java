@@ -4,11 +4,13 @@ import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.binder.BoundStatement;
@@ -45,7 +47,13 @@ final class StatementChecker {
         Command.ChangeSchema schemaChange = CommandQueries.findSchemaChange(statement.command());
         Write write = CommandQueries.findWrite(statement.command());
         if (schemaChange != null) {
-            schemaChange.changes().forEach(this::checkChange);
+            for (SchemaChange change : schemaChange.changes()) {
+                // As in PostgreSQL, the right to drop an object includes its dependents.
+                if (!(change instanceof SchemaChange.DropRelation(long id)
+                        && statement.cascadedRelationIds().contains(id))) {
+                    checkChange(change, schemaChange.commandTag());
+                }
+            }
         } else if (write != null) {
             checkWrite(write, statement);
         }
@@ -53,10 +61,43 @@ final class StatementChecker {
             requireSchemaUsage(relation);
             checkRead(principal, relation);
             checkDroppedColumns(relation, statement);
+            if (relation instanceof ViewDefinition view && hasChangedDefinition(view) && !wasReadable(view)) {
+                // The grant is for the new definitions, which may expose less than those in the snapshot.
+                throw createConflict(view);
+            }
         }
     }
 
-    private void requireSchemaUsage(RelationDefinition relation) {
+    /** Returns whether another transaction has changed {@code relation}, or any relation below it, since the snapshot. */
+    private boolean hasChangedDefinition(RelationDefinition relation) {
+        return objects.isChangedConcurrently(relation)
+                || (relation instanceof ViewDefinition view
+                        && view.dependencyIds().stream()
+                                .anyMatch(id -> hasChangedDefinition(getRelation(catalog, id))));
+    }
+
+    /** Returns whether the grants in the snapshot, and the user's roles at that time, allow reading {@code view}. */
+    private boolean wasReadable(ViewDefinition view) {
+        Principal reader = session.getSnapshotPrincipal();
+        StatementChecker checker =
+                new StatementChecker(reader, session, new CurrentObjects(database, catalog, catalog, catalog));
+        try {
+            checker.requireSchemaUsage(view);
+            checker.checkRead(reader, view);
+            return true;
+        } catch (WharfException _) {
+            return false;
+        }
+    }
+
+    boolean canInsert(RelationDefinition table) {
+        return isOwnedBySession(table)
+                || (principal.hasPrivilege(
+                                objects.getSchema(objects.getDefinition(table).schemaName()), Privilege.USAGE)
+                        && principal.hasPrivilege(objects.getRelation(table), Privilege.INSERT));
+    }
+
+    void requireSchemaUsage(RelationDefinition relation) {
         requireSchemaPrivilege(principal, objects.getDefinition(relation).schemaName(), Privilege.USAGE);
     }
 
@@ -105,11 +146,7 @@ final class StatementChecker {
             return;
         }
         AccessPolicy policy = principal.getPolicy();
-        if (objects.isChangedConcurrently(view)
-                && !reader.hasPrivilege(database.getRelation(catalog, view), Privilege.SELECT)) {
-            // The grant is for the new definition, which may expose less than the one in the snapshot.
-            throw createConflict(view);
-        }
+
         String ownerId = isOwnedBySession(view)
                 ? principal.getRoleId()
                 : objects.getRelation(view).getAccessList(policy).owner();
@@ -125,32 +162,61 @@ final class StatementChecker {
         }
     }
 
-    private void checkChange(SchemaChange change) {
+    private void checkChange(SchemaChange change, String commandTag) {
         switch (change) {
             case SchemaChange.CreateSchema(String name) ->
                 principal.requirePrivilege(
                         database, session.isTemporary(name) ? Privilege.TEMPORARY : Privilege.CREATE);
             case SchemaChange.DropSchema(String name) -> requireSchemaOwnership(name);
-            case SchemaChange.CreateRelation(RelationDefinition relation) ->
-                requireSchemaPrivilege(principal, relation.schemaName(), Privilege.CREATE);
-            case SchemaChange.AlterRelation(RelationDefinition altered) -> {
-                RelationDefinition relation = getRelation(catalog, altered.id());
-                requireOwnership(relation);
-                if (!relation.schemaName().equals(altered.schemaName())) {
-                    requireSchemaPrivilege(principal, altered.schemaName(), Privilege.CREATE);
-                }
-            }
+            case SchemaChange.CreateRelation(RelationDefinition relation) -> requireCreation(relation.schemaName());
+            case SchemaChange.AlterRelation(RelationDefinition altered) -> checkAlteration(altered, commandTag);
             case SchemaChange.DropRelation(long id) -> {
                 RelationDefinition relation = getRelation(catalog, id);
+                requireSchemaUsage(relation);
                 if (!ownsSchema(relation.schemaName())) {
                     requireOwnership(relation);
                 }
             }
-            case SchemaChange.TruncateTable(long id) ->
-                requireRelationPrivilege(principal, getRelation(catalog, id), Privilege.TRUNCATE);
+            case SchemaChange.TruncateTable(long id) -> {
+                requireSchemaUsage(getRelation(catalog, id));
+                if (commandTag.equals("ALTER TABLE")) { // A rewrite puts every row back.
+                    requireOwnership(getRelation(catalog, id));
+                } else {
+                    requireRelationPrivilege(principal, getRelation(catalog, id), Privilege.TRUNCATE);
+                }
+            }
+            case SchemaChange.ReplaceAccessList replacement
+            when replacement.key() instanceof AccessKey.Relation(long id) -> requireOwnership(getRelation(catalog, id));
             case SchemaChange.ReplaceAccessList _, SchemaChange.RequireOwner _ ->
                 throw new IllegalArgumentException("a bound statement has the access change " + change);
         }
+    }
+
+    /** As in PostgreSQL, a new name in a schema needs CREATE, and so does CREATE OR REPLACE VIEW, which needs no USAGE. */
+    private void checkAlteration(RelationDefinition altered, String commandTag) {
+        RelationDefinition relation = getRelation(catalog, altered.id());
+        boolean replacesView = commandTag.equals("CREATE VIEW");
+        if (!replacesView) {
+            requireSchemaUsage(relation);
+        }
+        requireOwnership(relation);
+        boolean addsIndex = !commandTag.equals(Command.CloneTable.RESTORE_TAG)
+                && relation instanceof TableDefinition table
+                && altered instanceof TableDefinition alteredTable
+                && !table.listIndexNames().containsAll(alteredTable.listIndexNames());
+        if (replacesView
+                || addsIndex
+                || !relation.name().equals(altered.name())
+                || !relation.schemaName().equals(altered.schemaName())) {
+            requireSchemaPrivilege(principal, altered.schemaName(), Privilege.CREATE);
+        }
+    }
+
+    private void requireCreation(String schemaName) {
+        if (session.isTemporary(schemaName)) {
+            principal.requirePrivilege(database, Privilege.TEMPORARY);
+        }
+        requireSchemaPrivilege(principal, schemaName, Privilege.CREATE);
     }
 
     private static WharfException createConflict(RelationDefinition relation) {

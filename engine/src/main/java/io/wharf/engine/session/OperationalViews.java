@@ -91,7 +91,7 @@ final class OperationalViews {
         row.put("datname", session.getDatabaseName());
         row.put("usename", session.userName);
         row.put("application_name", session.settings.getValues().getValue(Settings.APPLICATION_NAME));
-        if (!viewer.actsAs(session.userName)) {
+        if (!viewer.actsAsRoleId(session.access.getRoleId())) {
             row.put("query", HIDDEN_QUERY);
             return row;
         }

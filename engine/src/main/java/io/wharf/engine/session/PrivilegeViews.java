@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import com.google.common.collect.Sets;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
@@ -43,7 +44,9 @@ final class PrivilegeViews {
 
     Ownership describeOwnership(Securable object) {
         String ownerName = getOwner(object);
-        if (object.getAccessList(policy).privilegesByGrantee().equals(object.getDefaultPrivileges())) {
+        AccessList list = object.getAccessList(policy);
+        if (list.privilegesByGrantee().equals(object.getDefaultPrivileges())
+                && list.revokedOwnerPrivileges().isEmpty()) {
             return new Ownership(ownerName, List.of());
         }
         return new Ownership(ownerName, formatAclItems(listGrants(object), ownerName));
@@ -184,7 +187,7 @@ final class PrivilegeViews {
                 }));
     }
 
-    /** Returns the privileges by grantee, starting with the owner, who has all. */
+    /** Returns the privileges by grantee, starting with the owner. */
     private Map<String, Set<Privilege>> listGrants(Securable object) {
         return listGrants(
                 object.getAccessList(policy),
@@ -193,6 +196,7 @@ final class PrivilegeViews {
 
     private Map<String, Set<Privilege>> listGrants(AccessList list, Map<String, Set<Privilege>> ownerGrant) {
         Map<String, Set<Privilege>> grants = new LinkedHashMap<>(ownerGrant);
+        grants.replaceAll((_, privileges) -> Sets.difference(privileges, list.revokedOwnerPrivileges()));
         Map<String, Set<Privilege>> grantsByName = new TreeMap<>();
         list.privilegesByGrantee().forEach((granteeId, privileges) -> {
             String granteeName = granteeId.equals(AccessList.PUBLIC) ? granteeId : roleNamesById.get(granteeId);
@@ -200,7 +204,8 @@ final class PrivilegeViews {
                 grantsByName.put(granteeName, privileges);
             }
         });
-        grantsByName.forEach(grants::putIfAbsent);
+        grantsByName.forEach((name, privileges) -> grants.merge(name, privileges, Sets::union));
+        grants.values().removeIf(Set::isEmpty);
         return grants;
     }
 

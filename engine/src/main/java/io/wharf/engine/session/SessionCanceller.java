@@ -27,12 +27,12 @@ public final class SessionCanceller {
         DENIED
     }
 
-    /** It is permitted for a {@code superuser}, for a session of one of {@code roleNames}, or with the session's key. */
+    /** It is permitted for a {@code superuser}, for a session of one of {@code roleIds}, or with the session's key. */
     record Request(
             int processId,
             boolean disconnect,
             boolean superuser,
-            List<String> roleNames,
+            List<String> roleIds,
             @Nullable Integer secretKey) {}
 
     private final SessionRegistry sessions;
@@ -54,10 +54,11 @@ public final class SessionCanceller {
     /** Returns false if there is no such session. Throws 42501 if {@code user} may not signal it. */
     boolean cancelAsUser(int processId, boolean disconnect, Principal user) {
         AccessPolicy policy = user.getPolicy();
-        List<String> roleNames = policy.getEffectiveRoles(user.getRoleName()).stream()
-                .filter(name -> !policy.findRole(name).map(Role::superuser).orElse(false))
+        List<String> roleIds = policy.roles().values().stream()
+                .filter(role -> !role.superuser() && user.actsAsRoleId(role.id()))
+                .map(Role::id)
                 .toList();
-        Outcome outcome = routeRequest(new Request(processId, disconnect, user.isSuperuser(), roleNames, null));
+        Outcome outcome = routeRequest(new Request(processId, disconnect, user.isSuperuser(), roleIds, null));
         if (outcome == Outcome.DENIED) {
             throw new WharfException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
@@ -98,7 +99,7 @@ public final class SessionCanceller {
             return Outcome.NOT_FOUND;
         }
         boolean isPermitted = request.superuser()
-                || request.roleNames().contains(session.userName)
+                || request.roleIds().contains(session.access.getRoleId())
                 || (request.secretKey() != null && session.client.hasSecretKey(request.secretKey()));
         if (!isPermitted) {
             return Outcome.DENIED;

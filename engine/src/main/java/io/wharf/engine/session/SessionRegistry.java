@@ -68,6 +68,7 @@ public final class SessionRegistry {
                         session.processId,
                         session.getDatabaseName(),
                         session.userName,
+                        session.access.getRoleId(),
                         elapsedMicros,
                         run.getChangedRowCount(),
                         run.getDisplayText()));

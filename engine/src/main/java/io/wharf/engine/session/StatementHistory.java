@@ -22,6 +22,7 @@ public final class StatementHistory {
             int processId,
             String databaseName,
             String userName,
+            String roleId,
             long startMicros,
             long durationMicros,
             long changedRowCount,
@@ -52,7 +53,7 @@ public final class StatementHistory {
     /** Returns the rows of {@code wharf_statement_history} whose user {@code viewer} acts as. */
     List<Map<String, Object>> listRows(Principal viewer) {
         return Stream.concat(fastStatements.streamEntries(), slowOrFailedStatements.streamEntries())
-                .filter(entry -> viewer.actsAs(entry.userName()))
+                .filter(entry -> viewer.actsAsRoleId(entry.roleId()))
                 .map(entry -> Map.<String, Object>ofEntries(
                         Map.entry("pid", entry.processId()),
                         Map.entry("datname", entry.databaseName()),

@@ -71,6 +71,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
                             session.processId,
                             session.getDatabaseName(),
                             session.userName,
+                            session.access.getRoleId(),
                             getStatementStartMicros(),
                             TransactionManager.readClockMicros() - getStatementStartMicros(),
                             changedRowCount,

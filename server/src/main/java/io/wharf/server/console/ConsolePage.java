@@ -108,7 +108,7 @@ record ConsolePage(
     private static List<StatementRow> listStatements(ClusterSample sample, Principal viewer) {
         return sample.reports().entrySet().stream()
                 .flatMap(report -> report.getValue().statements().stream()
-                        .filter(statement -> viewer.actsAs(statement.userName()))
+                        .filter(statement -> viewer.actsAsRoleId(statement.roleId()))
                         .map(statement -> new StatementRow(
                                 report.getKey(), statement, GroupPanel.formatLatency(statement.elapsedMicros() / 1e3))))
                 .sorted(Comparator.comparingLong(row -> -row.statement().elapsedMicros()))

@@ -11,8 +11,14 @@ class ActivityRecorderTest {
     @Test
     void limitsStatementsForEachUser() {
         List<RunningStatement> statements = IntStream.rangeClosed(0, 60)
-                .mapToObj(index ->
-                        new RunningStatement(index, "wharf", index == 0 ? "analyst" : "loader", index, 0, "SELECT 1"))
+                .mapToObj(index -> new RunningStatement(
+                        index,
+                        "wharf",
+                        index == 0 ? "analyst" : "loader",
+                        index == 0 ? "1" : "2",
+                        index,
+                        0,
+                        "SELECT 1"))
                 .toList();
         assertThat(ActivityRecorder.selectLongestStatements(statements))
                 .extracting(RunningStatement::processId)

@@ -23,6 +23,7 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             SqlType type,
             boolean hasAsciiCollation,
             boolean notNull,
+            @Nullable String notNullName,
             @Nullable PrimaryKeyElement primaryKey,
             @Nullable SourceExpression defaultClause,
             @Nullable IdentityClause identity,

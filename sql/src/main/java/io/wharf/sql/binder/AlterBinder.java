@@ -21,6 +21,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Binds ALTER TABLE and ALTER VIEW. */
@@ -187,6 +188,7 @@ final class AlterBinder {
         List<RelationDefinition> views =
                 listViewsUsingColumn(table, builder.getColumn(name).id());
         changes.addAll(DropBinder.dropDependents(
+                context,
                 "column " + name + " of " + DropBinder.describeRelation(table),
                 DropBinder.addDependentViews(catalog, views),
                 drop.cascade(),
@@ -209,17 +211,19 @@ final class AlterBinder {
             return;
         }
         if (builder.hasPrimaryKey() && drop.constraintName().equals(table.getPrimaryKeyName())) {
-            List<RelationDefinition> views = catalog.getRelations().stream()
-                    .filter(relation -> relation instanceof ViewDefinition view
-                            && view.dependencyIds().contains(table.id())
-                            && context.dependsOnPrimaryKey(view, table.id()))
-                    .toList();
+            List<RelationDefinition> views = context.listViewsUsingPrimaryKey(table.id());
             changes.addAll(DropBinder.dropDependents(
+                    context,
                     "constraint " + drop.constraintName() + " on " + DropBinder.describeRelation(table),
                     DropBinder.addDependentViews(catalog, views),
                     drop.cascade(),
                     notices));
             builder.dropPrimaryKey();
+            return;
+        }
+        Optional<ColumnDefinition> notNullColumn = builder.findNotNullColumn(drop.constraintName());
+        if (notNullColumn.isPresent()) {
+            builder.setNotNull(notNullColumn.get().name(), false);
             return;
         }
         String message =

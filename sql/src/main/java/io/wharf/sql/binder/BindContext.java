@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
@@ -15,10 +16,12 @@ import io.wharf.sql.plan.Symbol;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,8 @@ final class BindContext {
     private final DerivedCollations collations = new DerivedCollations();
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
+    private final Set<Expression> castConstants = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Long> cascadedRelationIds = new HashSet<>();
     private boolean retainsNumericCasts;
     private final Set<Symbol> keyDependentSymbols = new HashSet<>();
     private final List<Plan.TableScan> scans = new ArrayList<>();
@@ -49,6 +54,7 @@ final class BindContext {
     private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();
     private final ZonedLiterals zonedLiterals;
     private @Nullable String source;
+    private @Nullable Map<Integer, SqlType> literalTypes;
     private long remainingNodeCount;
     private int depth;
     private boolean mayLackRows;
@@ -119,6 +125,41 @@ final class BindContext {
         return retainsNumericCasts;
     }
 
+    /** Remembers that this instance of {@code expression} is the result of an explicit cast, if that was evaluated. */
+    Expression recordCastResult(Expression expression) {
+        if (expression instanceof Expression.Constant) {
+            castConstants.add(expression);
+        }
+        return expression;
+    }
+
+    boolean isCastResult(Expression.Constant constant) {
+        return castConstants.contains(constant);
+    }
+
+    /** Runs {@code binder}, and puts the inferred type of each quoted literal into {@code typesByOffset}. */
+    void collectLiteralTypes(Map<Integer, SqlType> typesByOffset, Runnable binder) {
+        int initialDepth = depth;
+        literalTypes = typesByOffset;
+        try {
+            binder.run();
+        } finally {
+            literalTypes = null;
+            depth = initialDepth;
+        }
+    }
+
+    void recordLiteralType(Expression literal, SqlType type) {
+        if (literalTypes != null) {
+            literalTypes.put(findOffset(literal), type);
+        }
+    }
+
+    /** Returns the mutable set of the relations that the statement drops only because they depend on its target. */
+    Set<Long> getCascadedRelationIds() {
+        return cascadedRelationIds;
+    }
+
     DerivedCollations getCollations() {
         return collations;
     }
@@ -168,8 +209,16 @@ final class BindContext {
         keyDependentSymbols.add(symbol);
     }
 
-    /** Returns whether {@code view} is valid only while the table {@code tableId} has its primary key. */
-    boolean dependsOnPrimaryKey(ViewDefinition view, long tableId) {
+    /** Returns the views that are valid only while the table {@code tableId} has its primary key. */
+    List<RelationDefinition> listViewsUsingPrimaryKey(long tableId) {
+        return environment.catalog().getRelations().stream()
+                .filter(relation -> relation instanceof ViewDefinition view
+                        && view.dependencyIds().contains(tableId)
+                        && dependsOnPrimaryKey(view, tableId))
+                .toList();
+    }
+
+    private boolean dependsOnPrimaryKey(ViewDefinition view, long tableId) {
         BindContext viewContext = new BindContext(environment, "", List.of(), history);
         try {
             viewContext.relations.expandView(view);
@@ -206,7 +255,7 @@ final class BindContext {
 
     /** Remembers where this instance of {@code expression} was written, for errors that are found later. */
     Expression recordOffset(Expression expression, int offset) {
-        if (source != null) {
+        if (source != null || literalTypes != null) {
             sourceOffsets.put(expression, offset);
         }
         return expression;
@@ -216,6 +265,10 @@ final class BindContext {
     Expression recordLowering(Expression expression, String formName) {
         loweredForms.put(expression, formName);
         return expression;
+    }
+
+    boolean isWrittenAs(Expression expression, String formName) {
+        return formName.equals(loweredForms.get(expression));
     }
 
     /** Returns, for each node of {@code expression}, the name from {@link #recordLowering} or the empty string. */

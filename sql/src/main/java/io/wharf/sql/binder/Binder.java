@@ -36,7 +36,8 @@ public final class Binder {
                 context.getRelations().getScannedRelations(),
                 Set.copyOf(context.getInputRelationNames()),
                 Set.copyOf(context.getRoleNames()),
-                context.getPastTables().listTables());
+                context.getPastTables().listTables(),
+                Set.copyOf(context.getCascadedRelationIds()));
     }
 
     private static Command bindCommand(BindContext context, StatementSyntax syntax) {
@@ -53,7 +54,11 @@ public final class Binder {
                 new Command.DeclareCursor(
                         declare.cursorName(), bindQuery(context, declare.query()), declare.withHold());
             case StatementSyntax.ExecuteStatement execute ->
-                new Command.Execute(execute.name(), bindArguments(context, execute));
+                new Command.Execute(
+                        execute.name(),
+                        context.getRelations()
+                                .bindWithoutScans(
+                                        "a subquery in an EXECUTE parameter", () -> bindArguments(context, execute)));
             case SchemaSyntax.CreateSchema create -> new CreateBinder(context).bindCreateSchema(create);
             case SchemaSyntax.CreateTable create -> new CreateBinder(context).bindCreateTable(create);
             case SchemaSyntax.CreateTableAs create -> new CreateBinder(context).bindCreateTableAs(create);

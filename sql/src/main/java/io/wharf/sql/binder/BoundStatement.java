@@ -17,6 +17,7 @@ import java.util.Set;
  * @param scannedRelations the tables and views whose values the text itself reads; not those inside views
  * @param inputRelationNames the system relations that the command's plans read
  * @param roleNames the roles that {@code regrole} literals name, which must exist at each execution
+ * @param cascadedRelationIds the relations that CASCADE drops because they depend on an object that the text names
  */
 public record BoundStatement(
         Command command,
@@ -26,4 +27,5 @@ public record BoundStatement(
         List<RelationDefinition> scannedRelations,
         Set<String> inputRelationNames,
         Set<String> roleNames,
-        List<PastTable> pastTables) {}
+        List<PastTable> pastTables,
+        Set<Long> cascadedRelationIds) {}

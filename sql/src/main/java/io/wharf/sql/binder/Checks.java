@@ -9,6 +9,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.parser.LiteralReplacement;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -16,7 +17,9 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.ObjectNames;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -75,10 +78,28 @@ final class Checks {
         return new CheckConstraint(check.name(), sql, check.columnIds());
     }
 
-    /** Throws if a constraint of {@code table} is not valid for the types of its columns. */
-    static void checkConditions(BindContext context, TableDefinition table) {
-        List<Expression> row = Field.referenceSymbols(context.createSymbols(table.getColumnTypes()));
-        table.checks().forEach(check -> bindText(context, table, check.sql(), row));
+    /**
+     * Returns {@code check} of {@code table} with a cast on each quoted literal that would get another type in
+     * {@code altered}. Throws if the condition is not valid for the types of {@code altered}.
+     */
+    static CheckConstraint keepLiteralTypes(
+            BindContext context, TableDefinition table, CheckConstraint check, TableDefinition altered) {
+        Map<Integer, SqlType> oldTypes = new HashMap<>();
+        Map<Integer, SqlType> newTypes = new HashMap<>();
+        context.collectLiteralTypes(oldTypes, () -> checkCondition(context, table, check.sql()));
+        try {
+            context.collectLiteralTypes(newTypes, () -> checkCondition(context, altered, check.sql()));
+        } catch (WharfException _) {
+            // A literal that is invalid for the new type is absent from newTypes, so it gets its cast.
+        }
+        oldTypes.entrySet().removeAll(newTypes.entrySet());
+        String sql = LiteralReplacement.addCasts(check.sql(), oldTypes);
+        checkCondition(context, altered, sql);
+        return new CheckConstraint(check.name(), sql, check.columnIds());
+    }
+
+    private static void checkCondition(BindContext context, TableDefinition table, String sql) {
+        bindText(context, table, sql, Field.referenceSymbols(context.createSymbols(table.getColumnTypes())));
     }
 
     private static Expression bindText(BindContext context, TableDefinition table, String sql, List<Expression> row) {

@@ -1,7 +1,12 @@
 package io.wharf.sql.binder;
 
+import static io.wharf.sql.command.Command.CloneTable.RESTORE_TAG;
+
+import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
@@ -14,14 +19,16 @@ import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.system.ObjectNames;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Binds CREATE TABLE ... CLONE and RESTORE TABLE. Both keep the source's column ids, by which its files name their columns. */
 final class CloneBinder {
-    private static final String RESTORE_TAG = "RESTORE TABLE";
 
     private final BindContext context;
     private final SchemaCatalog catalog;
@@ -48,11 +55,19 @@ final class CloneBinder {
         TableDefinition past = source.definition();
         RelationDefinition current =
                 catalog.findRelation(past.schemaName(), past.name()).orElse(null);
-        if (current instanceof TableDefinition table && (table.id() == past.id() || isRecreation(table, past))) {
+        if (current instanceof TableDefinition table && (table.id() == past.id() || isRecreation(table, source))) {
             checkViews(past, table);
-            List<SchemaChange> changes = List.of(
+            List<SchemaChange> changes = new ArrayList<>(List.of(
                     new SchemaChange.TruncateTable(table.id()),
-                    new SchemaChange.AlterRelation(copyDefinition(past, table)));
+                    new SchemaChange.AlterRelation(copyDefinition(past, table))));
+            AccessKey key = new AccessKey.Relation(table.id());
+            if (table.id() != past.id()) {
+                // The grants on the new table were not given for the rows of the dropped one.
+                changes.add(new SchemaChange.ReplaceAccessList(
+                        key,
+                        catalog.getAccessLists().get(key),
+                        new AccessList(findOwner(catalog, table).orElse(null), Map.of())));
+            }
             return new Command.CloneTable(
                     new Command.ChangeSchema(RESTORE_TAG, changes, List.of()), source.scanId(), table.id());
         }
@@ -69,14 +84,35 @@ final class CloneBinder {
         return new Command.CloneTable(creator.createRelation(RESTORE_TAG, target, false), source.scanId(), target.id());
     }
 
-    /** Returns whether {@code past} was dropped, and {@code current} agrees with it on the column ids that both have. */
-    private boolean isRecreation(TableDefinition current, TableDefinition past) {
-        return catalog.getRelations().stream().noneMatch(relation -> relation.id() == past.id())
-                && past.columns().stream()
-                        .allMatch(column -> current.columns().stream()
-                                .allMatch(other -> other.id() != column.id()
-                                        || (other.name().equals(column.name())
-                                                && other.type().equals(column.type()))));
+    /** Returns whether {@code source} was dropped, and {@code current} has its owner and columns, without reusing a column id for another column. */
+    private boolean isRecreation(TableDefinition current, PastTable source) {
+        TableDefinition past = source.definition();
+        return catalog.findRelation(past.id()).isEmpty()
+                && findOwner(catalog, current)
+                        .equals(findOwner(context.getPastTables().getCatalog(source), past))
+                && past.columns().size() == current.columns().size()
+                && Streams.zip(
+                                past.columns().stream(),
+                                current.columns().stream(),
+                                (column, other) -> column.name().equals(other.name())
+                                        && hasSameType(column, other)
+                                        && (column.id() == other.id() || column.id() >= current.nextColumnId()))
+                        .allMatch(Boolean::booleanValue);
+    }
+
+    private static Optional<String> findOwner(SchemaCatalog catalog, TableDefinition table) {
+        return Optional.ofNullable(catalog.getAccessLists().get(new AccessKey.Relation(table.id())))
+                .map(AccessList::owner);
+    }
+
+    private static boolean hasSameType(ColumnDefinition column, ColumnDefinition other) {
+        return column.type().equals(other.type()) && column.hasAsciiCollation() == other.hasAsciiCollation();
+    }
+
+    private static Set<Integer> getKeyColumnIds(TableDefinition table) {
+        return table.primaryKey().stream()
+                .map(index -> table.columns().get(index).id())
+                .collect(Collectors.toSet());
     }
 
     private TableDefinition resolveCurrentTable(TableSyntax.NamedTable syntax) {
@@ -115,18 +151,26 @@ final class CloneBinder {
         return builder.build();
     }
 
-    /** Throws 2BP01 if a view uses a column that {@code past} does not have with its {@code current} type. */
+    /** Throws 2BP01 if a view needs a primary key, or a column of its type, that {@code current} has and {@code past} lacks. */
     private void checkViews(TableDefinition past, TableDefinition current) {
+        List<RelationDefinition> keyViews = getKeyColumnIds(past).equals(getKeyColumnIds(current))
+                ? List.of()
+                : context.listViewsUsingPrimaryKey(current.id());
+        if (!keyViews.isEmpty()) {
+            throw new WharfException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot restore table \"%s\" because view \"%s\" depends on its later primary key"
+                            .formatted(past.name(), keyViews.getFirst().name()));
+        }
         Set<Integer> columnIds = past.columns().stream()
                 .filter(column -> current.columns().stream()
-                        .anyMatch(other ->
-                                other.id() == column.id() && other.type().equals(column.type())))
+                        .anyMatch(other -> other.id() == column.id() && hasSameType(column, other)))
                 .map(ColumnDefinition::id)
                 .collect(Collectors.toSet());
         for (RelationDefinition relation : catalog.getRelations()) {
             if (relation instanceof ViewDefinition view) {
                 view.dependencies().stream()
-                        .filter(dependency -> dependency.relationId() == past.id())
+                        .filter(dependency -> dependency.relationId() == current.id())
                         .flatMap(dependency -> dependency.columns().stream())
                         .filter(column -> column.used() && !columnIds.contains(column.id()))
                         .findFirst()

@@ -220,6 +220,9 @@ final class Coercions {
             try {
                 Object value = TextFormat.parseValue(text, baseType, context.getLiteralTimeZone());
                 context.getZonedLiterals().recordLiteral(context.findOffset(expression), value, baseType);
+                if (castContext != CastContext.EXPLICIT) {
+                    context.recordLiteralType(expression, baseType);
+                }
                 typed = new Expression.Constant(baseType, value);
             } catch (WharfException error) {
                 throw context.locateError(error, context.findOffset(expression));

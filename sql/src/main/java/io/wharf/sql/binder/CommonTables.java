@@ -22,12 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** The tables of one WITH clause. */
 final class CommonTables {
     /** One common table, which counts the references to it. */
-    static final class Entry {
+    final class Entry {
         private final int id;
         private final QuerySyntax.NamedQuery syntax;
         private List<String> columnNames = List.of();
         private @Nullable Plan query;
         private boolean recursive;
+        private boolean started;
         private boolean bound;
         private int referenceCount;
 
@@ -38,10 +39,16 @@ final class CommonTables {
 
         /** Returns false while the table's own query is being bound. */
         boolean isBound() {
-            return bound;
+            return bound || !started;
         }
 
-        BoundQuery createScan(BindContext context) {
+        BoundQuery createScan() {
+            if (!started) {
+                bindEntry(this, true);
+            } else if (!bound && !equals(currentEntry)) {
+                throw new WharfException(
+                        SqlState.FEATURE_NOT_SUPPORTED, "mutual recursion between WITH items is not implemented");
+            }
             if (query == null) {
                 throw new WharfException(
                         SqlState.INVALID_RECURSION,
@@ -66,13 +73,17 @@ final class CommonTables {
 
     private final BindContext context;
     private final Map<String, Entry> entries = new LinkedHashMap<>();
+    /** Each entry follows those that it reads. */
+    private final List<Entry> boundEntries = new ArrayList<>();
+
     private final Scope scope;
+    private @Nullable Entry currentEntry;
 
     CommonTables(BindContext context, QuerySyntax.@Nullable WithClause with, Scope outer) {
         this.context = context;
         this.scope = with == null ? outer : new Scope(outer, Namespace.EMPTY, entries, null);
         if (with != null) {
-            with.queries().forEach(query -> bindEntry(query, with.recursive()));
+            bindEntries(with);
             with.queries().forEach(_ -> context.leaveNode());
         }
     }
@@ -82,21 +93,36 @@ final class CommonTables {
         return scope;
     }
 
-    private void bindEntry(QuerySyntax.NamedQuery syntax, boolean mayRecurse) {
-        Identifier name = syntax.name();
-        if (entries.containsKey(name.name())) {
-            throw context.createError(
-                    SqlState.DUPLICATE_ALIAS,
-                    "WITH query name \"" + name.name() + "\" specified more than once",
-                    name.offset());
+    /** With RECURSIVE, each table is visible to all others, and is bound at its first reference. */
+    private void bindEntries(QuerySyntax.WithClause with) {
+        Map<String, Entry> declaredEntries = new LinkedHashMap<>();
+        for (QuerySyntax.NamedQuery syntax : with.queries()) {
+            Identifier name = syntax.name();
+            if (declaredEntries.put(name.name(), new Entry(context.createCommonTableId(), syntax)) != null) {
+                throw context.createError(
+                        SqlState.DUPLICATE_ALIAS,
+                        "WITH query name \"" + name.name() + "\" specified more than once",
+                        name.offset());
+            }
         }
-        // Inlining can chain all tables of the clause, so each counts as a level of nesting.
-        context.enterNode();
-        Entry entry = new Entry(context.createCommonTableId(), syntax);
-        if (mayRecurse) {
-            entries.put(name.name(), entry);
+        if (with.recursive()) {
+            entries.putAll(declaredEntries);
         }
-        QuerySyntax definition = syntax.query();
+        declaredEntries.forEach((name, entry) -> {
+            // Inlining can chain all tables of the clause, so each counts as a level of nesting.
+            context.enterNode();
+            if (!entry.started) {
+                bindEntry(entry, with.recursive());
+            }
+            entries.put(name, entry);
+        });
+    }
+
+    private void bindEntry(Entry entry, boolean mayRecurse) {
+        Entry referencingEntry = currentEntry;
+        currentEntry = entry;
+        entry.started = true;
+        QuerySyntax definition = entry.syntax.query();
         BoundQuery query = mayRecurse
                         && definition.orderBy().isEmpty()
                         && definition.limit() == null
@@ -107,7 +133,8 @@ final class CommonTables {
                 : QueryBinder.bindQuery(context, definition, scope);
         entry.define(query.toPlan(context), query.names());
         entry.bound = true;
-        entries.put(name.name(), entry);
+        boundEntries.add(entry);
+        currentEntry = referencingEntry;
     }
 
     /** A recursive table's plan must be a union, so each term gets the tables of a nested WITH. */
@@ -197,7 +224,7 @@ final class CommonTables {
     Plan attachTo(Plan plan) {
         Map<Integer, Plan> inlined = new HashMap<>();
         List<Plan.CommonTable> tables = new ArrayList<>();
-        for (Entry entry : entries.values()) {
+        for (Entry entry : boundEntries) {
             Plan query = inlineTables(Objects.requireNonNull(entry.query), inlined);
             if (entry.referenceCount == 1
                     && !entry.recursive

@@ -225,7 +225,7 @@ final class CreateBinder {
             throw new WharfException(SqlState.SYNTAX_ERROR, "too many column names were specified");
         }
         TableBuilder builder = startTable(relation);
-        Iterator<SqlType> types = DeclaredTypes.findColumnTypes(query).iterator();
+        Iterator<SqlType> types = DeclaredTypes.findColumnTypes(context, query).iterator();
         Iterator<Expression> outputs = Field.referenceSymbols(query.outputs()).iterator();
         ColumnNames.applyAliases(names, aliases, "query")
                 .forEach(name -> builder.addColumn(
@@ -289,6 +289,11 @@ final class CreateBinder {
         return new Command.ChangeSchema("CREATE VIEW", List.of(new SchemaChange.AlterRelation(view)), List.of());
     }
 
+    /** Returns the column types that the query of {@code view} would get today. */
+    private List<SqlType> deriveColumnTypes(ViewDefinition view) {
+        return DeclaredTypes.findColumnTypes(context, relations.expandView(view).toPlan(context));
+    }
+
     private void checkReplacement(RelationDefinition replaced, ViewDefinition view) {
         DropBinder.checkKind(replaced, SchemaSyntax.ObjectKind.VIEW);
         if (view.columns().size() < replaced.columns().size()) {
@@ -301,7 +306,8 @@ final class CreateBinder {
                 throw new WharfException(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot change name of view column \"" + before.name() + "\" to \"" + after.name() + "\"");
-            } else if (!before.type().equals(after.type())) {
+            } else if (!before.type().equals(after.type())
+                    && !deriveColumnTypes((ViewDefinition) replaced).get(index).equals(after.type())) {
                 throw new WharfException(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot change data type of view column \"" + before.name() + "\" from " + before.type()

@@ -7,25 +7,29 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
-import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Finds the types that CREATE TABLE AS gives its columns. As in PostgreSQL, a column keeps a precision or length only
- * if it comes unchanged from a table column or an explicit cast; one that the binder inferred must not constrain later rows.
+ * if each of its values comes unchanged from a table column or an explicit cast; one that the binder inferred must not constrain later rows.
  * A {@code char(n)} always keeps its length, which determines the padding.
  */
 final class DeclaredTypes {
     private final Map<Symbol, List<Expression>> definitions = new HashMap<>();
     private final Map<Integer, Plan> commonTables = new HashMap<>();
 
-    private DeclaredTypes() {}
+    private final BindContext context;
 
-    static List<SqlType> findColumnTypes(Plan query) {
-        DeclaredTypes types = new DeclaredTypes();
+    private DeclaredTypes(BindContext context) {
+        this.context = context;
+    }
+
+    static List<SqlType> findColumnTypes(BindContext context, Plan query) {
+        DeclaredTypes types = new DeclaredTypes(context);
         Plans.forEachNode(query, types::recordDefinitions);
         return query.outputs().stream()
                 .map(symbol -> types.isDeclared(new Expression.Column(symbol))
@@ -45,6 +49,13 @@ final class DeclaredTypes {
                         .filter(assignment ->
                                 !assignment.expression().equals(new Expression.Column(assignment.symbol())))
                         .forEach(assignment -> definitions.put(assignment.symbol(), List.of(assignment.expression())));
+            case Plan.Values values ->
+                IntStream.range(0, values.outputs().size())
+                        .forEach(index -> definitions.put(
+                                values.outputs().get(index),
+                                values.rows().stream()
+                                        .map(row -> row.get(index))
+                                        .toList()));
             case Plan.SetOperation set -> recordCopies(set, List.of(set.left(), set.right()));
             case Plan.With with ->
                 with.tables().stream()
@@ -67,15 +78,32 @@ final class DeclaredTypes {
         }
     }
 
+    private boolean areDeclared(List<Expression> expressions, SqlType type) {
+        return expressions.stream().allMatch(expression -> expression.type().equals(type) && isDeclared(expression));
+    }
+
     private boolean isDeclared(Expression expression) {
         return switch (expression) {
             case Expression.Column column ->
                 definitions.containsKey(column.symbol())
                         && definitions.get(column.symbol()).stream().allMatch(this::isDeclared);
             case Expression.Cast cast -> cast.context() == CastContext.EXPLICIT;
-            case Expression.Constant constant ->
-                !(constant.value() instanceof BigDecimal value
-                        && Coercions.findLiteralType(value).equals(constant.type()));
+            case Expression.Constant constant -> context.isCastResult(constant);
+            case Expression.Coalesce coalesce -> areDeclared(coalesce.operands(), coalesce.type());
+            case Expression.Case choice ->
+                isDeclared(choice.otherwise())
+                        && (context.isWrittenAs(choice, "NULLIF")
+                                || choice.whens().stream().allMatch(when -> isDeclared(when.result())));
+            case Expression.ScalarSubquery subquery ->
+                areDeclared(Field.referenceSymbols(subquery.query().outputs()), subquery.type());
+            case Expression.ArrayConstructor array -> array.elements().stream().allMatch(this::isDeclared);
+            case Expression.Call call ->
+                switch (call.function().name()) {
+                    case "greatest", "least" -> areDeclared(call.arguments(), call.type());
+                    case "array_subscript", "array_slice" ->
+                        isDeclared(call.arguments().getFirst());
+                    default -> false;
+                };
             default -> false;
         };
     }

@@ -63,7 +63,11 @@ final class DropBinder {
 
     /** Returns the changes that drop {@code dependents}, which is error 2BP01 unless there is none or {@code cascade}. */
     static List<SchemaChange> dropDependents(
-            String subject, List<RelationDefinition> dependents, boolean cascade, List<String> notices) {
+            BindContext context,
+            String subject,
+            List<RelationDefinition> dependents,
+            boolean cascade,
+            List<String> notices) {
         if (!dependents.isEmpty() && !cascade) {
             throw new WharfException(
                             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
@@ -73,6 +77,7 @@ final class DropBinder {
                             .collect(Collectors.joining("\n")))
                     .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
         }
+        dependents.forEach(dependent -> context.getCascadedRelationIds().add(dependent.id()));
         dependents.forEach(dependent -> notices.add("drop cascades to " + describeRelation(dependent)));
         return dependents.reversed().stream()
                 .<SchemaChange>map(dependent -> new SchemaChange.DropRelation(dependent.id()))
@@ -109,7 +114,11 @@ final class DropBinder {
                 .sorted(Comparator.comparing(RelationDefinition::name))
                 .toList();
         List<SchemaChange> changes = new ArrayList<>(dropDependents(
-                "schema " + String.join(", ", names), addDependentViews(catalog, contents), drop.cascade(), notices));
+                context,
+                "schema " + String.join(", ", names),
+                addDependentViews(catalog, contents),
+                drop.cascade(),
+                notices));
         names.forEach(name -> changes.add(new SchemaChange.DropSchema(name)));
         return changes;
     }
@@ -125,8 +134,8 @@ final class DropBinder {
         named.forEach(relation -> checkKind(relation, drop.kind()));
         List<RelationDefinition> closure = addDependentViews(catalog, List.copyOf(named));
         String subject = named.stream().map(DropBinder::describeRelation).collect(Collectors.joining(", "));
-        List<SchemaChange> changes = new ArrayList<>(
-                dropDependents(subject, closure.subList(named.size(), closure.size()), drop.cascade(), notices));
+        List<SchemaChange> changes = new ArrayList<>(dropDependents(
+                context, subject, closure.subList(named.size(), closure.size()), drop.cascade(), notices));
         named.forEach(relation -> changes.add(new SchemaChange.DropRelation(relation.id())));
         return changes;
     }

@@ -158,7 +158,7 @@ final class ExpressionBinder {
             case ExpressionSyntax.DecimalLiteral literal ->
                 new Expression.Constant(Coercions.findLiteralType(literal.value()), literal.value());
             case ExpressionSyntax.BooleanLiteral literal -> literal.value() ? Expressions.TRUE : Expressions.FALSE;
-            case ExpressionSyntax.TypeCast cast -> bindCast(cast);
+            case ExpressionSyntax.TypeCast cast -> context.recordCastResult(bindCast(cast));
             case ExpressionSyntax.UntypedLiteral literal ->
                 context.recordOffset(new Expression.Constant(SqlType.UNKNOWN, literal.value()), literal.offset());
             case ExpressionSyntax.NationalLiteral(String value, int offset) -> {

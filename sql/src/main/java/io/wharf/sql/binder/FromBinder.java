@@ -20,7 +20,6 @@ import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the items of a FROM clause. */
@@ -119,7 +118,7 @@ final class FromBinder {
         TableSyntax.Alias alias = table.alias();
         CommonTables.Entry commonTable = name.getQualifier() == null ? outer.findCommonTable(name.getLastPart()) : null;
         if (commonTable != null) {
-            BoundQuery scan = commonTable.createScan(context);
+            BoundQuery scan = commonTable.createScan();
             return new Source(
                     scan.input(),
                     nameColumns(Field.createAll(scan.names(), scan.outputs()), alias, name.getLastPart()));
@@ -149,7 +148,7 @@ final class FromBinder {
                 scan.input(),
                 Namespace.of(new Namespace.Relation(
                         alias == null ? name.getLastPart() : alias.name(),
-                        alias == null ? Objects.requireNonNullElse(name.getQualifier(), relation.schemaName()) : null,
+                        alias == null ? context.getRelations().getColumnQualifier(name, relation) : null,
                         fields,
                         primaryKey,
                         false,

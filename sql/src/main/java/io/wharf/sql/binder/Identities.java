@@ -64,7 +64,7 @@ final class Identities {
 
     /** Returns the volatile call that yields the column's next value. SQL cannot name this function. */
     static Expression createNextValue(ColumnDefinition column, Identity identity) {
-        long maxNumber = (getMaxValue(column) - identity.restart()) / identity.increment();
+        long maxNumber = Math.floorDiv(getMaxValue(column) - identity.restart(), identity.increment());
         ScalarFunction function = new ScalarFunction(
                 "next value of counter " + identity.counterId(),
                 List.of(),

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 record Namespace(List<Relation> relations, List<Field> fields) {
     static final Namespace EMPTY = new Namespace(List.of(), List.of());
 
+    /** The schema of a relation that a stored view names without one. It matches any qualifier that no other relation has. */
+    static final String UNKNOWN_SCHEMA = "";
+
     /**
      * A table, subquery or function under its alias.
      *

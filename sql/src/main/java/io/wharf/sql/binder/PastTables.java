@@ -2,8 +2,8 @@ package io.wharf.sql.binder;
 
 import com.google.common.hash.Hashing;
 import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.TableSyntax;
@@ -11,8 +11,11 @@ import io.wharf.sql.command.PastTable;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.SystemCatalog;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Resolves the tables that one statement reads AS OF a version or a time. */
@@ -20,6 +23,7 @@ final class PastTables {
     private final BindContext context;
     private final SchemaHistory history;
     private final Set<PastTable> tables = new LinkedHashSet<>();
+    private final Map<Long, SchemaCatalog> catalogsByVersion = new HashMap<>();
 
     PastTables(BindContext context, SchemaHistory history) {
         this.context = context;
@@ -30,9 +34,15 @@ final class PastTables {
         return List.copyOf(tables);
     }
 
+    SchemaCatalog getCatalog(PastTable table) {
+        return Objects.requireNonNull(catalogsByVersion.get(table.version()));
+    }
+
     /** Resolves the name of {@code syntax} in the catalog of its version. */
     PastTable resolveTable(TableSyntax.PastTable syntax) {
-        SchemaHistory.PastCatalog past = history.openVersion(bindPoint(syntax));
+        SchemaHistory.PastCatalog past = history.openVersion(context.getRelations()
+                .bindWithoutScans("reading a table in the argument of AS OF", () -> bindPoint(syntax)));
+        catalogsByVersion.put(past.version(), past.catalog());
         RelationDefinition relation = context.getRelations()
                 .findRelation(past.catalog(), syntax.name())
                 .orElseThrow(() -> context.createError(
@@ -61,16 +71,14 @@ final class PastTables {
     }
 
     private Plan bindPoint(TableSyntax.PastTable syntax) {
-        int scanCount = context.getScannedTableIds().size();
+
         Expression point = context.getCoercions()
                 .coerceOperand(
                         new ExpressionBinder(context, Scope.EMPTY, Clause.of("AS OF")).bind(syntax.point()),
                         syntax.isVersion() ? SqlType.BIGINT : SqlType.TIMESTAMPTZ,
                         "AS OF",
                         syntax.name().offset());
-        if (context.getScannedTableIds().size() > scanCount) {
-            throw WharfException.createUnsupported("reading a table in the argument of AS OF");
-        }
+
         return new BoundQuery(FromBinder.SINGLE_ROW, List.of("point"), List.of(point)).toPlan(context);
     }
 }

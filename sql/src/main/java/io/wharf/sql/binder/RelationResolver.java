@@ -14,8 +14,10 @@ import io.wharf.sql.plan.Plans;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of tables and views along the search path, and expands views. */
@@ -25,6 +27,7 @@ final class RelationResolver {
     private final Set<RelationDefinition> scannedRelations = new LinkedHashSet<>();
     private final ViewDependencies dependencies = new ViewDependencies();
     private @Nullable ViewDefinition expandedView;
+    private int scanCount;
 
     RelationResolver(BindContext context, BindEnvironment environment) {
         this.context = context;
@@ -39,7 +42,18 @@ final class RelationResolver {
     void recordScan(RelationDefinition relation) {
         if (expandedView == null && !SystemCatalog.isSystemSchema(relation.schemaName())) {
             scannedRelations.add(relation);
+            scanCount++;
         }
+    }
+
+    /** Returns the result of {@code binder}. Throws 0A000 with {@code featureName} if it reads a user's table or view. */
+    <T> T bindWithoutScans(String featureName, Supplier<T> binder) {
+        int initialScanCount = scanCount;
+        T result = binder.get();
+        if (scanCount > initialScanCount) {
+            throw WharfException.createUnsupported(featureName);
+        }
+        return result;
     }
 
     /** Records that a {@code regclass} literal has the value {@code name}. */
@@ -140,6 +154,15 @@ final class RelationResolver {
                 .filter(SystemCatalog::isTemporarySchema)
                 .findFirst()
                 .orElse(SystemCatalog.TEMPORARY_SCHEMA_ALIAS);
+    }
+
+    /** Returns the schema name by which a query qualifies the columns of {@code relation}, written as {@code name}. */
+    String getColumnQualifier(QualifiedName name, RelationDefinition relation) {
+        if (name.getQualifier() != null || expandedView == null) {
+            return Objects.requireNonNullElse(name.getQualifier(), relation.schemaName());
+        }
+        // The relation may have moved to another schema since the view was created.
+        return ViewDependencies.findWrittenSchema(expandedView, relation.id()).orElse(Namespace.UNKNOWN_SCHEMA);
     }
 
     /** Returns the fields under which the {@code columns} of {@code relation}, written as {@code name}, are visible. */

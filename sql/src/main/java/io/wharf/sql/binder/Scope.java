@@ -9,6 +9,7 @@ import io.wharf.sql.plan.Symbol;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,13 @@ record Scope(
     Namespace.Relation resolveRelation(List<String> qualifier) {
         String name = qualifier.getLast();
         String schemaName = qualifier.size() < 2 ? null : qualifier.get(qualifier.size() - 2);
+        return findRelation(schemaName, name)
+                .or(() -> findRelation(Namespace.UNKNOWN_SCHEMA, name))
+                .orElseThrow(() -> new WharfException(
+                        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + name + "\""));
+    }
+
+    private Optional<Namespace.Relation> findRelation(@Nullable String schemaName, String name) {
         for (Scope scope = this; scope != null; scope = scope.parent) {
             Namespace.Relation found = null;
             for (Namespace.Relation relation : scope.namespace.relations()) {
@@ -123,10 +131,10 @@ record Scope(
                 }
             }
             if (found != null) {
-                return found;
+                return Optional.of(found);
             }
         }
-        throw new WharfException(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + name + "\"");
+        return Optional.empty();
     }
 
     static @Nullable Field findField(List<Field> fields, String name) {

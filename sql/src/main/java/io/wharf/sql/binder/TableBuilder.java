@@ -107,7 +107,8 @@ final class TableBuilder {
             throw new WharfException(
                     SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
         }
-        columns.add(new ColumnDefinition(nextColumnId++, name, type, notNull, defaultSql, null, hasAsciiCollation));
+        columns.add(
+                new ColumnDefinition(nextColumnId++, name, type, notNull, defaultSql, null, hasAsciiCollation, null));
     }
 
     private static void checkColumnType(SqlType type) {
@@ -130,16 +131,18 @@ final class TableBuilder {
         if (keyColumnIds.contains(column.id())) {
             checkKeyType(column.type());
         }
+        TableDefinition previous = build();
         replaceColumn(column.name(), _ -> column);
         TableDefinition altered = build();
         altered.findIdentity(column).ifPresent(identity -> Identities.checkRange(column, identity.restart()));
-        Checks.checkConditions(context, altered);
+        checks.replaceAll(check -> Checks.keepLiteralTypes(context, previous, check, altered));
     }
 
     void addColumn(SchemaSyntax.ColumnElement element) {
         checkColumnType(element.type());
 
         addColumn(element.name().name(), element.type(), element.notNull(), null, element.hasAsciiCollation());
+        replaceColumn(element.name().name(), column -> column.withNotNullName(element.notNullName()));
         setDefault(element.name().name(), element.defaultClause());
         if (element.identity() != null) {
             addIdentity(element.name().name(), element.identity());
@@ -225,6 +228,14 @@ final class TableBuilder {
         indexes.replaceAll(index -> index.mapColumns(UnaryOperator.identity(), rename));
         TableDefinition renamed = build();
         checks.replaceAll(check -> Checks.replaceText(context, previous, check, renamed, rename.apply(check.sql())));
+    }
+
+    /** Returns the column whose NOT NULL constraint is named {@code constraintName}. */
+    Optional<ColumnDefinition> findNotNullColumn(String constraintName) {
+        return columns.stream()
+                .filter(column -> column.notNull()
+                        && column.getNotNullName(original.name()).equals(constraintName))
+                .findFirst();
     }
 
     void setNotNull(String name, boolean notNull) {
@@ -340,16 +351,18 @@ final class TableBuilder {
         List<String> names = Stream.concat(
                         Stream.ofNullable(keyName), checks.stream().map(CheckConstraint::name))
                 .toList();
-        if (!names.contains(name)) {
+        if (!names.contains(name) && findNotNullColumn(name).isEmpty()) {
             throw new WharfException(
                     SqlState.UNDEFINED_OBJECT,
                     "constraint \"" + name + "\" for table \"" + original.name() + "\" does not exist");
-        } else if (names.contains(newName)) {
+        } else if (names.contains(newName) || findNotNullColumn(newName).isPresent()) {
             throw new WharfException(
                     SqlState.DUPLICATE_OBJECT,
                     "constraint \"" + newName + "\" for relation \"" + original.name() + "\" already exists");
         } else if (name.equals(keyName)) {
             renameIndex(name, newName);
+        } else if (!names.contains(name)) {
+            replaceColumn(findNotNullColumn(name).orElseThrow().name(), column -> column.withNotNullName(newName));
         }
         checks.replaceAll(check ->
                 check.name().equals(name) ? new CheckConstraint(newName, check.sql(), check.columnIds()) : check);

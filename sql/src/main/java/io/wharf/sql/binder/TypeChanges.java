@@ -19,6 +19,7 @@ import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The ALTER COLUMN TYPE actions of one statement. Unless all of them widen, the statement rewrites the table. */
@@ -71,7 +72,8 @@ final class TypeChanges {
                 column.notNull(),
                 convertDefault(column, type),
                 widens ? widenMissingValue(column, type) : null,
-                action.hasAsciiCollation()));
+                action.hasAsciiCollation(),
+                column.notNullName()));
     }
 
     /** Returns the insert of all rows of the table into {@code altered}, or null if the stored rows stay valid. */
@@ -121,10 +123,7 @@ final class TypeChanges {
         }
         String typedSql = Parser.parseExpression(sql) instanceof ExpressionSyntax.UntypedLiteral literal
                         && literal.value() != null
-                ? sql + "::"
-                        + (column.type().kind() == TypeKind.VARCHAR
-                                ? Coercions.removeModifiers(column.type())
-                                : column.type())
+                ? sql + "::" + getLiteralType(column.type())
                 : sql;
         Expression value = context.bindStoredText(
                 () -> new ExpressionBinder(context, Scope.EMPTY, Clause.of("DEFAULT expressions"))
@@ -133,6 +132,13 @@ final class TypeChanges {
             throw createCastError("default for ", column, type);
         }
         return typedSql;
+    }
+
+    /** Only the input of an interval applies modifiers. A {@code char(n)} keeps its length, as {@code char} means {@code char(1)}. */
+    private static SqlType getLiteralType(SqlType columnType) {
+        TypeKind kind =
+                Objects.requireNonNullElse(columnType.elementType(), columnType).kind();
+        return kind == TypeKind.CHAR || kind == TypeKind.INTERVAL ? columnType : Coercions.removeModifiers(columnType);
     }
 
     private static WharfException createCastError(String subjectPrefix, ColumnDefinition column, SqlType type) {

@@ -5,8 +5,10 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,16 @@ final class ViewDependencies {
         String writtenName = formatName(name);
         return view.dependencies().stream()
                 .filter(dependency -> dependency.writtenName().equals(writtenName))
+                .findFirst();
+    }
+
+    /** Returns the schema of the relation {@code relationId} at the creation of {@code view}, if its text names that. */
+    static Optional<String> findWrittenSchema(ViewDefinition view, long relationId) {
+        return view.dependencies().stream()
+                .filter(dependency -> dependency.relationId() == relationId
+                        && dependency.writtenName().contains("."))
+                .map(dependency -> (ExpressionSyntax.ColumnReference) Parser.parseExpression(dependency.writtenName()))
+                .flatMap(reference -> Stream.ofNullable(reference.name().getQualifier()))
                 .findFirst();
     }
 

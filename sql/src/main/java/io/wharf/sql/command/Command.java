@@ -34,7 +34,9 @@ public sealed interface Command
      * CLONE or RESTORE. Unless {@code change} is empty, it leaves {@code targetId} without rows, and the target then gets those of
      * {@code sourceId}, which is a table's id or the scan id of a {@link PastTable}.
      */
-    record CloneTable(ChangeSchema change, long sourceId, long targetId) implements Command {}
+    record CloneTable(ChangeSchema change, long sourceId, long targetId) implements Command {
+        public static final String RESTORE_TAG = "RESTORE TABLE";
+    }
 
     /** ALTER COLUMN TYPE. {@code change} empties and alters the table; {@code insert} reads the snapshot from before it. */
     record RewriteTable(ChangeSchema change, Write insert) implements Command {}

@@ -113,6 +113,7 @@ final class TableElementParser {
         List<SchemaSyntax.CheckElement> checks = new ArrayList<>();
         tokens.rejectFeature("a storage option of a column", "storage", "compression");
         boolean notNull = false;
+        String notNullName = null;
         boolean nullable = false;
         boolean hasAsciiCollation = false;
         SchemaSyntax.PrimaryKeyElement primaryKey = null;
@@ -126,6 +127,7 @@ final class TableElementParser {
                 identity = new IdentityParser(tokens).parseIdentityClause();
             } else if (tokens.accept("not", "null")) {
                 notNull = true;
+                notNullName = notNullName == null ? constraintName : notNullName;
             } else if (tokens.accept("null")) {
                 nullable = true;
             } else if (tokens.accept("collate")) {
@@ -161,6 +163,7 @@ final class TableElementParser {
                 type,
                 hasAsciiCollation,
                 notNull || identity != null,
+                notNullName,
                 primaryKey,
                 defaultClause,
                 identity,

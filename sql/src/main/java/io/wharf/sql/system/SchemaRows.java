@@ -315,7 +315,7 @@ final class SchemaRows {
             addConstraint(
                             table,
                             oids.getNotNullOid(table, column),
-                            table.name() + "_" + column.name() + "_not_null",
+                            column.getNotNullName(table.name()),
                             "NOT NULL " + Keywords.quoteIdentifier(column.name()))
                     .putAll(Map.of("contype", "n", "conkey", List.of((long) column.id())));
         }

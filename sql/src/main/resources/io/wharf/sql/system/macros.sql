@@ -56,7 +56,8 @@ PREPARE wharf_is_superuser (oid) AS SELECT $1 IN (SELECT oid FROM pg_roles WHERE
 PREPARE wharf_has_privilege (oid, text, oid, text[]) AS
 SELECT CASE WHEN num_nulls($1, $3, $4) = 0 THEN wharf_is_superuser($1) OR EXISTS (
     SELECT 1 FROM wharf_effective_privileges
-    WHERE role_oid IN ($1, 0::oid) AND object_type = $2 AND object_oid = $3 AND (is_owner OR privilege_type = ANY ($4))) END;
+    WHERE role_oid IN ($1, 0::oid) AND object_type = $2 AND object_oid = $3 AND (privilege_type = ANY ($4)
+        OR is_owner AND NOT $4 <@ '{SELECT,INSERT,UPDATE,DELETE,TRUNCATE,USAGE,CREATE,CONNECT,TEMPORARY}'::text[])) END;
 PREPARE wharf_has_class_privilege (text, oid, text, text) AS
 SELECT CASE WHEN $2 IN (SELECT oid FROM pg_class)
             THEN wharf_has_privilege(wharf_get_grantee($1), 'table', $2, wharf_parse_privileges($3, $4)) END;

@@ -7,6 +7,7 @@ import io.wharf.data.AccessList;
 import io.wharf.data.Privilege;
 import io.wharf.table.proto.AccessKeyRecord;
 import io.wharf.table.proto.AccessListRecord;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -48,14 +49,12 @@ public final class AccessEncoding {
     public static AccessListRecord encodeList(AccessList accessList) {
         AccessListRecord.Builder builder = AccessListRecord.newBuilder();
         Optional.ofNullable(accessList.owner()).ifPresent(builder::setOwner);
+        builder.addAllRevokedOwnerPrivileges(encodePrivileges(accessList.revokedOwnerPrivileges()));
         accessList
                 .privilegesByGrantee()
                 .forEach((grantee, privileges) -> builder.addGrantsBuilder()
                         .setGrantee(grantee)
-                        .addAllPrivileges(privileges.stream()
-                                .map(Privilege::name)
-                                .sorted()
-                                .toList())
+                        .addAllPrivileges(encodePrivileges(privileges))
                         .addAllHiddenColumnIds(new TreeSet<>(accessList.getHiddenColumnIds(grantee))));
         return builder.build();
     }
@@ -64,13 +63,23 @@ public final class AccessEncoding {
         Map<String, Set<Privilege>> privileges = new TreeMap<>();
         Map<String, Set<Integer>> hiddenColumnIds = new TreeMap<>();
         for (AccessListRecord.Grant grant : stored.getGrantsList()) {
-            privileges.put(
-                    grant.getGrantee(),
-                    grant.getPrivilegesList().stream().map(Privilege::valueOf).collect(Collectors.toUnmodifiableSet()));
+            privileges.put(grant.getGrantee(), decodePrivileges(grant.getPrivilegesList()));
             if (grant.getHiddenColumnIdsCount() > 0) {
                 hiddenColumnIds.put(grant.getGrantee(), Set.copyOf(grant.getHiddenColumnIdsList()));
             }
         }
-        return new AccessList(stored.hasOwner() ? stored.getOwner() : null, privileges, hiddenColumnIds);
+        return new AccessList(
+                stored.hasOwner() ? stored.getOwner() : null,
+                privileges,
+                hiddenColumnIds,
+                decodePrivileges(stored.getRevokedOwnerPrivilegesList()));
+    }
+
+    private static List<String> encodePrivileges(Set<Privilege> privileges) {
+        return privileges.stream().map(Privilege::name).sorted().toList();
+    }
+
+    private static Set<Privilege> decodePrivileges(List<String> names) {
+        return names.stream().map(Privilege::valueOf).collect(Collectors.toUnmodifiableSet());
     }
 }

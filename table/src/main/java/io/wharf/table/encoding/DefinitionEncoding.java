@@ -262,6 +262,9 @@ public final class DefinitionEncoding {
         if (column.missingValueText() != null) {
             builder.setMissingValueText(column.missingValueText());
         }
+        if (column.notNullName() != null) {
+            builder.setNotNullName(column.notNullName());
+        }
         return builder.build();
     }
 
@@ -273,6 +276,7 @@ public final class DefinitionEncoding {
                 column.getNotNull(),
                 column.hasDefaultSql() ? column.getDefaultSql() : null,
                 column.hasMissingValueText() ? column.getMissingValueText() : null,
-                column.getHasAsciiCollation());
+                column.getHasAsciiCollation(),
+                column.hasNotNullName() ? column.getNotNullName() : null);
     }
 }

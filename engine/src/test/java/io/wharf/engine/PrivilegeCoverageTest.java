@@ -1,0 +1,82 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Indirect ways to read or change an object, which have no equivalent in PostgreSQL. */
+class PrivilegeCoverageTest extends AccessTestBase {
+    private static final String VIEWS = """
+            CREATE SCHEMA mart;
+            CREATE VIEW staged AS SELECT id, balance FROM accounts;
+            CREATE VIEW mart.report AS TABLE staged;
+            CREATE TABLE people AS TABLE accounts;
+            CREATE VIEW mart.export AS SELECT to_jsonb(people)::text FROM people""";
+    private static final String MASKS = """
+            CREATE OR REPLACE VIEW staged AS SELECT id, 0::bigint AS balance FROM accounts;
+            ALTER TABLE people DROP balance""";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GRANT USAGE ON SCHEMA mart TO :first                | GRANT SELECT ON mart.report, mart.export TO :first
+            GRANT SELECT ON mart.report, mart.export TO :first  | GRANT USAGE ON SCHEMA mart TO :first
+            GRANT USAGE ON SCHEMA mart TO :first; GRANT SELECT ON mart.report, mart.export TO :second | GRANT :second TO :first
+            """)
+    void grantAfterSnapshotDoesNotExposeOldDefinitions(String earlierGrant, String laterGrant) {
+        local.execute(VIEWS);
+        local.execute(expandNames(earlierGrant));
+        first.execute("BEGIN; SELECT count(*) FROM pg_class; SAVEPOINT start");
+        local.execute(MASKS);
+        local.execute(expandNames(laterGrant));
+        first.expectError("TABLE mart.report", "40001");
+        first.execute("ROLLBACK TO start");
+        first.expectError("TABLE mart.export", "40001");
+        first.execute("ROLLBACK");
+        assertThat(first.query("TABLE mart.report")).containsExactlyInAnyOrder("1|0", "2|0");
+    }
+
+    @Test
+    void grantBeforeSnapshotKeepsOldDefinitionsReadable() {
+        local.execute(VIEWS);
+        local.execute(expandNames("GRANT USAGE ON SCHEMA mart TO :second; GRANT SELECT ON mart.report TO :second"));
+        remote.execute(expandNames("GRANT :second TO :first"));
+        first.execute("BEGIN; SELECT count(*) FROM pg_class");
+        local.execute(MASKS);
+        assertThat(first.query("TABLE mart.report")).containsExactlyInAnyOrder("1|100", "2|200");
+    }
+
+    @Test
+    void argumentsCannotReadViews() {
+        local.execute("CREATE VIEW constants AS SELECT 'pepper' AS salt");
+        first.execute("PREPARE echo(text) AS SELECT $1");
+        first.expectError("EXECUTE echo((SELECT salt FROM constants))", "0A000");
+        first.expectError("SELECT * FROM accounts FOR VERSION AS OF (SELECT salt::bigint FROM constants)", "0A000");
+    }
+
+    @Test
+    void recreatedRoleHasNoAccessToSessionsOfDroppedRole() {
+        String processId = first.queryValue("SELECT pg_backend_pid() WHERE 'salary' <> ''");
+        String countQuery = "SELECT count(*) FROM wharf_statement_history WHERE query LIKE '%sal' || 'ary%'";
+        assertThat(first.queryValue(countQuery)).isEqualTo("1");
+        remote.execute(expandNames("DROP OWNED BY :first"));
+        remote.execute(expandNames("DROP ROLE :first"));
+        remote.execute(expandNames("CREATE USER :first"));
+        TestSession recreated = openSession(1, expandNames(":first"));
+        assertThat(recreated.queryValue(countQuery)).isEqualTo("0");
+        assertThat(recreated.queryValue("SELECT query FROM pg_stat_activity WHERE pid = " + processId))
+                .isEqualTo("<insufficient privilege>");
+        recreated.expectError("SELECT pg_terminate_backend(" + processId + ")", "42501");
+    }
+
+    @Test
+    void copyOfWriterSharesTheGenerator() {
+        local.execute(expandNames("CREATE TABLE carriers (id serial); GRANT SELECT, INSERT ON carriers TO :first"));
+        first.execute("CREATE TEMPORARY TABLE copied CLONE carriers");
+        assertThat(first.queryValue("INSERT INTO copied DEFAULT VALUES RETURNING id"))
+                .isEqualTo("1");
+        assertThat(first.queryValue("INSERT INTO carriers DEFAULT VALUES RETURNING id"))
+                .isEqualTo("2");
+    }
+}
