@@ -11,7 +11,7 @@ public final class CancellationPoints {
     private static final ScopedValue<CancellationPoints> CURRENT = ScopedValue.newInstance();
 
     private final Runnable check;
-    private int stepCount;
+    private long stepCount;
 
     private CancellationPoints(Runnable check) {
         this.check = check;
@@ -23,9 +23,20 @@ public final class CancellationPoints {
     }
 
     /** Inside {@link #runCancellable}, periodically lets other sessions run, and runs the check. */
-    @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, this is the only way to give up its carrier.
     public static void reportStep() {
-        if (CURRENT.isBound() && ++CURRENT.get().stepCount % STEPS_PER_CHECK == 0) {
+        reportSteps(1);
+    }
+
+    /** As {@link #reportStep}, for work that takes as long as {@code count} steps. */
+    @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, this is the only way to give up its carrier.
+    public static void reportSteps(long count) {
+        if (!CURRENT.isBound()) {
+            return;
+        }
+        CancellationPoints points = CURRENT.get();
+        points.stepCount += count;
+        if (points.stepCount >= STEPS_PER_CHECK) {
+            points.stepCount = 0;
             Thread.yield();
             checkCancelled();
         }

@@ -1,5 +1,6 @@
 package io.wharf.data.format;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -48,6 +49,8 @@ final class ArrayText {
             Object element = elements.get(index);
             output.writeText(
                     element == null ? "NULL" : quoteElement(TextFormat.formatValue(element, elementType, timeZone)));
+            // The padding of char(n) can make the text far larger than the array.
+            AllocationBudget.checkBufferSize(output.size());
         }
         output.writeByte('}');
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Values;
@@ -119,6 +120,8 @@ public final class JsonText {
                     node.isNumber()
                             ? NumberText.checkNumericRange(node.decimalValue()).toPlainString()
                             : node.asText());
+            // A short number such as 1e100000 has a long plain form.
+            AllocationBudget.checkBufferSize(output.length());
         }
     }
 }

@@ -1,9 +1,11 @@
 package io.wharf.data.vector;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.ArrayLengths;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.ValueSizes;
 import io.wharf.data.VectorKind;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -154,6 +156,7 @@ public final class VectorBuilder {
             hasDecimalSlots = false;
             longs = NO_LONGS;
         }
+        AllocationBudget.chargeBytes(ValueSizes.estimateSizeBytes(value), 1);
         reserveValues(1);
         objects[size++] = value;
     }
@@ -301,6 +304,7 @@ public final class VectorBuilder {
     }
 
     private void growValues(int newCapacity) {
+        AllocationBudget.chargeBytes((long) Long.BYTES * (newCapacity - capacity), newCapacity);
         capacity = newCapacity;
         if (nulls != null) {
             nulls = Arrays.copyOf(nulls, capacity);
@@ -333,7 +337,8 @@ public final class VectorBuilder {
         long estimatedLength = Math.min(
                 requiredLength + remainingLength * 9 / 8,
                 Math.min(MAX_GROWTH_FACTOR * requiredLength, MAX_ESTIMATED_BYTES));
-        bytes = Arrays.copyOf(
-                bytes, ArrayLengths.chooseLength(requiredLength, Math.max(bytes.length * 2L, estimatedLength)));
+        int length = ArrayLengths.chooseLength(requiredLength, Math.max(bytes.length * 2L, estimatedLength));
+        AllocationBudget.chargeBytes(length - bytes.length, capacity);
+        bytes = Arrays.copyOf(bytes, length);
     }
 }

@@ -70,7 +70,7 @@ public final class DistributedWriter implements WriteSplitter {
                 || OrderedJoins.dependsOnSort(write.changes())) {
             return Optional.empty();
         }
-        Plan plan = new ConstantFolder(context.parameters(), context.session()).foldPlan(write.changes());
+        Plan plan = new ConstantFolder(context).foldPlan(write.changes());
         PartPlanner planner = new PartPlanner(
                 context.snapshot(),
                 context.session().getTimeZone(),

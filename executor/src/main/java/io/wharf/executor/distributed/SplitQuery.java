@@ -29,7 +29,7 @@ record SplitQuery(
 
     /** Returns empty if the largest scan of {@code preparedPlan} has fewer than {@code minRowCount} rows, or cannot be split. */
     static Optional<SplitQuery> splitQuery(Plan preparedPlan, ExecutionContext context, long minRowCount) {
-        Plan plan = new ConstantFolder(context.parameters(), context.session()).foldPlan(preparedPlan);
+        Plan plan = new ConstantFolder(context).foldPlan(preparedPlan);
         ScanConditions conditions = new ScanConditions(plan);
         Map<Plan.TableScan, List<Segment>> segmentsByScan = new LinkedHashMap<>();
         for (Plan.TableScan scan : PlanFragments.listScans(plan)) {

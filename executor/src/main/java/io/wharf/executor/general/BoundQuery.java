@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import io.wharf.common.Cancellation;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
@@ -48,6 +49,7 @@ final class BoundQuery {
 
     private final Plan plan;
     private final SessionContext session;
+    private final Cancellation cancellation;
     private final IdentityHashMap<Plan.TableScan, List<Segment>> segmentsByScan = new IdentityHashMap<>();
     private final Map<String, List<RowBatch>> inputsByName = new HashMap<>();
     private final List<Plan.TableScan> scans = new ArrayList<>();
@@ -60,8 +62,9 @@ final class BoundQuery {
 
     BoundQuery(Plan preparedPlan, ExecutionContext context) {
         session = context.session();
+        cancellation = context.cancellation();
         snapshot = context.snapshot();
-        plan = TupleList.convertToJoins(new ConstantFolder(context.parameters(), session).foldPlan(preparedPlan));
+        plan = TupleList.convertToJoins(new ConstantFolder(context).foldPlan(preparedPlan));
         ScanConditions conditions = new ScanConditions(plan);
         Plans.forEachNode(plan, node -> {
             for (Expression expression : Plans.getExpressions(node)) {
@@ -177,7 +180,7 @@ final class BoundQuery {
 
             @Override
             public String printJavaCall(JavaCall call, List<String> arguments) {
-                return resources.addJavaCall(call, arguments, session);
+                return resources.addJavaCall(call, arguments, session, cancellation);
             }
         };
         return PlanPrinter.printPlan(

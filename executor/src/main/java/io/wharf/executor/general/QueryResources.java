@@ -1,5 +1,8 @@
 package io.wharf.executor.general;
 
+import io.wharf.common.AllocationBudget;
+import io.wharf.common.Cancellation;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -82,13 +85,16 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
     }
 
     /** Returns the SQL that evaluates {@code call} on {@code arguments}. */
-    String addJavaCall(JavaCall call, List<String> arguments, SessionContext session) {
+    String addJavaCall(JavaCall call, List<String> arguments, SessionContext session, Cancellation cancellation) {
         boolean isVolatile = Expressions.getVolatility(call.body()) == Volatility.VOLATILE;
         evaluatorsByCallbackIndex.put(callbacks.size(), rows -> {
             if (isVolatile) {
                 hasSideEffects = true;
             }
-            return call.evaluateBatch(rows, PrintedQuery.FIRST_ARGUMENT_INDEX, session);
+            return CancellationPoints.runCancellable(
+                    cancellation::throwIfCancelled,
+                    () -> AllocationBudget.NODE.runWithinBudget(
+                            () -> call.evaluateBatch(rows, PrintedQuery.FIRST_ARGUMENT_INDEX, session)));
         });
         return addCallback(
                 new PrintedQuery.Signature(call.argumentTypes(), call.body().type(), isVolatile),

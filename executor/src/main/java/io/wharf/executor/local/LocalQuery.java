@@ -1,5 +1,6 @@
 package io.wharf.executor.local;
 
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A plan that is compiled into local operators. It suits a run that stays within its row budget. */
+/** A plan that is compiled into local operators. It suits a run that stays within its budgets of rows and memory. */
 final class LocalQuery implements PhysicalPlan {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalQuery.class);
     private static final String TITLE = "Local executor";
@@ -53,8 +54,10 @@ final class LocalQuery implements PhysicalPlan {
     private @Nullable RowStream tryExecute(ExecutionContext context, boolean retriesAfterEviction) {
         long unmapCount = columns.getUnmapCount();
         try {
-            return RowStream.of(
-                    List.of(root.execute(new Execution(context, subqueries)).getColumns(outputs)));
+            return CancellationPoints.runCancellable(
+                    context.cancellation()::throwIfCancelled,
+                    () -> Execution.runWithinMemoryBudget(() -> RowStream.of(List.of(
+                            root.execute(new Execution(context, subqueries)).getColumns(outputs)))));
         } catch (FallbackException e) {
             LOGGER.debug("The general executor runs the query: {}", e.getMessage());
         } catch (IllegalStateException | CompletionException e) {

@@ -1,9 +1,13 @@
 package io.wharf.executor.pruning;
 
+import io.wharf.common.AllocationBudget;
+import io.wharf.common.Cancellation;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.Values;
+import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.function.CastFunctions;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
@@ -22,14 +26,18 @@ import org.jspecify.annotations.Nullable;
 public final class ConstantFolder {
     private final List<@Nullable Object> parameters;
     private final SessionContext session;
+    private final Cancellation cancellation;
 
-    public ConstantFolder(List<@Nullable Object> parameters, SessionContext session) {
-        this.parameters = parameters;
-        this.session = session;
+    public ConstantFolder(ExecutionContext context) {
+        this.parameters = context.parameters();
+        this.session = context.session();
+        this.cancellation = context.cancellation();
     }
 
     public Plan foldPlan(Plan plan) {
-        return Plans.rewriteExpressions(plan, this::foldNode);
+        return CancellationPoints.runCancellable(
+                cancellation::throwIfCancelled,
+                () -> AllocationBudget.NODE.runWithinBudget(() -> Plans.rewriteExpressions(plan, this::foldNode)));
     }
 
     private Expression foldNode(Expression expression) {
@@ -94,15 +102,17 @@ public final class ConstantFolder {
         return new Expression.Constant(SqlType.BOOLEAN, value);
     }
 
-    /** A call that fails stays in the plan, because it may be in a branch that no row takes. */
+    /** A call that fails stays in the plan, because it may be in a branch that no row takes, or need a worker's memory. */
     private Expression foldCall(Expression expression, ScalarFunction function) {
         List<Expression> operands = Expressions.getOperands(expression);
         if (function.implementation() == null || !areConstants(operands)) {
             return expression;
         }
         try {
-            return new Expression.Constant(function.resultType(), function.applyFunction(getValues(operands), session));
+            return new Expression.Constant(
+                    function.resultType(), function.computeConstant(getValues(operands), session));
         } catch (WharfException failure) {
+            cancellation.throwIfCancelled();
             return expression;
         }
     }

@@ -1,6 +1,8 @@
 package io.wharf.executor.worker;
 
 import com.google.common.reflect.Reflection;
+import io.wharf.common.AllocationBudget;
+import io.wharf.common.CancellationPoints;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TimeZones;
 import io.wharf.data.vector.ColumnVector;
@@ -16,6 +18,10 @@ final class ExpressionCallback {
     private static final class SessionRequiredException extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
+
+    /** An OutOfMemoryError would end the worker, and with it the queries of other sessions. */
+    private static final AllocationBudget BUDGET = new AllocationBudget(
+            Runtime.getRuntime().maxMemory() / 4 * 3, Runtime.getRuntime().maxMemory() / 2, 1);
 
     private final JavaCall call;
     private final int callbackIndex;
@@ -40,7 +46,10 @@ final class ExpressionCallback {
     ColumnVector evaluateBatch(RowBatch arguments) {
         if (!requiresSession) {
             try {
-                return call.evaluateBatch(arguments, PrintedQuery.FIRST_ARGUMENT_INDEX, session);
+                return CancellationPoints.runCancellable(
+                        node::throwIfClosed,
+                        () -> BUDGET.runWithinBudget(
+                                () -> call.evaluateBatch(arguments, PrintedQuery.FIRST_ARGUMENT_INDEX, session)));
             } catch (SessionRequiredException exception) {
                 requiresSession = true;
             }

@@ -42,7 +42,16 @@ final class NodeClient {
 
     /** Fails the pending request. The channel must be closed, so that later requests fail too. */
     void failRequests() {
-        acceptResponse(new WorkerMessage.Failure(
-                new WharfException(SqlState.QUERY_CANCELED, "the node closed the connection"), false));
+        acceptResponse(new WorkerMessage.Failure(createCancellation(), false));
+    }
+
+    void throwIfClosed() {
+        if (!channel.isOpen()) {
+            throw createCancellation();
+        }
+    }
+
+    private static WharfException createCancellation() {
+        return new WharfException(SqlState.QUERY_CANCELED, "the node closed the connection");
     }
 }

@@ -1,5 +1,7 @@
 package io.wharf.sql.function;
 
+import io.wharf.common.AllocationBudget;
+import io.wharf.data.ValueSizes;
 import io.wharf.data.Values;
 import io.wharf.data.format.TextFormat;
 import java.util.Collections;
@@ -165,6 +167,9 @@ final class ArrayFunctions {
     }
 
     private static String joinElements(Arguments call) {
+        long nullTextLength = call.findValue(2) instanceof String text ? text.length() : 0;
+        AllocationBudget.checkValueSize(
+                (call.getText(1).length() + nullTextLength) * call.getList(0).size());
         return call.getList(0).stream()
                 .map(element -> element == null
                         ? (String) call.findValue(2)
@@ -178,6 +183,8 @@ final class ArrayFunctions {
         if (!(call.findValue(0) instanceof String text)) {
             return null;
         }
+        AllocationBudget.checkBufferSize(
+                call.findValue(1) == null ? (long) ValueSizes.BOXED_VALUE_BYTES * text.length() : 0);
         List<String> fields = call.findValue(1) == null || text.isEmpty()
                 ? text.codePoints().mapToObj(Character::toString).toList()
                 : StringFunctions.splitText(text, call.getText(1));

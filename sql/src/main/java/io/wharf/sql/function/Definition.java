@@ -2,8 +2,11 @@ package io.wharf.sql.function;
 
 import com.google.common.base.Preconditions;
 import com.google.common.reflect.Reflection;
+import io.wharf.common.AllocationBudget;
+import io.wharf.common.CancellationPoints;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.ValueSizes;
 import java.io.Serializable;
 import java.time.DateTimeException;
 import java.util.List;
@@ -50,6 +53,7 @@ final class Definition {
         }
     }
 
+    private static final int BYTES_PER_STEP = 256;
     private static final Map<String, Definition> DEFINITIONS_BY_KEY = new ConcurrentHashMap<>();
 
     private final String key;
@@ -157,8 +161,16 @@ final class Definition {
                 NumericTypes.isUnconstrained(resultType) || types.stream().anyMatch(NumericTypes::isUnconstrained);
         FormReference reference = new FormReference(key, form);
         ScalarImplementation implementation = (values, session) -> {
+            long argumentBytes = 0;
+            for (Object value : values) {
+                argumentBytes += ValueSizes.estimateShallowSizeBytes(value);
+            }
+            AllocationBudget.checkValueSize(argumentBytes);
             try {
                 Object result = reference.form.compute(new Arguments(values, types, session));
+                long resultBytes = ValueSizes.estimateSizeBytes(result);
+                AllocationBudget.checkValueSize(resultBytes);
+                CancellationPoints.reportSteps((argumentBytes + resultBytes) / BYTES_PER_STEP);
                 return result == null ? null : Results.fitResult(result, resultType);
             } catch (ArithmeticException | DateTimeException exception) {
                 throw Results.createOverflow(resultType);

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.wharf.common.AllocationBudget;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.format.JsonText;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -253,15 +254,30 @@ public final class JsonbFunctions {
     }
 
     private static String indentJson(String json, String lineStart) {
+        StringBuilder output = new StringBuilder();
+        appendIndented(json, lineStart, 0, output);
+        return output.toString();
+    }
+
+    /** {@code retainedLength} is the length of the copies that the enclosing levels hold. */
+    private static void appendIndented(String json, String lineStart, long retainedLength, StringBuilder output) {
+        CancellationPoints.reportStep();
+        AllocationBudget.checkBufferSize(retainedLength + output.length());
         boolean isObject = JsonValues.hasType(json, "object");
         if (!isObject && !JsonValues.hasType(json, "array")) {
-            return json;
+            output.append(json);
+            return;
         }
         String childLineStart = lineStart + "    ";
-        return JsonValues.listChildren(json).stream()
-                .map(child -> childLineStart
-                        + (isObject ? JsonValues.quoteString(child.key()) + ": " : "")
-                        + indentJson(child.json(), childLineStart))
-                .collect(Collectors.joining(",", isObject ? "{" : "[", lineStart + (isObject ? "}" : "]")));
+        String separator = "";
+        output.append(isObject ? '{' : '[');
+        for (var child : JsonValues.listChildren(json)) {
+            output.append(separator)
+                    .append(childLineStart)
+                    .append(isObject ? JsonValues.quoteString(child.key()) + ": " : "");
+            appendIndented(child.json(), childLineStart, retainedLength + json.length(), output);
+            separator = ",";
+        }
+        output.append(lineStart).append(isObject ? '}' : ']');
     }
 }

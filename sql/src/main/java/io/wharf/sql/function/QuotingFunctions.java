@@ -1,5 +1,6 @@
 package io.wharf.sql.function;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.parser.Keywords;
@@ -45,6 +46,7 @@ final class QuotingFunctions {
                 index = specifier.group(1) == null ? index + 1 : Integer.parseInt(specifier.group(1));
                 text = padText(convertArgument(call, index, specifier.group(4)), specifier);
             }
+            AllocationBudget.checkBufferSize((long) result.length() + text.length());
             specifier.appendReplacement(result, Matcher.quoteReplacement(text));
         }
         return specifier.appendTail(result).toString();

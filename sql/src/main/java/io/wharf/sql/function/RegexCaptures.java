@@ -1,5 +1,7 @@
 package io.wharf.sql.function;
 
+import io.wharf.common.AllocationBudget;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.function.RegexNode.Repetition;
@@ -72,6 +74,7 @@ final class RegexCaptures {
     }
 
     private void divideSequence(List<RegexNode> parts, int start, int end) {
+        AllocationBudget.checkValueSize((long) parts.size() * end / Byte.SIZE);
         BitSet[] allowedEnds = new BitSet[parts.size()];
         allowedEnds[parts.size() - 1] = createSet(end);
         for (int index = parts.size() - 1; index > 0; index--) {
@@ -193,6 +196,7 @@ final class RegexCaptures {
     }
 
     private void countSteps(long count) {
+        CancellationPoints.reportStep();
         stepCount += count;
         if (stepCount > MAX_STEP_COUNT) {
             throw new WharfException(

@@ -1,7 +1,9 @@
 package io.wharf.sql.function;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.WharfException;
 import io.wharf.data.TypeKind;
+import io.wharf.data.ValueSizes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of regular expressions. */
 final class RegexFunctions {
+    /** DuckDB cannot interrupt a match, whose time is proportional to the program's size at worst. */
+    private static final int MAX_NATIVE_PROGRAM_SIZE = 1000;
+
     private RegexFunctions() {}
 
     static void defineAll(Registry registry, Registry setColumns) {
@@ -54,8 +59,11 @@ final class RegexFunctions {
             String flags = call.getText(2, "");
             RegexMatcher matcher = createMatcher(call, flags);
             List<List<@Nullable String>> matches = new ArrayList<>();
+            long sizeBytes = 0;
             while ((matches.isEmpty() || flags.contains("g")) && matcher.findNext()) {
                 matches.add(listGroups(matcher));
+                sizeBytes += ValueSizes.estimateSizeBytes(matches.getLast());
+                AllocationBudget.checkValueSize(sizeBytes);
             }
             return matches;
         });
@@ -74,7 +82,7 @@ final class RegexFunctions {
         }
         try {
             RegularExpressions.Compiled compiled = RegularExpressions.compilePattern(pattern, flags);
-            if (compiled.hasWordBoundary()) {
+            if (compiled.hasWordBoundary() || compiled.programSize() > MAX_NATIVE_PROGRAM_SIZE) {
                 return null;
             }
             // Hexadecimal keeps the user's text apart from the template's own syntax.
@@ -121,7 +129,7 @@ final class RegexFunctions {
         matcher.setSearchOffset(
                 start <= StringFunctions.countCodePoints(text) ? text.offsetByCodePoints(0, start) : Integer.MAX_VALUE);
         while (matcher.findNext()) {
-            matches.add(text.substring(matcher.getStart(), matcher.getEnd()));
+            Results.addElement(matches, text.substring(matcher.getStart(), matcher.getEnd()));
         }
         return matches;
     }
@@ -152,6 +160,7 @@ final class RegexFunctions {
                         group <= matcher.getGroupCount()
                                 ? Objects.requireNonNullElse(matcher.getGroup(group), "")
                                 : "");
+                Results.checkGeneratedLength(result.length());
             } else {
                 result.append(symbol);
             }
@@ -167,7 +176,7 @@ final class RegexFunctions {
         int fieldStart = 0;
         while (matcher.findNext()) {
             if (matcher.getEnd() > fieldStart && matcher.getStart() < text.length()) {
-                fields.add(text.substring(fieldStart, matcher.getStart()));
+                Results.addElement(fields, text.substring(fieldStart, matcher.getStart()));
                 fieldStart = matcher.getEnd();
             }
         }

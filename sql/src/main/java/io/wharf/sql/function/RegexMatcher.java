@@ -2,6 +2,7 @@ package io.wharf.sql.function;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
 import java.nio.CharBuffer;
 import java.util.Objects;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the successive matches in one text: the longest, or the shortest if the first quantifier is lazy. */
 final class RegexMatcher {
     private record Match(int start, int end) {}
+
+    private static final int INSTRUCTIONS_PER_STEP = 64;
+    private static final int MAX_UNINTERRUPTED_STEP_COUNT = 1024;
 
     private final RegularExpressions.Compiled pattern;
     private final String text;
@@ -38,8 +42,18 @@ final class RegexMatcher {
         return masked.toString();
     }
 
+    /** RE2 may run every instruction for each character. A short match reads {@code input} directly, which is faster. */
+    private CharSequence makeCancellable(CharSequence input) {
+        long maxStepCount = (long) input.length() * pattern.programSize() / INSTRUCTIONS_PER_STEP;
+        if (maxStepCount > MAX_UNINTERRUPTED_STEP_COUNT) {
+            return new CancellableText(input, Math.ceilDiv(pattern.programSize(), INSTRUCTIONS_PER_STEP));
+        }
+        CancellationPoints.reportSteps(maxStepCount);
+        return input;
+    }
+
     boolean hasMatch() {
-        return pattern.whole().matcher(searchedText).find();
+        return pattern.whole().matcher(makeCancellable(searchedText)).find();
     }
 
     void setSearchOffset(int offset) {
@@ -81,7 +95,7 @@ final class RegexMatcher {
     }
 
     private @Nullable Match findMatch(int offset) {
-        Matcher matcher = pattern.whole().matcher(searchedText);
+        Matcher matcher = pattern.whole().matcher(makeCancellable(searchedText));
         if (!matcher.find(offset)) {
             return null;
         }
@@ -96,7 +110,7 @@ final class RegexMatcher {
         int lowerBound = start;
         for (int limit = match.end; lowerBound < shortest.end; limit = (lowerBound + shortest.end + 1) >>> 1) {
             int prefixLength = Character.isHighSurrogate(text.charAt(limit - 1)) ? limit + 1 : limit;
-            Matcher probe = withNextCharacter.matcher(CharBuffer.wrap(searchedText, 0, prefixLength));
+            Matcher probe = withNextCharacter.matcher(makeCancellable(CharBuffer.wrap(searchedText, 0, prefixLength)));
             if (probe.find(start) && probe.start() == start) {
                 shortest = new Match(start, text.offsetByCodePoints(probe.end(), -1));
             } else {

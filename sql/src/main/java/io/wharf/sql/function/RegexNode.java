@@ -1,5 +1,6 @@
 package io.wharf.sql.function;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 
 /** A part of a regular expression, with the properties by which PostgreSQL chooses among its possible matches. */
@@ -42,6 +43,26 @@ sealed interface RegexNode {
     }
 
     Traits traits();
+
+    /** Returns the approximate number of RE2 instructions, in which repetitions are unrolled, up to {@link Integer#MAX_VALUE}. */
+    default int estimateProgramSize() {
+        return Ints.saturatedCast(
+                switch (this) {
+                    case Atom _ -> 1;
+                    case Sequence sequence -> Math.max(1, sumProgramSizes(sequence.parts()));
+                    case Alternation alternation ->
+                        alternation.branches().size() + sumProgramSizes(alternation.branches());
+                    case Capture capture -> 2L + capture.body().estimateProgramSize();
+                    case Repetition(RegexNode body, int minCount, int maxCount, Traits _) ->
+                        maxCount == Repetition.UNBOUNDED
+                                ? 1 + Math.max(1L, minCount) * body.estimateProgramSize()
+                                : Math.max(0, maxCount - minCount) + (long) maxCount * body.estimateProgramSize();
+                });
+    }
+
+    private static long sumProgramSizes(List<RegexNode> nodes) {
+        return nodes.stream().mapToLong(RegexNode::estimateProgramSize).sum();
+    }
 
     /** Matches one character, or if {@code isAssertion} the empty text, as {@code ^} does. */
     record Atom(String pattern, boolean isAssertion) implements RegexNode {

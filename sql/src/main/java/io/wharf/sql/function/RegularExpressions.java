@@ -30,6 +30,7 @@ final class RegularExpressions {
             Pattern whole,
             @Nullable Pattern withNextCharacter,
             RegexNode root,
+            int programSize,
             Function<RegexNode.Atom, RegexAtom> compileAtom,
             boolean hasWordBoundary,
             boolean allowsMasking) {}
@@ -40,9 +41,18 @@ final class RegularExpressions {
     private static final java.util.regex.Pattern UNFOLDABLE = java.util.regex.Pattern.compile(
             "[" + RegexClasses.UNFOLDABLE_RANGE + "]|\\[[^]]{0,200}[\\x00-\\x{1C7F}]-[^\\x00-\\x{1C88}]");
     private static final int MAX_PATTERN_LENGTH = 100_000;
+    private static final int MAX_PROGRAM_SIZE = 200_000;
+    private static final int MAX_TRANSLATED_LENGTH = 4_000_000;
+    /** The cache holds 256 small patterns, or a few of the largest. */
+    private static final int MIN_CACHE_WEIGHT = 4096;
 
-    private static final Cache<Key, Compiled> PATTERNS =
-            CacheBuilder.newBuilder().maximumSize(256).build();
+    private static final Cache<Key, Compiled> PATTERNS = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(256L * MIN_CACHE_WEIGHT)
+            .<Key, Compiled>weigher((_, compiled) -> Math.max(
+                    MIN_CACHE_WEIGHT,
+                    compiled.programSize() + compiled.whole().pattern().length() / 16))
+            .build();
 
     private RegularExpressions() {}
 
@@ -66,6 +76,8 @@ final class RegularExpressions {
                     "regular expression is longer than " + MAX_PATTERN_LENGTH + " characters");
         }
         RegexNode root = RegexParser.parsePattern(pattern);
+        int programSize = root.estimateProgramSize();
+        checkComplexity(programSize, MAX_PROGRAM_SIZE, "elements after expanding its repetitions");
         String prefix = translateFlags(flags);
         boolean isShortest = root.traits().prefersShortest();
         Map<RegexNode.Atom, RegexAtom> atoms = new ConcurrentHashMap<>();
@@ -73,10 +85,19 @@ final class RegularExpressions {
                 compileTranslation(prefix, pattern, isShortest ? 0 : Pattern.LONGEST_MATCH),
                 isShortest ? compileTranslation(prefix, "(?:" + pattern + ")(?s:.)", 0) : null,
                 root,
+                programSize,
                 atom -> atoms.computeIfAbsent(
                         atom, key -> RegexAtom.compileAtom(key, text -> compileTranslation(prefix, text, 0))),
                 pattern.contains("\\y") || pattern.contains("\\Y"),
                 !MASK_SENSITIVE.matcher(pattern).find());
+    }
+
+    private static void checkComplexity(int size, int maxSize, String unit) {
+        if (size > maxSize) {
+            throw new WharfException(
+                    SqlState.INVALID_REGULAR_EXPRESSION,
+                    "regular expression is too complex: it has more than " + maxSize + " " + unit);
+        }
     }
 
     private static Pattern compileTranslation(String flagPrefix, String pattern, int options) {
@@ -141,6 +162,7 @@ final class RegularExpressions {
                 bracketStart = symbol == ']' && !isLiteralBracket ? -1 : bracketStart;
                 result.append(isLiteralBracket ? "\\]" : symbol);
             }
+            checkComplexity(result.length(), MAX_TRANSLATED_LENGTH, "characters after expanding its character classes");
             index = end;
         }
         return result.toString();

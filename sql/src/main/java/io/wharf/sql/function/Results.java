@@ -1,10 +1,13 @@
 package io.wharf.sql.function;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.ValueSizes;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 
 /** Range checks and errors that many functions share. */
 final class Results {
@@ -49,7 +52,14 @@ final class Results {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "requested length " + length + " exceeds the limit of " + MAX_GENERATED_LENGTH);
         }
+        AllocationBudget.checkValueSize(length);
         return (int) length;
+    }
+
+    /** Adds {@code element} to {@code elements}, which may be many times as large as the function's arguments. */
+    static <T> void addElement(List<T> elements, T element) {
+        AllocationBudget.checkBufferSize((long) ValueSizes.BOXED_VALUE_BYTES * elements.size());
+        elements.add(element);
     }
 
     private static Long checkRange(long value, long maximum, SqlType type) {

@@ -1,7 +1,9 @@
 package io.wharf.sql.function;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.ValueSizes;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,13 @@ public record ScalarFunction(
             }
         }
         return Objects.requireNonNull(implementation).apply(arguments, session);
+    }
+
+    /** As {@link #applyFunction}, for a result that the caller retains outside a vector. */
+    public @Nullable Object computeConstant(@Nullable Object[] arguments, SessionContext session) {
+        Object result = applyFunction(arguments, session);
+        AllocationBudget.chargeBytes(ValueSizes.estimateSizeBytes(result), 1);
+        return result;
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.wharf.sql.function;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
+import io.wharf.data.ValueSizes;
 import io.wharf.data.Values;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -64,12 +66,15 @@ final class SetFunctions {
             throw Results.createInvalidParameter("step size cannot equal zero");
         }
         List<T> values = new ArrayList<>();
+        long sizeBytes = 0;
         for (T value = start; Values.compareValues(value, stop) * direction <= 0; value = successor.apply(value)) {
             if (values.size() == MAX_SERIES_LENGTH) {
                 throw new WharfException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "a series of numerics or timestamps can have at most " + MAX_SERIES_LENGTH + " values");
             }
+            sizeBytes += ValueSizes.estimateSizeBytes(value);
+            AllocationBudget.checkValueSize(sizeBytes);
             values.add(value);
         }
         return values;

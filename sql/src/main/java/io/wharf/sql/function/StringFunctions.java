@@ -1,5 +1,6 @@
 package io.wharf.sql.function;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -83,7 +84,7 @@ final class StringFunctions {
         int start = 0;
         int end = delimiter.isEmpty() ? -1 : TextSearch.findSubstring(text, delimiter, 0);
         while (end >= 0) {
-            fields.add(text.substring(start, end));
+            Results.addElement(fields, text.substring(start, end));
             start = end + delimiter.length();
             end = TextSearch.findSubstring(text, delimiter, start);
         }
@@ -125,7 +126,7 @@ final class StringFunctions {
                 .withSql("right({0}, {1})", "{1} < 0")
                 .withJava(call -> sliceText(
                         call.getText(0),
-                        checkPosition((call.getLong(1) < 0 ? 0 : countCodePoints(call.getText(0))) - call.getLong(1)),
+                        (call.getLong(1) < 0 ? 0 : countCodePoints(call.getText(0))) - call.getLong(1),
                         Long.MAX_VALUE));
         registry.define("split_part(text, text, int4) -> text")
                 .withSql(
@@ -149,7 +150,7 @@ final class StringFunctions {
                 });
         registry.define("repeat(text, int4) -> text").withJava(call -> {
             Results.checkGeneratedLength(call.getText(0).length() * Math.max(0, call.getLong(1)));
-            return call.getText(0).repeat(Math.max(0, call.getInt(1)));
+            return repeatText(call.getText(0), Math.max(0, call.getInt(1)));
         });
         registry.define("reverse(text) -> text")
                 .withJava(call -> new StringBuilder(call.getText(0)).reverse().toString());
@@ -217,6 +218,7 @@ final class StringFunctions {
     }
 
     private static String joinArguments(Arguments call, String separator, int firstIndex) {
+        AllocationBudget.checkValueSize((long) separator.length() * call.size());
         return IntStream.range(firstIndex, call.size())
                 .filter(index -> call.findValue(index) != null)
                 .mapToObj(call::formatValue)
@@ -267,7 +269,14 @@ final class StringFunctions {
     private static String createPadding(Arguments call) {
         String fill = call.getText(2, " ");
         int length = Results.checkGeneratedLength(Math.max(0, call.getLong(1) - countCodePoints(call.getText(0))));
-        return fill.isEmpty() ? "" : sliceText(fill.repeat(Math.ceilDiv(length, countCodePoints(fill))), 0, length);
+        return fill.isEmpty()
+                ? ""
+                : sliceText(repeatText(fill, Math.ceilDiv(length, countCodePoints(fill))), 0, length);
+    }
+
+    private static String repeatText(String text, int count) {
+        AllocationBudget.checkValueSize((long) text.getBytes(StandardCharsets.UTF_8).length * count);
+        return text.repeat(count);
     }
 
     private static String translateCharacters(Arguments call) {

@@ -1,5 +1,6 @@
 package io.wharf.sql.plan;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.WharfException;
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
@@ -58,6 +59,13 @@ public final class ConstantChecker {
     }
 
     public static void checkPlan(Plan plan, SessionContext session) {
+        AllocationBudget.NODE.runWithinBudget(() -> {
+            checkUsedExpressions(plan, session);
+            return plan;
+        });
+    }
+
+    private static void checkUsedExpressions(Plan plan, SessionContext session) {
         ConstantChecker checker = new ConstantChecker(session);
         checker.visitPlan(plan);
         checker.usedSymbols.addAll(plan.outputs());
@@ -218,7 +226,7 @@ public final class ConstantChecker {
         try {
             return function.implementation() == null
                     ? Unknown.POSSIBLY_CONSTANT
-                    : new Known(function.applyFunction(values, session));
+                    : new Known(function.computeConstant(values, session));
         } catch (WharfException failure) {
             // The binder adds calls that raise other errors on purpose, such as that of a CHECK constraint.
             if (failure.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS)) {

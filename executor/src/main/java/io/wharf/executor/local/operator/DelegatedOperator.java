@@ -1,6 +1,7 @@
 package io.wharf.executor.local.operator;
 
 import com.google.common.base.Suppliers;
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
@@ -79,6 +80,7 @@ public final class DelegatedOperator implements Operator {
         try (stream) {
             for (RowBatch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
                 execution.chargeRows(batch.rowCount());
+                AllocationBudget.chargeBytes(batch.getSizeBytes(), batch.rowCount());
                 batches.add(batch);
             }
         }

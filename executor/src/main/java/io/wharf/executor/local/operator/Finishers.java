@@ -1,5 +1,6 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.FloatAggregate;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
@@ -86,6 +87,7 @@ final class Finishers {
                         ? new StringBuilder()
                         : result.append(Objects.requireNonNullElse(separators.get(index), ""));
                 result.append(texts.get(index));
+                AllocationBudget.checkBufferSize(result.length());
             }
         }
         return result == null ? null : result.toString();

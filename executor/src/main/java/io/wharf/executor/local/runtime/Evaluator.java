@@ -1,5 +1,6 @@
 package io.wharf.executor.local.runtime;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.WharfException;
 import io.wharf.data.Casts;
 import io.wharf.data.SqlType;
@@ -38,6 +39,9 @@ public final class Evaluator {
         if (rowCount == 0) {
             return new VectorBuilder(expression.type(), 0).build();
         }
+        // Arithmetic and comparisons allocate their results without a VectorBuilder.
+        AllocationBudget.chargeBytes(
+                expression instanceof Expression.Column ? 0 : (long) Long.BYTES * rowCount, rowCount);
         return expandVector(Vectors.convertExactly(evaluate(expression, rows, execution), expression.type()), rowCount);
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.runtime;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import io.wharf.data.SessionContext;
@@ -59,6 +60,12 @@ public final class Execution {
         return new Execution(
                 new ExecutionContext(null, List.of(), _ -> List.of(), session, new Cancellation()),
                 new IdentityHashMap<>(0));
+    }
+
+    /** Runs {@code work}, and falls back if it allocates more than the node allows one query. */
+    public static <T> T runWithinMemoryBudget(Supplier<T> work) {
+        return AllocationBudget.NODE.runWithinBudget(
+                () -> FallbackException.createCostLimit("the query needs too much memory"), work);
     }
 
     public ExecutionContext getContext() {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SessionContext;
@@ -18,6 +19,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** An expression of one column that depends on no setting, in a form that is equal for all statements that use it. */
 record IndexedExpression(Symbol argument, Expression body) implements ColumnFunction {
     private static final SessionContext SESSION = new DetachedSession(ZoneOffset.UTC, 0, 0, "", "", 0);
+
+    /** Queries share the build of an index, so none of them can cancel it. */
+    private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(2);
 
     /** The casts from and to other types can depend on the time zone, the clock or the catalog. */
     private static final Set<TypeKind> IMMUTABLE_CAST_KINDS = Set.of(
@@ -68,11 +73,19 @@ record IndexedExpression(Symbol argument, Expression body) implements ColumnFunc
         if (!values.getType().equals(argument.type())) {
             return null;
         }
+        long startNanos = System.nanoTime();
+        Runnable checkDeadline = () -> {
+            if (System.nanoTime() - startNanos > BATCH_TIMEOUT.toNanos()) {
+                throw new FallbackException("the function is too slow to index");
+            }
+        };
         try {
-            return Evaluator.evaluateVector(
-                    body,
-                    Rows.of(List.of(argument), new RowBatch(List.of(values), values.size())),
-                    Execution.createDetached(SESSION));
+            return CancellationPoints.runCancellable(
+                    checkDeadline,
+                    () -> Execution.runWithinMemoryBudget(() -> Evaluator.evaluateVector(
+                            body,
+                            Rows.of(List.of(argument), new RowBatch(List.of(values), values.size())),
+                            Execution.createDetached(SESSION))));
         } catch (WharfException | FallbackException failure) {
             return null;
         }

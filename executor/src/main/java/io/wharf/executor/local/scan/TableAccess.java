@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.cache.ColumnCache;
@@ -177,14 +178,18 @@ public final class TableAccess {
                 execution.chargeRows(Math.max(positions.size(), zone.estimateCost() / stepCount));
                 chunk.addRows(zone.getReader(), positions);
                 if (chunk.getRowCount() >= CHUNK_ROW_COUNT / 2) {
-                    consumer.accept(chunk.build());
+                    consumeChunk(chunk, consumer);
                     chunk = createBuilder();
                 }
             }
         }
         if (chunk.getRowCount() > 0) {
-            consumer.accept(chunk.build());
+            consumeChunk(chunk, consumer);
         }
+    }
+
+    private static void consumeChunk(TableRows.Builder chunk, Consumer<TableRows> consumer) {
+        AllocationBudget.runStreamingStep(() -> consumer.accept(chunk.build()));
     }
 
     public TableRows.Builder createBuilder() {
@@ -227,12 +232,12 @@ public final class TableAccess {
             execution.chargeRows(rows.positions().size());
             chunk.addRows(rows.reader(), rows.positions());
             if (chunk.getRowCount() >= CHUNK_ROW_COUNT / 2) {
-                consumer.accept(chunk.build());
+                consumeChunk(chunk, consumer);
                 chunk = createBuilder();
             }
         }
         if (chunk.getRowCount() > 0) {
-            consumer.accept(chunk.build());
+            consumeChunk(chunk, consumer);
         }
     }
 }

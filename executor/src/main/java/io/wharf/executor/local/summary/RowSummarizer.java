@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.common.CancellationPoints;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.scan.IndexProbe;
@@ -202,14 +203,16 @@ final class RowSummarizer {
                     request.cache().recordRows(chunk.getRowCount());
                     worker.extendBudget((long) BUDGET_PER_ROW * chunk.getRowCount());
                     long previousBytes = builder.getSizeBytes();
-                    builder.addRows(
-                            joins == null
-                                    ? request.shape().pipeline().applySteps(chunk, worker)
-                                    : joins.applySteps(request.shape(), chunk, worker));
-                    request.cache()
-                            .checkSize(
-                                    builder.getSizeBytes(),
-                                    totalBytes.addAndGet(builder.getSizeBytes() - previousBytes));
+                    long sizeBytes = CancellationPoints.runCancellable(
+                            worker.getContext().cancellation()::throwIfCancelled,
+                            () -> Execution.runWithinMemoryBudget(() -> {
+                                builder.addRows(
+                                        joins == null
+                                                ? request.shape().pipeline().applySteps(chunk, worker)
+                                                : joins.applySteps(request.shape(), chunk, worker));
+                                return builder.getSizeBytes();
+                            }));
+                    request.cache().checkSize(sizeBytes, totalBytes.addAndGet(sizeBytes - previousBytes));
                 });
             }
             return builder;

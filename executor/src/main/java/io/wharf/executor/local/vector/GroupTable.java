@@ -1,5 +1,6 @@
 package io.wharf.executor.local.vector;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
@@ -49,11 +50,18 @@ public final class GroupTable {
     public int[] addGroups(RowBatch rows) {
         IntArrayList newRows = new IntArrayList();
         int[] groupIds = probeRows(rows, newRows);
-        for (int keyIndex = 0; keyIndex < keys.length && !newRows.isEmpty(); keyIndex++) {
+        if (!newRows.isEmpty()) {
+            // Summaries share tables between queries, so the new groups must get their keys.
+            AllocationBudget.runAtomicStep(() -> appendKeys(rows, newRows));
+        }
+        return groupIds;
+    }
+
+    private void appendKeys(RowBatch rows, IntArrayList newRows) {
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
             builders[keyIndex].appendSelected(rows.getColumn(keyIndex), newRows.elements(), 0, newRows.size());
             keys[keyIndex] = builders[keyIndex].build();
         }
-        return groupIds;
     }
 
     /** Like {@link #addGroups(RowBatch)}, with one lookup for each entry. */
