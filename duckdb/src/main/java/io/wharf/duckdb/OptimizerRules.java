@@ -8,7 +8,7 @@ import java.util.StringJoiner;
 
 /**
  * The allow-list of DuckDB's optimizer rules. Several other rules give wrong answers, and a rule that a new version adds
- * stays disabled. {@code journal/duckdb-allow-lists.md} has the faults and the cost.
+ * stays disabled. {@code journal/duckdb-allow-lists.md} and {@code journal/bug-distinct-on-join-filter.md} have the faults and the cost.
  */
 final class OptimizerRules {
     static final Set<String> ENABLED_RULES = Set.of(
@@ -22,9 +22,8 @@ final class OptimizerRules {
             "filter_pushdown",
             "grouping_sets",
             "in_clause",
-            "join_filter_pushdown",
             "join_order",
-            "late_materialization",
+            // Sound only without its scan filter, which the printed sort keys prevent.
             "top_n",
             "unused_columns");
 

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,9 +33,10 @@ class DifferentialTest {
     private static final String NODE = "ingest-0";
     private static final String SCRIPTS = "system_catalog,"
             + "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
-            + "row_order,selective_joins,strictness,time_zones,conversions,"
+            + "row_order,selective_joins,strictness,time_zones,conversions,subquery_comparisons,volatile_order,"
             + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";
     private static final int GENERATED_STATEMENT_COUNT = 300;
+    private static final int LARGE_TABLE_STATEMENT_COUNT = 60;
 
     private static TestCluster cluster;
     private static PostgresServer postgres;
@@ -87,6 +89,15 @@ class DifferentialTest {
         List<String> lines = StatementGenerator.generateStatements("patterns", seed, GENERATED_STATEMENT_COUNT);
         assertThat(comparison.findDifferences(Script.parseSteps(lines, Variant.TAIL_LOCAL), Variant.TAIL_LOCAL))
                 .isEmpty();
+    }
+
+    /** Filters that an optimizer pushes into a scan act only on files, and some only on those with several row groups. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void generatedStatementsOnLargeTablesMatchPostgres(long seed) throws Exception {
+        List<String> lines = new ArrayList<>(Script.readLines("fixtures/large_tables"));
+        lines.addAll(StatementGenerator.generateStatements("large_tables", seed, LARGE_TABLE_STATEMENT_COUNT));
+        compareVariants(lines, Variant::usesFiles);
     }
 
     @ParameterizedTest
@@ -176,10 +187,15 @@ class DifferentialTest {
     /** Runs, in parallel, the variants that make a difference to the script. */
     private static void compareVariants(List<String> lines) throws InterruptedException, ExecutionException {
         boolean writesFiles = lines.stream().anyMatch(line -> line.contains(Script.BULK_ROWS));
+        compareVariants(lines, variant -> writesFiles || !variant.usesFiles());
+    }
+
+    private static void compareVariants(List<String> lines, Predicate<Variant> isSelected)
+            throws InterruptedException, ExecutionException {
         Map<Variant, Future<List<String>>> runs = new LinkedHashMap<>();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             for (Variant variant : Variant.values()) {
-                if (writesFiles || !variant.usesFiles()) {
+                if (isSelected.test(variant)) {
                     runs.put(
                             variant,
                             threads.submit(

@@ -136,12 +136,21 @@ final class ScanPrinter {
     private static String printColumn(ColumnDefinition column, FileGroup group) {
         SqlType storedType = group.storedTypesByColumnId.get(column.id());
         if (storedType == null) {
-            return ConstantPrinter.printConstant(column.type(), column.parseMissingValue());
+            return printMissingValue(column, "file_row_number");
         }
         String sql = ParquetFiles.formatDecodedColumn("c" + column.id(), storedType, group.layoutVersion);
         return storedType.equals(column.type()) && !group.shortDecimalTypesByColumnId.containsKey(column.id())
                 ? sql
                 : "CAST(" + sql + " AS " + DuckDbTypes.formatType(column.type()) + ")";
+    }
+
+    /**
+     * With a constant, DuckDB could prove a scan empty and skip other inputs of the query, so that their errors would reveal
+     * whether a view's hidden rows have another value. It cannot fold a reference to {@code nonNullColumnName}.
+     */
+    private static String printMissingValue(ColumnDefinition column, String nonNullColumnName) {
+        return "CASE WHEN " + nonNullColumnName + " IS NOT NULL THEN "
+                + ConstantPrinter.printConstant(column.type(), column.parseMissingValue()) + " END";
     }
 
     private String printMemoryRows(List<Segment> segments) {
@@ -164,7 +173,8 @@ final class ScanPrinter {
     /** If needed, an extra column holds each row's address, or -1 for a deleted row. */
     private String printMemoryGroup(List<Segment> segments, List<ColumnDefinition> storedColumns) {
         boolean hasDeletions = segments.stream().anyMatch(ScanPrinter::hasDeletions);
-        boolean hasAddressColumn = needsAddress || hasDeletions || storedColumns.isEmpty();
+        boolean hasAddressColumn =
+                needsAddress || hasDeletions || columns.isEmpty() || storedColumns.size() < columns.size();
         String addressName = "c" + storedColumns.size();
         List<String> items = new ArrayList<>();
         int storedIndex = 0;
@@ -173,7 +183,7 @@ final class ScanPrinter {
                     storedIndex < storedColumns.size()
                                     && storedColumns.get(storedIndex).id() == column.id()
                             ? "c" + storedIndex++
-                            : ConstantPrinter.printConstant(column.type(), column.parseMissingValue()));
+                            : printMissingValue(column, addressName));
         }
         if (needsAddress) {
             items.add(addressName);

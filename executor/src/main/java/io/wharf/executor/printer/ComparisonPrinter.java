@@ -9,6 +9,7 @@ import io.wharf.data.VectorKind;
 import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.sql.function.CastFunctions;
 import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** Prints comparisons. Numerics stay native wherever that is exact, so that filters reach the scans. */
@@ -79,6 +81,13 @@ final class ComparisonPrinter {
     }
 
     String printInList(Expression.InList in) {
+        if (!(in.operand() instanceof Expression.LetValue)
+                && Expressions.getVolatility(in.operand()) == Volatility.VOLATILE) {
+            // DuckDB's rule in_clause copies the operand into one comparison for each item.
+            return expressions.printExpression(new Expression.Let(
+                    in.operand(),
+                    new Expression.InList(new Expression.LetValue(in.operand().type()), in.items())));
+        }
         List<String> keys = printKeys(Expressions.getOperands(in));
         return "(" + keys.getFirst() + " IN (" + String.join(", ", keys.subList(1, keys.size())) + "))";
     }
@@ -143,6 +152,10 @@ final class ComparisonPrinter {
                 .filter(ExpressionPrinter::needsKey)
                 .findFirst()
                 .orElse(null);
+        if (keyType == null && exceedsCommonPrecision(narrowed)) {
+            int scale = findMaxOfTypes(narrowed, SqlType::scale);
+            return narrowed.stream().map(number -> printSplitKey(number, scale)).toList();
+        }
         if (keyType == null) {
             boolean hasConstant = narrowed.stream().anyMatch(Expression.Constant.class::isInstance);
             boolean hasInfinity = narrowed.stream().anyMatch(ComparisonPrinter::isInfiniteDateTime);
@@ -171,6 +184,33 @@ final class ComparisonPrinter {
                 .toList();
     }
 
+    /** Returns whether {@code operands} are numbers that no one DECIMAL holds. DuckDB would round them, or overflow. */
+    private static boolean exceedsCommonPrecision(List<Expression> operands) {
+        return operands.stream().map(Expression::type).allMatch(CastFunctions::isExactNumber)
+                && findMaxOfTypes(operands, NumericTypes::countIntegerDigits) + findMaxOfTypes(operands, SqlType::scale)
+                        > SqlType.MAX_NUMERIC_PRECISION;
+    }
+
+    private static int findMaxOfTypes(List<Expression> numbers, ToIntFunction<SqlType> getDigitCount) {
+        return numbers.stream()
+                .map(number -> NumericTypes.findExactType(number.type()))
+                .mapToInt(getDigitCount)
+                .max()
+                .orElseThrow();
+    }
+
+    /** Returns the sort key of the integer part of {@code number} and of its fraction, with {@code scale} digits. */
+    private String printSplitKey(Expression number, int scale) {
+        SqlType type = NumericTypes.findExactType(number.type());
+        String fraction = type.scale() == 0 ? "0" : "n - " + ConstantPrinter.printCast("trunc(n)", type);
+        return "invoke(lambda n: CASE WHEN n IS NOT NULL THEN create_sort_key(%s, 'ASC NULLS LAST', %s, 'ASC NULLS LAST') END, %s)"
+                .formatted(
+                        ConstantPrinter.printCast("trunc(n)", SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, 0)),
+                        ConstantPrinter.printCast(
+                                fraction, SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, scale)),
+                        expressions.printExpression(number));
+    }
+
     /** Returns whether {@code type} has more integer digits than DuckDB's form of an unconstrained numeric. */
     static boolean exceedsKeyRange(SqlType type) {
         return CastFunctions.isExactNumber(type)
@@ -179,7 +219,7 @@ final class ComparisonPrinter {
     }
 
     /** Wraps {@code sql} in an identity function that no rule of DuckDB matches. */
-    private static String hideFromOptimizer(String sql) {
+    static String hideFromOptimizer(String sql) {
         return "greatest(" + sql + ")";
     }
 

@@ -1,10 +1,11 @@
 package io.wharf.executor.printer;
 
 import io.wharf.common.WharfException;
-import io.wharf.data.TypeKind;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.printer.SelectBlock.Clause;
 import io.wharf.executor.rewrite.EvaluationBarriers;
+import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -88,8 +88,7 @@ public final class PlanPrinter {
             case Plan.TableFunction function -> printTableFunction(function);
             case Plan.Filter filter ->
                 printBlock(filter.input()).addClause(Clause.WHERE, expressions.printCondition(filter.condition()));
-            case Plan.Project project ->
-                printBlock(project.input()).addClause(Clause.SELECT, printAssignments(project.assignments()));
+            case Plan.Project project -> printProject(project);
             case Plan.Join join -> printJoin(join);
             case Plan.Aggregate aggregate -> aggregates.printAggregate(aggregate, printBlock(aggregate.input()));
             case Plan.Window window -> aggregates.printWindow(window, printBlock(window.input()));
@@ -109,6 +108,15 @@ public final class PlanPrinter {
                                         .collect(Collectors.joining(", ", "RECURSIVE ", "")));
             case Plan.CommonTableScan scan -> createBlock("w" + scan.id(), scan.outputs());
         };
+    }
+
+    /** DuckDB evaluates a select list before the sort of the same block, which would number identity values out of order. */
+    private SelectBlock printProject(Plan.Project project) {
+        SelectBlock input = printBlock(project.input());
+        boolean isVolatile = Plans.getExpressions(project).stream()
+                .anyMatch(expression -> Expressions.getVolatility(expression) == Volatility.VOLATILE);
+        return (isVolatile ? input.finishSort() : input)
+                .addClause(Clause.SELECT, printAssignments(project.assignments()));
     }
 
     private SelectBlock createBlock(String relation, List<Symbol> columns) {
@@ -238,7 +246,23 @@ public final class PlanPrinter {
     }
 
     private static SelectBlock printSort(SelectBlock input, List<SortKey> keys) {
-        return keys.isEmpty() ? input : input.addClause(Clause.ORDER_BY, ExpressionPrinter.printSortKeys(keys));
+        return keys.isEmpty() ? input : input.addClause(Clause.ORDER_BY, printOrderBy(keys));
+    }
+
+    /**
+     * If the first key is a column, DuckDB's rule top_n filters its scan by the current bound, even through an outer join or
+     * DISTINCT ON. It traces no key through a function, and none of a nested type.
+     */
+    private static String printOrderBy(List<SortKey> keys) {
+        SortKey first = keys.getFirst();
+        String firstKey = ExpressionPrinter.printKey(
+                ExpressionPrinter.printSymbol(first.symbol()),
+                ExpressionPrinter.checkOrdered(first.symbol().type()));
+        boolean isNested = first.symbol().type().elementType() != null
+                || NumericTypes.isUnconstrained(first.symbol().type());
+        return (isNested ? firstKey : ComparisonPrinter.hideFromOptimizer(firstKey))
+                + ExpressionPrinter.printDirection(first)
+                + (keys.size() == 1 ? "" : ", " + ExpressionPrinter.printSortKeys(keys.subList(1, keys.size())));
     }
 
     private String printRowCount(Expression count) {
@@ -254,22 +278,16 @@ public final class PlanPrinter {
                 + printRowCount(Lowering.lowerOffset(limit));
     }
 
-    /** DuckDB pushes a filter into both inputs of EXCEPT, although it may distinguish equal values. OFFSET prevents that. */
+    /** DuckDB pushes a filter into both inputs of EXCEPT, even if it is volatile or distinguishes equal values. OFFSET prevents that. */
     private SelectBlock printSetOperationBlock(Plan.SetOperation operation) {
         SelectBlock block = createBlock("(" + printSetOperation(operation) + ")", operation.outputs());
-        boolean needsBarrier = operation.operator() == Plan.SetOperator.EXCEPT
-                && operation.getOutputTypes().stream()
-                        .map(type -> Objects.requireNonNullElse(type.elementType(), type)
-                                .kind())
-                        .anyMatch(Set.of(TypeKind.INTERVAL, TypeKind.REAL, TypeKind.DOUBLE)::contains);
-        return needsBarrier ? block.addClause(Clause.LIMIT, "ALL OFFSET 0") : block;
+        return operation.operator() == Plan.SetOperator.EXCEPT ? block.addClause(Clause.LIMIT, "ALL OFFSET 0") : block;
     }
 
     private SelectBlock printDistinctOn(Plan.DistinctOn distinct) {
         String keys = ExpressionPrinter.printKeys(distinct.keys());
         SelectBlock block = createBlock("(" + printBlock(distinct.input()).printSql() + ")", List.of());
-        String orderBy =
-                distinct.orderBy().isEmpty() ? "" : " ORDER BY " + ExpressionPrinter.printSortKeys(distinct.orderBy());
+        String orderBy = distinct.orderBy().isEmpty() ? "" : " ORDER BY " + printOrderBy(distinct.orderBy());
         return createBlock(
                 "("
                         + block.addClause(Clause.SELECT, "DISTINCT ON (" + keys + ") *")

@@ -14,25 +14,42 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Lowers correlated IN, ANY and ALL subqueries. DuckDB distinguishes FALSE from NULL correctly only for one operand and
- * a query without nested subqueries, volatile calls and outer arrays.
+ * a query without nested subqueries, volatile calls and outer arrays. Inside a correlated subquery, it can also give the
+ * correlation keys to an uncorrelated one.
  */
 record QuantifierLowering(Predicate<Plan> isCorrelated, Function<SqlType, Symbol> createSymbol) {
-    Plan lowerNode(Plan node) {
-        return Plans.mapExpressions(node, expression -> lowerExpression(expression, node instanceof Plan.Filter));
+    Plan lowerQuery(Plan query) {
+        return lowerNode(query, false);
+    }
+
+    /** @param isNested whether {@code node} is part of a correlated subquery or of the right input of a lateral join */
+    private Plan lowerNode(Plan node, boolean isNested) {
+        boolean isLateral = node instanceof Plan.Join join && join.lateral();
+        Plan lowered = Plans.mapInputs(
+                node, input -> lowerNode(input, isNested || (isLateral && input.equals(((Plan.Join) node).right()))));
+        return Plans.mapExpressions(
+                lowered, expression -> lowerExpression(expression, node instanceof Plan.Filter, isNested || isLateral));
     }
 
     /** @param isCondition whether NULL has the same effect as FALSE */
-    private Expression lowerExpression(Expression expression, boolean isCondition) {
+    private Expression lowerExpression(Expression expression, boolean isCondition, boolean isNested) {
         boolean hasConditions =
                 isCondition && (expression instanceof Expression.And || expression instanceof Expression.Or);
-        Expression lowered = Expressions.mapOperands(expression, operand -> lowerExpression(operand, hasConditions));
-        if (!(lowered instanceof Expression.SubqueryComparison comparison) || !isCorrelated.test(comparison.query())) {
+        Expression lowered = Expressions.mapSubquery(
+                Expressions.mapOperands(expression, operand -> lowerExpression(operand, hasConditions, isNested)),
+                query -> lowerNode(query, isNested || isCorrelated.test(query)));
+        if (!(lowered instanceof Expression.SubqueryComparison comparison)) {
             return lowered;
         }
         boolean isSemiJoin = isCondition && !comparison.all();
+        boolean isIndependent = !isCorrelated.test(comparison.query());
+        if (isIndependent && (!isNested || isSemiJoin || comparison.operands().size() == 1)) {
+            return comparison;
+        }
         if (comparison.operands().size() == 1
                 ? (isSemiJoin || isPlainQuery(comparison.query()))
                 : !ComparisonPrinter.isMembership(comparison)) {
@@ -41,9 +58,33 @@ record QuantifierLowering(Predicate<Plan> isCorrelated, Function<SqlType, Symbol
         if (Expressions.getVolatility(comparison) == Volatility.VOLATILE) {
             throw WharfException.createUnsupported("comparing a volatile value with this correlated subquery");
         }
+        if (isIndependent) {
+            return lowerMembership(comparison);
+        }
         return isSemiJoin
                 ? new Expression.Exists(new Plan.Filter(comparison.query(), compareRow(comparison)))
                 : aggregateComparisons(comparison);
+    }
+
+    /** Finds equal rows with a hash join, so that only rows with a NULL are compared with all rows of the other side. */
+    private static Expression lowerMembership(Expression.SubqueryComparison comparison) {
+        Plan query = comparison.query();
+        Expression isEqual = Lowering.compareColumns(ComparisonOperator.EQUAL, comparison.operands(), query);
+        List<Expression> columns =
+                query.outputs().stream().<Expression>map(Expression.Column::new).toList();
+        Expression isUnknown = new Expression.Or(Stream.of(comparison.operands(), columns)
+                .map(side -> new Expression.Or(
+                        side.stream().<Expression>map(Expression.IsNull::new).toList()))
+                .<Expression>map(hasNull -> new Expression.Exists(
+                        new Plan.Filter(query, new Expression.And(List.of(hasNull, new Expression.IsNull(isEqual))))))
+                .toList());
+        Expression isMember = new Expression.Case(
+                SqlType.BOOLEAN,
+                List.of(
+                        new Expression.When(new Expression.Exists(new Plan.Filter(query, isEqual)), Expressions.TRUE),
+                        new Expression.When(isUnknown, new Expression.Constant(SqlType.BOOLEAN, null))),
+                Expressions.FALSE);
+        return comparison.all() ? new Expression.Not(isMember) : isMember;
     }
 
     private static boolean isPlainQuery(Plan query) {

@@ -50,6 +50,11 @@ final class SelectBlock {
         return block;
     }
 
+    /** Returns a block with the same rows, whose further clauses are evaluated after any ORDER BY of this one. */
+    SelectBlock finishSort() {
+        return clauses.containsKey(Clause.ORDER_BY) ? new SelectBlock(printSubquery(), aliases) : this;
+    }
+
     /** Returns a block that joins this one with {@code right}. */
     SelectBlock addJoin(String joinKeywords, SelectBlock right, String conditionClause) {
         String leftItem = clauses.size() == 1 ? clauses.firstEntry().getValue() : printSubquery();

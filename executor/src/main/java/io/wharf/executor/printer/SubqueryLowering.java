@@ -45,7 +45,7 @@ final class SubqueryLowering {
                 plan,
                 node -> node instanceof Plan.Join join ? JoinLowering.lowerJoin(join, lowering::createSymbol) : node);
         QuantifierLowering quantifiers = new QuantifierLowering(lowering::isCorrelated, lowering::createSymbol);
-        Plan aggregated = Plans.rewriteExpressions(Plans.rewrite(joined, quantifiers::lowerNode), lowering::lowerArray);
+        Plan aggregated = Plans.rewriteExpressions(quantifiers.lowerQuery(joined), lowering::lowerArray);
         return Plans.rewrite(lowering.inputOrder.rewritePlan(aggregated), lowering::lowerNode);
     }
 

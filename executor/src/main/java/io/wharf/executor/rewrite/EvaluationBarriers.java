@@ -27,7 +27,7 @@ import java.util.Set;
  * only reads a fallible computed column, and reorders conditions that no projection separates. So a barrier is a
  * projection that adds a column {@code zero},
  * and the condition reads its exposed symbols through {@code CASE WHEN zero + zero = 0 THEN symbol END}. All other
- * conditions, and the filters that joins derive at run time, still pass the projection.
+ * conditions still pass the projection.
  */
 public final class EvaluationBarriers {
     private static final int FIRST_SYMBOL_ID = 3 << 27;

@@ -17,13 +17,13 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the expressions of one plan that can raise an error. Every function and cast can, unless it is listed here. A
+ * Finds the expressions of one plan that can raise an error. Every function and cast can, unless it is listed here, and {@code TotalFunctionTest} runs the listed ones on edge values. A
  * symbol is <em>exposed</em> by an expression if the occurrence or the message of an error can depend on its value.
  */
 public final class Fallibility {
     private static final Set<String> TOTAL_FUNCTIONS = Set.of(("lower upper length char_length character_length "
                     + "octet_length position strpos starts_with ^@ left right btrim ltrim rtrim greatest least "
-                    + "isfinite random now")
+                    + "isfinite now")
             .split(" "));
 
     /** These fail only for their first argument, a unit or a time zone, or at the limits of the timestamp range. */
@@ -227,6 +227,7 @@ public final class Fallibility {
             case "||" -> arguments.stream().allMatch(argument -> argument.type().kind() == TypeKind.TEXT);
             case "substring", "substr" -> arguments.stream().skip(1).allMatch(Fallibility::isPositiveInteger);
             case "/", "%", "mod" -> isPositiveInteger(arguments.getLast());
+            case "random" -> arguments.isEmpty();
             case JsonbEquality.KEY_FUNCTION -> true;
             default -> TOTAL_FUNCTIONS.contains(name);
         };

@@ -22,8 +22,15 @@ import org.jspecify.annotations.Nullable;
  * or, if {@code negated}, {@code <> ALL}.
  */
 public record Membership(Expression source, List<Expression> operands, boolean negated) {
-    /** The members that the operands' layout can hold. {@code table} is null if the set itself is NULL. */
-    private record MemberSet(@Nullable GroupTable table, boolean empty, boolean hasNull) {}
+    /**
+     * @param table the members that the operands' layout can hold; null if the set itself is NULL
+     * @param inexactMembers the batches with other members, which can still make a comparison of rows NULL
+     */
+    private record MemberSet(
+            @Nullable GroupTable table, List<ConvertedMembers> inexactMembers, boolean empty, boolean hasNull) {}
+
+    /** In {@code converted}, a value of {@code original} that the operands' layout cannot hold is NULL. */
+    private record ConvertedMembers(RowBatch original, RowBatch converted) {}
 
     /** Comparing a row with this many members costs as much as processing one row. */
     private static final int COMPARISONS_PER_ROW = 8;
@@ -108,14 +115,22 @@ public record Membership(Expression source, List<Expression> operands, boolean n
     /** Returns whether a member equals row {@code index} of {@code values} in all columns in which neither is NULL. */
     private static boolean matchesApartFromNulls(RowBatch values, int index, MemberSet members, Execution execution) {
         RowBatch keys = Objects.requireNonNull(members.table()).getKeys();
-        execution.chargeRows(keys.rowCount() / COMPARISONS_PER_ROW);
+        return matchesApartFromNulls(values, index, new ConvertedMembers(keys, keys), execution)
+                || members.inexactMembers().stream()
+                        .anyMatch(batch -> matchesApartFromNulls(values, index, batch, execution));
+    }
+
+    private static boolean matchesApartFromNulls(
+            RowBatch values, int index, ConvertedMembers members, Execution execution) {
+        RowBatch keys = members.converted();
+        execution.chargeRows(Math.ceilDiv(keys.rowCount(), COMPARISONS_PER_ROW));
         for (int memberIndex = 0; memberIndex < keys.rowCount(); memberIndex++) {
             boolean matches = true;
             for (int columnIndex = 0; matches && columnIndex < keys.columns().size(); columnIndex++) {
                 ColumnVector value = values.getColumn(columnIndex);
                 ColumnVector key = keys.getColumn(columnIndex);
                 matches = value.isNull(index)
-                        || key.isNull(memberIndex)
+                        || members.original().getColumn(columnIndex).isNull(memberIndex)
                         || Vectors.areNotDistinct(value, index, key, memberIndex);
             }
             if (matches) {
@@ -136,25 +151,30 @@ public record Membership(Expression source, List<Expression> operands, boolean n
     private MemberSet buildMemberSet(Execution execution) {
         List<RowBatch> batches = evaluateMembers(execution);
         if (batches == null) {
-            return new MemberSet(null, false, true);
+            return new MemberSet(null, List.of(), false, true);
         }
         List<SqlType> types = getOperandTypes();
         GroupTable table = new GroupTable(types);
+        List<ConvertedMembers> inexactMembers = new ArrayList<>();
         boolean hasNull = false;
         for (RowBatch batch : batches) {
             hasNull |= hasAny(Vectors.findNullRows(batch));
-            table.addGroups(convertMembers(batch, types));
+            RowBatch converted = Vectors.convertExactly(batch, types);
+            RowBatch exactMembers = selectExactMembers(batch, converted);
+            table.addGroups(exactMembers);
+            if (exactMembers.rowCount() < batch.rowCount()) {
+                inexactMembers.add(new ConvertedMembers(batch, converted));
+            }
         }
-        return new MemberSet(table, batches.stream().allMatch(batch -> batch.rowCount() == 0), hasNull);
+        return new MemberSet(table, inexactMembers, batches.stream().allMatch(batch -> batch.rowCount() == 0), hasNull);
     }
 
-    /** Omits each member with a value that {@code types} cannot hold. */
-    private static RowBatch convertMembers(RowBatch members, List<SqlType> types) {
-        RowBatch converted = Vectors.convertExactly(members, types);
+    /** Omits each member with a value that the conversion has replaced by NULL. */
+    private static RowBatch selectExactMembers(RowBatch members, RowBatch converted) {
         IntArrayList indexes = new IntArrayList(members.rowCount());
         for (int index = 0; index < members.rowCount(); index++) {
             boolean isExact = true;
-            for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
+            for (int columnIndex = 0; columnIndex < members.columns().size(); columnIndex++) {
                 isExact &= converted.getColumn(columnIndex).isNull(index)
                         == members.getColumn(columnIndex).isNull(index);
             }
