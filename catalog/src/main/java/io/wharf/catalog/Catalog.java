@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
  * can use it. Every method reads or writes storage, and may throw {@link io.wharf.store.StoreUnavailableException}.
  */
 public final class Catalog {
-    /** Exists in every warehouse. */
+    /** Exists in every warehouse, under its {@link ClusterIdentity#getKeyPrefix}. */
     public static final String TOPOLOGY_KEY = "catalog/topology";
 
     private static final String HEARTBEAT_PREFIX = "catalog/heartbeats/";

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.deser.std.StdDelegatingDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.util.StdConverter;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -16,13 +17,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 
-/** Stores records as versioned JSON objects: {@code {"formatVersion": 1, "value": {...}}}. */
+/**
+ * Stores records as versioned JSON objects: {@code {"formatVersion": 1, "value": {...}, "writeId": "...", "crc32c": N}}. The random
+ * {@code writeId} keeps an object from returning to earlier bytes, whose S3 ETag a delayed conditional write would match.
+ * {@code crc32c} covers the bytes before its field. Both are optional in stored objects.
+ */
 public final class JsonObjects {
     private static final int FORMAT_VERSION = 1;
+    private static final String CHECKSUM_FIELD = "crc32c";
     private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setVisibility(PropertyAccessor.ALL, JsonAutoDetect.Visibility.NONE)
@@ -73,9 +80,12 @@ public final class JsonObjects {
 
     public static ByteString encodeValue(Object value) {
         try {
-            return ByteString.copyFrom(MAPPER.writeValueAsBytes(MAPPER.createObjectNode()
+            byte[] envelope = MAPPER.writeValueAsBytes(MAPPER.createObjectNode()
                     .put("formatVersion", FORMAT_VERSION)
-                    .putPOJO("value", value)));
+                    .putPOJO("value", value)
+                    .put("writeId", UUID.randomUUID().toString()));
+            ByteString fields = ByteString.copyFrom(envelope, 0, envelope.length - 1);
+            return fields.concat(formatTrailer(computeChecksum(fields)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -91,11 +101,28 @@ public final class JsonObjects {
                         "object %s has format version %d, but this release reads version %d"
                                 .formatted(key, formatVersion, FORMAT_VERSION));
             }
+            if (root.has(CHECKSUM_FIELD)) {
+                int checksum = root.get(CHECKSUM_FIELD).asInt();
+                if (computeChecksum(content.substring(
+                                0, content.size() - formatTrailer(checksum).size()))
+                        != checksum) {
+                    throw new WharfException(
+                            SqlState.DATA_CORRUPTED, "object %s does not match its checksum".formatted(key));
+                }
+            }
             return MAPPER.treeToValue(root.get("value"), type);
         } catch (IOException e) {
             throw new WharfException(
                     SqlState.DATA_CORRUPTED, "object %s is not a valid %s".formatted(key, type.getSimpleName()), e);
         }
+    }
+
+    private static ByteString formatTrailer(int checksum) {
+        return ByteString.copyFromUtf8(",\"" + CHECKSUM_FIELD + "\":" + checksum + "}");
+    }
+
+    private static int computeChecksum(ByteString fields) {
+        return Hashing.crc32c().hashBytes(fields.asReadOnlyByteBuffer()).asInt();
     }
 
     private static final class ByteStringToArray extends StdConverter<ByteString, byte[]> {

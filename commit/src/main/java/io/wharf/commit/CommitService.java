@@ -230,7 +230,7 @@ public final class CommitService implements AutoCloseable {
 
     /** Returns the database of a record from {@link #getTopology}, without a storage request. */
     public Database getDatabase(DatabaseRecord record) {
-        return databases.computeIfAbsent(record.id(), id -> new Database(record, node));
+        return databases.computeIfAbsent(record.id(), id -> new Database(record, node, this::getDatabase));
     }
 
     /**

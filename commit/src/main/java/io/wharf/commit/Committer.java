@@ -250,7 +250,7 @@ final class Committer {
             case UNKNOWN -> {
                 archive.archiveWhenDecided(id);
                 throw new WharfException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "the outcome of the commit is unknown")
-                        .withDetail("transaction_id=" + id)
+                        .withDetail("transaction_id=" + new QualifiedTransactionId(id, replica.getDatabaseId()))
                         .withHint("Look up the transaction id before you retry.");
             }
         };

@@ -16,6 +16,7 @@ import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
+import java.util.function.Function;
 
 /** One database as a compute node uses it. Thread-safe. Errors are {@link WharfException}s; after DROP, 57P04. */
 public final class Database {
@@ -27,8 +28,10 @@ public final class Database {
     private final OutcomeResolver resolver;
     private final OutcomeArchive archive;
     private final DatabaseHistory history;
+    private final Function<DatabaseRecord, Database> databaseLookup;
 
-    Database(DatabaseRecord record, NodeServices node) {
+    Database(DatabaseRecord record, NodeServices node, Function<DatabaseRecord, Database> databaseLookup) {
+        this.databaseLookup = databaseLookup;
         this.record = record;
         this.node = node;
         ManifestLog log = new ManifestLog(node.environment().store(), record.id());
@@ -125,9 +128,24 @@ public final class Database {
         return createCommitter().commitMaintenance(changes);
     }
 
-    /** Looks up the transaction id of a 40003 error. A transaction that is still pending is aborted. */
+    /** Looks up the transaction id of a 40003 error in any database. A transaction that is still pending is aborted. */
     public TransactionOutcome findOutcome(String transactionId) {
-        TransactionId id = TransactionId.parseId(transactionId);
+        QualifiedTransactionId id = QualifiedTransactionId.parseId(transactionId);
+        if (id.databaseId() == null) {
+            // The attempt may belong to another database, so its absence from this log decides nothing.
+            return findOwnOutcome(id.attempt()) == TransactionOutcome.COMMITTED
+                    ? TransactionOutcome.COMMITTED
+                    : archive.readOutcome(id.attempt());
+        }
+        DatabaseRecord target = id.databaseId().equals(record.id())
+                ? record
+                : node.membership().refreshTopology(Duration.ZERO).databases().get(id.databaseId());
+        return target == null || target.dropped()
+                ? TransactionOutcome.UNKNOWN
+                : databaseLookup.apply(target).findOwnOutcome(id.attempt());
+    }
+
+    private TransactionOutcome findOwnOutcome(TransactionId id) {
         TransactionOutcome outcome = resolver.resolveOutcome(
                         openReplica(), id, node.getOptions().responseTimeout())
                 .outcome();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.wharf.catalog.ClusterStore;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.DatabaseHistory;
 import io.wharf.commit.PinnedSnapshot;
@@ -106,8 +107,9 @@ class GarbageCollectionTest extends InProcessCluster {
                 .sum();
         assertThat(second.getCopiedBytes()).isLessThanOrEqualTo(otherBytes);
 
-        InMemoryObjectStore restored = new InMemoryObjectStore();
-        new BackupRestorer(location, null).restoreBackup(restored);
+        InMemoryObjectStore target = new InMemoryObjectStore();
+        new BackupRestorer(location, null).restoreBackup(target);
+        ClusterStore restored = ClusterStore.openExisting(target);
         StorageVerifier.Report report = new StorageVerifier(restored, createTableStorage(restored)).verifyCluster();
         assertThat(report.problems()).isEmpty();
         assertThat(report.objectCount())

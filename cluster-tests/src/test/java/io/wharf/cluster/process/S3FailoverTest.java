@@ -26,7 +26,7 @@ class S3FailoverTest {
     void pausedAndKilledOwnersLoseNoAcknowledgedCommit() throws Exception {
         try (MinioServer minio = new MinioServer(directory);
                 TestCluster cluster = TestCluster.startConfigured(
-                        directory, formatConfiguration(minio.getConfig()), "ingest", "etl");
+                        directory, formatConfiguration(minio.getConfig(), directory), "ingest", "etl");
                 InsertLoad load = new InsertLoad(cluster, "commits", "ingest-0", "etl-0")) {
             assertThat(cluster.readStatus().findValuesAsText("role")).containsOnly("compute");
             cluster.executeSql("etl-0", "CREATE TABLE bulk AS SELECT n FROM generate_series(1, 100000) AS n");
@@ -47,7 +47,7 @@ class S3FailoverTest {
         }
     }
 
-    private String formatConfiguration(S3Config config) throws IOException {
+    static String formatConfiguration(S3Config config, Path directory) throws IOException {
         Path keyFile = directory.resolve("s3.secret");
         PrivateFiles.writeFile(keyFile, config.secretAccessKey());
         return """

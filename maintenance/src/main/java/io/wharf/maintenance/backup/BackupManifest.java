@@ -3,11 +3,18 @@ package io.wharf.maintenance.backup;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.commit.log.LogRoot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The description of one backup. It is written last, so a backup that has one is complete. */
-public record BackupManifest(String name, AccessPolicy policy, List<Database> databases) {
-    static final String KEY_PREFIX = "backups/";
-    static final String KEY_SUFFIX = ".json";
+/**
+ * The description of one backup. It is written last, so a backup that has one is complete.
+ *
+ * @param clusterId null if the cluster had no {@link ClusterIdentity}
+ */
+public record BackupManifest(
+        String name,
+        AccessPolicy policy,
+        List<Database> databases,
+        @Nullable String clusterId) {
 
     /** A database as of {@code version}: the checkpoint that {@code root} names, the log after it, and their files. */
     public record Database(

@@ -1,9 +1,12 @@
 package io.wharf.maintenance.backup;
 
-import com.google.protobuf.ByteString;
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterIdentity;
+import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.DatabaseRecord;
-import io.wharf.catalog.JsonObjects;
 import io.wharf.catalog.Lease;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.ManifestLog;
@@ -11,8 +14,6 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,17 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies one backup into empty storage. The result names no node, so it cannot reach the original cluster. */
 public final class BackupRestorer {
-    private final BackupLocation location;
+    private final BackupIndex index;
     private final BackupManifest manifest;
 
     /** Reads the manifest of the backup {@code name}, or of the newest one if that is null. */
     public BackupRestorer(BackupLocation location, @Nullable String name) throws IOException {
-        this.location = location;
-        List<String> names = location.listKeys(BackupManifest.KEY_PREFIX).stream()
-                .filter(key -> key.endsWith(BackupManifest.KEY_SUFFIX))
-                .map(key -> key.substring(
-                        BackupManifest.KEY_PREFIX.length(), key.length() - BackupManifest.KEY_SUFFIX.length()))
-                .toList();
+        this.index = new BackupIndex(location);
+        List<String> names = index.listNames();
         if (names.isEmpty() || (name != null && !names.contains(name))) {
             throw new WharfException(
                     SqlState.UNDEFINED_OBJECT,
@@ -38,27 +35,22 @@ public final class BackupRestorer {
                             ? "the location has no complete backup"
                             : "backup %s does not exist; the location has %s".formatted(name, names));
         }
-        this.manifest = Transfers.runTransfer(
-                BackupManifest.KEY_PREFIX + (name == null ? names.getLast() : name) + BackupManifest.KEY_SUFFIX,
-                (key, file) -> JsonObjects.decodeValue(
-                        key, ByteString.copyFrom(Files.readAllBytes(fetchFile(key, file))), BackupManifest.class));
+        this.manifest = index.readManifest(name == null ? names.getLast() : name);
     }
 
     public BackupManifest getManifest() {
         return manifest;
     }
 
-    /** The topology is written last, so an interrupted call can be repeated. No compute node may use {@code store} yet. */
-    public void restoreBackup(ObjectStore store) {
+    /** No compute node can open {@code storage} until this returns, and an interrupted call can be repeated. */
+    public void restoreBackup(ObjectStore storage) {
+        ClusterIdentity identity = ClusterIdentity.beginRestore(storage);
+        Stopwatch sinceClaim = Stopwatch.createStarted();
+        ClusterStore store = new ClusterStore(storage, identity, Ticker.systemTicker());
         Catalog catalog = new Catalog(store);
-        if (!catalog.readTopology().equals(Topology.EMPTY)) {
-            throw createOccupiedError();
-        }
         SortedMap<String, DatabaseRecord> records = new TreeMap<>();
         for (BackupManifest.Database database : manifest.databases()) {
             ManifestLog log = new ManifestLog(store, database.id());
-            // An interrupted restore of a later backup may have left entries that would continue this log.
-            store.listAllObjects(log.getDatabasePrefix()).forEach(object -> store.deleteObject(object.key()));
             log.updateRoot(_ -> database.root());
             Lease vacantLease = new Lease(database.groupName(), "", 0, database.epoch());
             records.put(
@@ -66,29 +58,15 @@ public final class BackupRestorer {
                     new DatabaseRecord(database.id(), database.name(), database.groupName(), vacantLease, false));
         }
         Transfers.runTransfers(manifest.listObjects(), (object, file) -> {
-            Transfers.verifyFile(fetchFile(object.backupKey(), file), object);
+            Transfers.verifyFile(index.fetchFile(object.backupKey(), file), object);
             store.putFile(object.key(), file);
             return object;
         });
         catalog.updateAccessPolicy(_ -> manifest.policy());
-        catalog.updateTopology(topology -> {
-            if (!topology.nodes().isEmpty()) {
-                throw createOccupiedError();
-            }
-            return new Topology(topology.revision(), topology.nodes(), records, topology.maxRemovedIncarnation());
-        });
-    }
-
-    private static WharfException createOccupiedError() {
-        return new WharfException(
-                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "the storage already holds a cluster; restore into new storage, before any compute node starts");
-    }
-
-    private Path fetchFile(String key, Path file) throws IOException {
-        if (!location.getFile(key, file)) {
-            throw new WharfException(SqlState.DATA_CORRUPTED, key + " is missing from the backup");
-        }
-        return file;
+        catalog.updateTopology(topology ->
+                new Topology(topology.revision(), topology.nodes(), records, topology.maxRemovedIncarnation()));
+        // Until then, a process of a cluster that was deleted from this storage may still acknowledge commits.
+        Uninterruptibles.sleepUninterruptibly(ClusterStore.CONFIRMATION_VALIDITY.minus(sinceClaim.elapsed()));
+        identity.finishRestore(storage);
     }
 }

@@ -1,19 +1,24 @@
 package io.wharf.maintenance.backup;
 
+import com.google.protobuf.ByteString;
+import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterIdentity;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.JsonObjects;
+import io.wharf.catalog.Topology;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.HistoryRetention;
-import io.wharf.commit.log.LogFollower;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessList;
 import io.wharf.maintenance.backup.BackupManifest.Copy;
+import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.Changes;
 import io.wharf.table.TableStorage;
@@ -22,16 +27,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -39,14 +44,13 @@ import java.util.stream.LongStream;
  * checkpoint, whose files it mostly has. See journal/backup.md.
  */
 public final class BackupWriter {
-    private static final DateTimeFormatter NAME_FORMAT =
-            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
+    private static final int MAX_PASS_COUNT = 3;
     private static final int MAX_ATTEMPT_COUNT = 20;
 
     private final ObjectStore store;
     private final TableStorage tableStorage;
     private final BackupLocation location;
-    private final Set<String> storedKeys = ConcurrentHashMap.newKeySet();
+    private final Set<String> verifiedKeys = ConcurrentHashMap.newKeySet();
     private final AtomicLong copiedBytes = new AtomicLong();
 
     /** Log entries and counters are not shared between backups, since a restored cluster reuses their keys. */
@@ -60,18 +64,51 @@ public final class BackupWriter {
 
     /** Copies the roles, and one snapshot of each database that has every commit from before this call. */
     public BackupManifest writeBackup() throws IOException {
-        String name = NAME_FORMAT.format(Instant.now());
         Catalog catalog = new Catalog(store);
+        Optional<ClusterIdentity> identity = ClusterIdentity.findIdentity(store);
+        BackupIndex index = new BackupIndex(location);
+        Topology topology = catalog.readTopology();
+        index.checkCluster(identity, topology);
+        String name = index.reserveName();
+        AccessPolicy policy = catalog.readAccessPolicy();
+        AccessPolicy earlierPolicy;
         List<BackupManifest.Database> databases = new ArrayList<>();
-        for (DatabaseRecord database : catalog.readTopology().getLiveDatabases()) {
-            copyDatabase(database).ifPresent(databases::add);
-        }
-        return Transfers.runTransfer(
-                new BackupManifest(name, catalog.readAccessPolicy(), databases), (manifest, file) -> {
-                    Files.write(file, JsonObjects.encodeValue(manifest).toByteArray());
-                    location.putFile(BackupManifest.KEY_PREFIX + name + BackupManifest.KEY_SUFFIX, file);
-                    return manifest;
-                });
+        int passCount = 0;
+        // The snapshots refer to the policy's roles, so they are taken again if it has changed meanwhile.
+        do {
+            earlierPolicy = policy;
+            databases.clear();
+            for (DatabaseRecord database : catalog.readTopology().getLiveDatabases()) {
+                copyDatabase(database).ifPresent(databases::add);
+            }
+            policy = catalog.readAccessPolicy();
+        } while (!policy.equals(earlierPolicy) && ++passCount < MAX_PASS_COUNT);
+        // DROP DATABASE changes the topology first, so the policy has the access list of each database that is still
+        // live.
+        Set<String> liveIds = catalog.readTopology().getLiveDatabases().stream()
+                .map(DatabaseRecord::id)
+                .collect(Collectors.toSet());
+        databases.removeIf(database -> !liveIds.contains(database.id()));
+        BackupManifest manifest = new BackupManifest(
+                name,
+                addMigratedLists(policy, earlierPolicy, liveIds),
+                databases,
+                identity.map(ClusterIdentity::id).orElse(null));
+        index.checkCluster(identity, topology);
+        index.writeManifest(manifest);
+        return manifest;
+    }
+
+    /** Adds the access lists that have moved from the policy to a database's log, perhaps after its snapshot. The log's take precedence. */
+    private static AccessPolicy addMigratedLists(
+            AccessPolicy policy, AccessPolicy earlierPolicy, Set<String> databaseIds) {
+        Map<String, AccessList> lists = new TreeMap<>(policy.accessLists());
+        earlierPolicy.accessLists().forEach((key, list) -> {
+            if (!lists.containsKey(key) && databaseIds.stream().anyMatch(key::contains)) {
+                lists.put(key, list);
+            }
+        });
+        return new AccessPolicy(policy.roles(), lists);
     }
 
     public long getCopiedBytes() {
@@ -81,13 +118,10 @@ public final class BackupWriter {
     /** Returns empty if the database has been dropped. */
     private Optional<BackupManifest.Database> copyDatabase(DatabaseRecord database) throws IOException {
         ManifestLog log = new ManifestLog(store, database.id());
-        storedKeys.addAll(location.listKeys(log.getDatabasePrefix()));
         for (int attemptCount = 1; ; attemptCount++) {
             LogRoot root = log.readRoot();
             try {
-                LogFollower follower = new LogFollower(log, tableStorage);
-                follower.readToEnd();
-                return Optional.of(follower.getHead())
+                return Optional.of(StorageVerifier.replayWholeLog(log, tableStorage))
                         .filter(head -> !head.isDropped())
                         .map(head -> copySnapshot(database, log, root, head));
             } catch (WharfException exception) {
@@ -126,9 +160,11 @@ public final class BackupWriter {
             throw createMissingError(log.getEntryKey(baseVersion + 1));
         }
         // The counters are read after the head, so that they exceed every value in it.
-        List<String> keys = new ArrayList<>(baseVersion == 0 ? List.of() : List.of(root.checkpointKey()));
-        store.listAllObjects(log.getCounterPrefix()).forEach(counter -> keys.add(counter.key()));
-        objects.addAll(Transfers.runTransfers(keys, (key, file) -> storePrivateFile(key, downloadObject(key, file))));
+        objects.addAll(Transfers.runTransfers(store.listAllObjects(log.getCounterPrefix()), this::copyCounter));
+        if (baseVersion > 0) {
+            objects.add(Transfers.runTransfer(
+                    root.checkpointKey(), (key, file) -> storePrivateFile(key, downloadObject(key, file))));
+        }
         objects.addAll(Transfers.runTransfers(references, this::copySharedObject));
         HistoryRetention history = root.history();
         LogRoot copiedRoot = new LogRoot(baseVersion, root.checkpointKey(), baseVersion, baseVersion, false, null)
@@ -145,12 +181,23 @@ public final class BackupWriter {
 
     private Copy copySharedObject(ObjectReference reference, Path file) throws IOException {
         Copy object = new Copy(reference.getKey(), reference.getKey(), reference.getSizeBytes(), reference.getCrc32C());
-        if (!storedKeys.contains(object.key())) {
-            Transfers.verifyFile(downloadObject(object.key(), file), object);
-            storeFile(object, file);
-            storedKeys.add(object.key());
+        if (!verifiedKeys.contains(object.key())) {
+            if (!location.getFile(object.backupKey(), file) || !Transfers.matchesCopy(file, object)) {
+                Files.deleteIfExists(file);
+                Transfers.verifyFile(downloadObject(object.key(), file), object);
+                storeFile(object, file);
+            }
+            verifiedKeys.add(object.key());
         }
         return object;
+    }
+
+    /** Decodes the counter first, since the backup's own checksum would hide its damage. */
+    private Copy copyCounter(ObjectStore.ObjectSummary counter, Path file) throws IOException {
+        String key = counter.key();
+        var _ = JsonObjects.decodeValue(
+                key, ByteString.copyFrom(Files.readAllBytes(downloadObject(key, file))), Object.class);
+        return storePrivateFile(key, file);
     }
 
     private Copy storePrivateFile(String key, Path file) throws IOException {

@@ -49,8 +49,12 @@ final class Transfers {
         return MoreFiles.asByteSource(file).hash(Hashing.crc32c()).asInt();
     }
 
+    static boolean matchesCopy(Path file, BackupManifest.Copy object) throws IOException {
+        return Files.size(file) == object.sizeBytes() && computeChecksum(file) == object.crc32c();
+    }
+
     static void verifyFile(Path file, BackupManifest.Copy object) throws IOException {
-        if (Files.size(file) != object.sizeBytes() || computeChecksum(file) != object.crc32c()) {
+        if (!matchesCopy(file, object)) {
             throw new WharfException(
                     SqlState.DATA_CORRUPTED, object.backupKey() + " does not match its size and checksum");
         }

@@ -4,6 +4,8 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.JsonObjects;
+import io.wharf.catalog.Topology;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.LogFollower;
@@ -26,11 +28,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Checks that everything which the databases need is in storage and matches its checksum: the checkpoint, the log above
- * the floor, the objects that those entries add, and the objects of the oldest and the newest state. It only reads, needs no compute
+ * Checks that everything which the databases need is in storage and matches its checksum: the catalog, the counters, the
+ * checkpoints and the log from the floor on, the objects that those entries add, and the objects of the oldest and the newest state. It only reads, needs no compute
  * node, and may run beside writers and the garbage collector.
  */
 public final class StorageVerifier {
@@ -52,9 +56,19 @@ public final class StorageVerifier {
         long objectCount = 0;
         long byteCount = 0;
         List<String> problems = new ArrayList<>();
-        for (DatabaseRecord database : new Catalog(store).readTopology().getLiveDatabases()) {
+        Catalog catalog = new Catalog(store);
+        Topology topology = catalog.readTopology();
+        checkReadable(catalog::readAccessPolicy, problems);
+        for (String nodeId : topology.nodes().keySet()) {
+            checkReadable(() -> catalog.findPins(nodeId), problems);
+            checkReadable(() -> catalog.findHeartbeat(nodeId), problems);
+        }
+        for (DatabaseRecord database : topology.getLiveDatabases()) {
             String prefix = "database \"%s\": ".formatted(database.name());
             ManifestLog log = new ManifestLog(store, database.id());
+            for (String key : listJsonKeys(log)) {
+                checkReadable(() -> new JsonObjects(store).readValue(key, Object.class), problems);
+            }
             try {
                 Map<String, String> faultsByKey = new TreeMap<>();
                 for (ObjectReference object : listNeededObjects(log).values()) {
@@ -74,16 +88,45 @@ public final class StorageVerifier {
         return new Report(objectCount, byteCount, problems);
     }
 
-    /** Replays the log, which verifies its checksums and hash chain, and returns the needed objects by key. */
-    private Map<String, ObjectReference> listNeededObjects(ManifestLog log) {
-        // Listing first finds an entry behind a gap, at which the replay would stop as if the log ended.
-        long lastListedVersion = store.listAllObjects(log.getEntryPrefix()).stream()
+    /**
+     * Returns the head of {@code log}, after a replay that verifies its checksums and hash chain. Throws XX001 if an entry or checkpoint
+     * lies behind a gap, at which the replay stops as if the log ended.
+     */
+    public static LogHead replayWholeLog(ManifestLog log, TableStorage tableStorage) {
+        String firstVersion = ManifestLog.formatVersion(log.readRoot().checkpointVersion());
+        long lastListedVersion = Stream.of(log.getEntryPrefix(), log.getCheckpointPrefix())
+                .flatMap(prefix -> log.getStore().listAllObjects(prefix, prefix + firstVersion).stream())
                 .mapToLong(object -> ManifestLog.findKeyVersion(object.key()).orElse(0))
                 .max()
                 .orElse(0);
         LogFollower follower = new LogFollower(log, tableStorage);
         follower.readToEnd();
         LogHead head = follower.getHead();
+        if (!head.isDropped() && head.getVersion() < lastListedVersion) {
+            throw new WharfException(SqlState.DATA_CORRUPTED, log.getEntryKey(head.getVersion() + 1) + " is missing");
+        }
+        return head;
+    }
+
+    private static void checkReadable(Supplier<Object> reader, List<String> problems) {
+        try {
+            var _ = reader.get();
+        } catch (WharfException e) {
+            problems.add(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private List<String> listJsonKeys(ManifestLog log) {
+        List<String> keys = new ArrayList<>(List.of(log.getTakeoverKey()));
+        for (String prefix : List.of(log.getCounterPrefix(), log.getOutcomePrefix())) {
+            store.listAllObjects(prefix).forEach(object -> keys.add(object.key()));
+        }
+        return keys;
+    }
+
+    /** Returns the needed objects by key. */
+    private Map<String, ObjectReference> listNeededObjects(ManifestLog log) {
+        LogHead head = replayWholeLog(log, tableStorage);
         if (head.isDropped()) {
             return Map.of();
         }
@@ -91,7 +134,14 @@ public final class StorageVerifier {
         List<ObjectReference> objects = new ArrayList<>(Checkpoints.listChunks(log, root));
         objects.addAll(head.state().listObjects());
         objects.addAll(listFloorObjects(log));
-        objects.addAll(listLoggedObjects(log, root.floorVersion(), Math.max(head.getVersion(), lastListedVersion)));
+        objects.addAll(listLoggedObjects(log, root.floorVersion(), head.getVersion()));
+        for (String key : new HistoryReader(log, tableStorage)
+                .listCheckpointKeys(root.floorVersion(), root.checkpointVersion())) {
+            // An older chunk belongs to the floor's checkpoint too, or only to one that the root never named.
+            Checkpoints.listChunks(log, key).stream()
+                    .filter(chunk -> ManifestLog.findKeyVersion(chunk.getKey()).orElse(0) > root.floorVersion())
+                    .forEach(objects::add);
+        }
         return objects.stream()
                 .collect(Collectors.toMap(ObjectReference::getKey, object -> object, (first, second) -> first));
     }

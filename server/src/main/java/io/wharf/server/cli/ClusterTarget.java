@@ -1,7 +1,11 @@
 package io.wharf.server.cli;
 
 import com.google.common.io.Closer;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterStore;
+import io.wharf.catalog.Topology;
 import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.ConfigurationFile;
 import io.wharf.server.local.ClusterDirectory;
@@ -38,13 +42,20 @@ final class ClusterTarget {
     Storage openStorage(Closer closer) throws IOException {
         StoreConnection connection = new StoreConnection(readConfiguration());
         closer.register(connection::close);
+        ClusterStore store = ClusterStore.openExisting(connection.getStore());
+        Catalog catalog = new Catalog(store);
+        if (catalog.readTopology().equals(Topology.EMPTY)
+                || catalog.readAccessPolicy().roles().isEmpty()) {
+            throw new UsageException(
+                    "the storage holds no cluster, or catalog/topology or catalog/access-policy is missing from it");
+        }
         Path cacheDirectory = Files.createTempDirectory("wharf-cache");
         closer.register(() -> Directories.deleteDirectory(cacheDirectory));
         DuckDbInstance duckDb = ComputeNode.openFileCodec(cacheDirectory);
         closer.register(duckDb::close);
-        TableStorage tables = new TableStorage(
-                connection.getStore(), duckDb, TableStorage.Options.createDefault(cacheDirectory, CACHE_BYTES));
+        TableStorage tables =
+                new TableStorage(store, duckDb, TableStorage.Options.createDefault(cacheDirectory, CACHE_BYTES));
         closer.register(tables::close);
-        return new Storage(connection.getStore(), tables);
+        return new Storage(store, tables);
     }
 }

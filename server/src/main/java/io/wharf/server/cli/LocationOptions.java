@@ -2,7 +2,7 @@ package io.wharf.server.cli;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
-import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterIdentity;
 import io.wharf.maintenance.backup.BackupLocation;
 import io.wharf.maintenance.backup.BucketLocation;
 import io.wharf.maintenance.backup.DirectoryLocation;
@@ -46,7 +46,7 @@ final class LocationOptions {
         S3ObjectStore bucket = StoreConnection.openBucket(
                 new S3Config(parts.getFirst(), parts.size() > 1 ? parts.getLast() : "", region, endpoint, null, null));
         closer.register(bucket::close);
-        if (bucket.getObject(Catalog.TOPOLOGY_KEY).isPresent()) {
+        if (ClusterIdentity.holdsCluster(bucket)) {
             throw new UsageException(location + " is the storage of a cluster; choose another prefix for backups");
         }
         return new BucketLocation(bucket);

@@ -1,6 +1,7 @@
 package io.wharf.server.console;
 
 import com.google.common.collect.Maps;
+import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
@@ -47,7 +48,8 @@ record ClusterSample(
                     .toList();
             Map<Integer, CompletableFuture<Optional<StorageNodeStatus>>> storageCalls = new HashMap<>();
             if (commits.getEnvironment().store() instanceof CircuitBreakingStore breaker
-                    && breaker.getDelegate() instanceof ReplicatedObjectStore store) {
+                    && breaker.getDelegate() instanceof ClusterStore cluster
+                    && cluster.getStorage() instanceof ReplicatedObjectStore store) {
                 store.listNodes()
                         .forEach(index -> storageCalls.put(
                                 index,

@@ -56,7 +56,7 @@ public final class LocalCluster {
             }
             new NodeLauncher(directory).startNodes(directory.readLayout().nodes(), Set.of(NodeState.UP));
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
-                Catalog catalog = new Catalog(connection.getStore());
+                Catalog catalog = connection.openCatalog();
                 if (!Polling.waitUntil(
                         () -> ClusterStatus.readStatus(catalog).databases().stream()
                                 .allMatch(ClusterStatus.DatabaseStatus::writable),
@@ -83,7 +83,7 @@ public final class LocalCluster {
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
                 new NodeLauncher(directory).startNodes(storageNodes, Set.of(NodeState.UP));
                 restorer.restoreBackup(connection.getStore());
-                Catalog catalog = new Catalog(connection.getStore());
+                Catalog catalog = connection.openCatalog();
                 catalog.findRole(layout.user())
                         .ifPresent(role -> catalog.putRole(new Role(
                                 role.id(),
@@ -196,7 +196,7 @@ public final class LocalCluster {
     /** Marks an evicted node whose process has exited as stopped, so that the console no longer reports it as failed. */
     private void recordShutdown(String nodeId) throws IOException {
         try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
-            var _ = new Catalog(connection.getStore()).updateTopology(topology -> {
+            var _ = connection.openCatalog().updateTopology(topology -> {
                 TreeMap<String, NodeRecord> nodes = new TreeMap<>(topology.nodes());
                 nodes.computeIfPresent(
                         nodeId,

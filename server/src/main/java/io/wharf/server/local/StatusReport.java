@@ -1,7 +1,6 @@
 package io.wharf.server.local;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterStatus;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.Lease;
@@ -79,7 +78,7 @@ public record StatusReport(
                 Future<Set<Integer>> exclusions =
                         CompletableFuture.supplyAsync(connection::fetchExcludedNodes, threads);
                 status = CompletableFuture.supplyAsync(
-                                () -> ClusterStatus.readStatus(new Catalog(connection.getStore())), threads)
+                                () -> ClusterStatus.readStatus(connection.openCatalog()), threads)
                         .get(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
                 databasesError = null;
                 excludedNodes = exclusions.get();

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
@@ -16,6 +17,9 @@ import io.wharf.commit.CommitService;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.node.RegistrationCheck;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.common.rpc.RpcTransport;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.Engine;
@@ -37,6 +41,7 @@ import io.wharf.server.console.ClusterSampler;
 import io.wharf.server.console.ConsoleHandler;
 import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.TableStorage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -66,8 +71,14 @@ public record ComputeNode(
     public void startNode(@Nullable Path adminPasswordFile) throws IOException {
         SSLContext clientTls = createClientTls();
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
-        CircuitBreakingStore store = runtime.addService(
-                new CircuitBreakingStore(connection.getStore(), CommitOptions.DEFAULT.failureTimeout()));
+        ClusterStore clusterStore =
+                StoreConnection.retryUntilAvailable(() -> ClusterStore.openOrCreate(connection.getStore()));
+        // The original of a restored cluster has the same database ids, and may have the same secret and addresses.
+        RpcTransport transport = clusterStore.getKeyPrefix().isEmpty()
+                ? connection.getTransport()
+                : runtime.addService(StoreConnection.createTransport(configuration, clusterStore.getKeyPrefix()));
+        CircuitBreakingStore store =
+                runtime.addService(new CircuitBreakingStore(clusterStore, CommitOptions.DEFAULT.failureTimeout()));
         CacheDirectory cache = CacheDirectory.openDirectory(directory.resolve("cache"));
         Path cacheDirectory = cache.path();
         TableStorage tableStorage = openTableStorage(store, cache);
@@ -80,7 +91,7 @@ public record ComputeNode(
         GroupScans scans = runtime.addService(new GroupScans(
                 general,
                 tableStorage,
-                connection.getTransport(),
+                transport,
                 address,
                 configuration.compute().distributedScanRows()));
         LocalExecutor localExecutor = runtime.addService(new LocalExecutor(
@@ -93,7 +104,7 @@ public record ComputeNode(
         PhysicalPlanner executor = new PhysicalPlanner(localExecutor, keyJoins);
 
         Catalog catalog = new Catalog(store);
-        CommitEnvironment environment = CommitEnvironment.createDefault(store, tableStorage, connection.getTransport());
+        CommitEnvironment environment = CommitEnvironment.createDefault(store, tableStorage, transport);
         // A registration can also time out while storage is up, when many nodes start together.
         CommitService commits = runtime.addService(StoreConnection.retryUntilAvailable(() -> {
             RegistrationCheck.evictUnconfirmedNodes(address.nodeId(), environment);
@@ -107,7 +118,10 @@ public record ComputeNode(
                 runtime.getMeterRegistry());
         commits.setPreviewListener(localExecutor.getSummaries()::prepareCommit);
         localExecutor.getSummaries().followDatabases(commits::listFollowedSnapshots);
-        if (adminPasswordFile != null && catalog.findRole(ADMIN_USER).isEmpty()) {
+        if (adminPasswordFile != null
+                && StoreConnection.retryUntilAvailable(catalog::readAccessPolicy)
+                        .roles()
+                        .isEmpty()) {
             initializeCluster(catalog, commits, PrivateFiles.readOrCreateSecret(adminPasswordFile));
         }
 
@@ -187,12 +201,30 @@ public record ComputeNode(
                 .context();
     }
 
-    /** The role comes last, since its existence marks the cluster as initialized. */
-    private static void initializeCluster(Catalog catalog, CommitService commits, String password) {
-        if (catalog.readTopology().getLiveDatabases().isEmpty()) {
+    /** The role comes last, since any role marks the cluster as initialized. Other nodes may initialize it concurrently. */
+    private static void initializeCluster(Catalog catalog, CommitService commits, String password) throws IOException {
+        Role admin = new Role(ADMIN_USER, true, ScramVerifier.createFromPassword(password));
+        var _ = StoreConnection.retryUntilAvailable(() -> {
+            if (catalog.readTopology().getLiveDatabases().isEmpty()) {
+                createInitialDatabase(commits);
+            }
+            catalog.updateAccessPolicy(policy -> policy.roles().isEmpty() ? policy.putRole(admin) : policy);
+            return admin;
+        });
+    }
+
+    private static void createInitialDatabase(CommitService commits) {
+        try {
             commits.createDatabase(INITIAL_DATABASE);
+        } catch (WharfException e) {
+            if (e.getSqlState() == SqlState.CANNOT_CONNECT_NOW
+                    || e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                throw new StoreUnavailableException(String.valueOf(e.getMessage()), e);
+            }
+            if (e.getSqlState() != SqlState.DUPLICATE_DATABASE) {
+                throw e;
+            }
         }
-        catalog.putRole(new Role(ADMIN_USER, true, ScramVerifier.createFromPassword(password)));
     }
 
     private static void registerMetrics(

@@ -1,6 +1,7 @@
 package io.wharf.server.node;
 
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterStore;
 import io.wharf.common.rpc.RpcTls;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.server.UsageException;
@@ -56,6 +57,11 @@ public final class StoreConnection implements AutoCloseable {
 
     /** Returns a transport with the cluster's credentials. */
     static RpcTransport createTransport(Configuration configuration) throws IOException {
+        return createTransport(configuration, "");
+    }
+
+    /** Returns a transport that connects only to those with the same {@code scope}. */
+    static RpcTransport createTransport(Configuration configuration, String scope) throws IOException {
         Path secretFile = configuration.secretFile();
         if (secretFile == null) {
             throw new UsageException("the configuration must set secret_file");
@@ -64,7 +70,7 @@ public final class StoreConnection implements AutoCloseable {
         return new RpcTransport(
                 "rpc",
                 2,
-                PrivateFiles.readSecret(secretFile),
+                scope + PrivateFiles.readSecret(secretFile),
                 tls == null
                         ? null
                         : RpcTls.loadPemFiles(
@@ -81,8 +87,14 @@ public final class StoreConnection implements AutoCloseable {
         }
     }
 
+    /** Returns the whole storage. The cluster's objects are those of a {@link ClusterStore} on it. */
     public ObjectStore getStore() {
         return store;
+    }
+
+    /** Reads which cluster the storage holds, and returns its catalog. */
+    public Catalog openCatalog() {
+        return new Catalog(ClusterStore.openExisting(store));
     }
 
     /** Returns the indexes of the storage nodes that a peer has excluded, among the peers that answer in time. */

@@ -1,0 +1,180 @@
+package io.wharf.cluster.inprocess;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.wharf.catalog.AccessPolicy;
+import io.wharf.catalog.ClusterStore;
+import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.log.ManifestLog;
+import io.wharf.data.AccessList;
+import io.wharf.maintenance.backup.BackupManifest;
+import io.wharf.maintenance.backup.BackupRestorer;
+import io.wharf.maintenance.backup.BackupWriter;
+import io.wharf.maintenance.backup.BucketLocation;
+import io.wharf.maintenance.collection.StorageVerifier;
+import io.wharf.store.InMemoryObjectStore;
+import io.wharf.store.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A backup that succeeds restores what it promises, and no command damages another cluster's objects. */
+class BackupTest extends InProcessCluster {
+    private static final AccessList PRIVATE_LIST = new AccessList("loader", Map.of());
+
+    private final InMemoryObjectStore bucket = new InMemoryObjectStore();
+    private final BucketLocation location = new BucketLocation(bucket);
+    private final FaultyStore source = new FaultyStore(store);
+    private InProcessNode owner;
+    private CounterTable counters;
+
+    @BeforeEach
+    void createTable() {
+        owner = startNode("ingest-0");
+        counters = owner.createCounters(DATABASE);
+        counters.putCounter(1, 1);
+        counters.compactTable();
+    }
+
+    @Test
+    void refusesToRestoreIntoTheLocation() throws IOException {
+        writeBackup(source);
+        List<ObjectStore.ObjectSummary> expectedObjects = bucket.listAllObjects("");
+
+        assertThatThrownBy(() -> new BackupRestorer(location, null).restoreBackup(bucket))
+                .hasMessageContaining("holds backups");
+        assertThat(bucket.listAllObjects("")).isEqualTo(expectedObjects);
+    }
+
+    @Test
+    void replacesADamagedFileInTheLocation() throws IOException {
+        for (BackupManifest.Copy object : writeBackup(source).listObjects()) {
+            bucket.putObject(object.backupKey(), ByteString.copyFrom(new byte[(int) object.sizeBytes()]));
+        }
+        writeBackup(source);
+
+        ObjectStore restored = restoreNewestBackup();
+        StorageVerifier.Report report = new StorageVerifier(restored, createTableStorage(restored)).verifyCluster();
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.objectCount()).isPositive();
+    }
+
+    @Test
+    void followsABackupThatIsDatedInTheFuture() throws IOException {
+        String key = "backups/" + writeBackup(source).name() + ".json";
+        bucket.putObject(
+                "backups/29990101T000000.000Z.json",
+                bucket.getObject(key).orElseThrow().content());
+
+        String expectedName = writeBackup(source).name();
+        assertThat(new BackupRestorer(location, null).getManifest().name()).isEqualTo(expectedName);
+    }
+
+    @Test
+    void omitsADatabaseThatIsDroppedAfterItsSnapshot() throws IOException {
+        catalog.updateAccessPolicy(
+                policy -> policy.putAccessList("database/" + counters.database.getId(), PRIVATE_LIST));
+        runAfterSnapshot(() -> {
+            owner.service.dropDatabase(DATABASE);
+            catalog.updateAccessPolicy(policy -> policy.removeAccessLists(_ -> true));
+        });
+
+        assertThat(writeBackup(source).databases()).isEmpty();
+    }
+
+    @Test
+    void includesTheCommitThatPrecededTheRemovalOfGrantsFromThePolicy() throws IOException {
+        String key = "database/" + counters.database.getId() + "/relation/7";
+        catalog.updateAccessPolicy(policy -> policy.putAccessList(key, PRIVATE_LIST));
+        AtomicLong migrationVersion = new AtomicLong();
+        runAfterSnapshot(() -> {
+            migrationVersion.set(counters.putCounter(2, 2));
+            catalog.updateAccessPolicy(policy -> policy.removeAccessLists(key::equals));
+        });
+
+        assertThat(writeBackup(source).databases().getFirst().version()).isEqualTo(migrationVersion.get());
+    }
+
+    @Test
+    void keepsRemovedGrantsIfThePolicyChangesAfterEachSnapshot() throws IOException {
+        String prefix = "database/" + counters.database.getId() + "/relation/";
+        AtomicInteger changeCount = new AtomicInteger();
+        catalog.updateAccessPolicy(policy -> policy.putAccessList(prefix + 0, PRIVATE_LIST));
+        source.injectAlways(Operation.LIST, "/counters/", request -> {
+            String key = prefix + changeCount.incrementAndGet();
+            catalog.updateAccessPolicy(_ -> AccessPolicy.EMPTY.putAccessList(key, PRIVATE_LIST));
+            return request.get();
+        });
+
+        assertThat(writeBackup(source).policy().accessLists()).containsKey(prefix + (changeCount.get() - 1));
+    }
+
+    @Test
+    void refusesTheLocationOfTheOriginalCluster() throws IOException {
+        writeBackup(source);
+        ObjectStore restored = restoreNewestBackup();
+        List<ObjectStore.ObjectSummary> expectedObjects = bucket.listAllObjects("");
+
+        assertThatThrownBy(() -> writeBackup(restored)).hasMessageContaining("another cluster");
+        assertThat(bucket.listAllObjects("")).isEqualTo(expectedObjects);
+    }
+
+    @Test
+    void failsIfALogEntryIsMissing() {
+        owner.store.injectAlways(Operation.WRITE, "/checkpoints/", FaultyStore.LOSE_REQUEST);
+        long version = counters.putCounter(2, 2);
+        counters.putCounter(3, 3);
+        store.deleteObject(openLog(counters).getEntryKey(version));
+
+        assertThatThrownBy(() -> writeBackup(source)).hasMessageContaining("is missing");
+    }
+
+    @Test
+    void failsAndIsNotVerifiedIfTheRootOfATrimmedLogIsMissing() {
+        trimLog(owner, counters, counters.putCounter(2, 2));
+        owner.stopNode();
+        ManifestLog log = openLog(counters);
+        store.listAllObjects(log.getEntryPrefix(), log.getEntryKey(1))
+                .forEach(entry -> store.deleteObject(entry.key()));
+        store.deleteObject(log.getDatabasePrefix() + "root");
+
+        assertThat(verifyStorage().problems()).singleElement().asString().contains("is missing");
+        assertThatThrownBy(() -> writeBackup(source)).hasMessageContaining("is missing");
+    }
+
+    @Test
+    void failsAndIsNotVerifiedIfADigitOfACounterHasChanged() {
+        assertThat(counters.database.takeCounterNumber(5)).isZero();
+        String key = openLog(counters).getCounterPrefix() + 5;
+        String content = store.getObject(key).orElseThrow().content().toStringUtf8();
+        store.putObject(key, ByteString.copyFromUtf8(content.replace("\"limit\":32", "\"limit\":12")));
+
+        assertThat(verifyStorage().problems()).singleElement().asString().contains(key);
+        assertThatThrownBy(() -> writeBackup(source)).hasMessageContaining(key);
+    }
+
+    private void runAfterSnapshot(Runnable action) {
+        source.injectOnce(Operation.LIST, "/counters/", request -> {
+            action.run();
+            return request.get();
+        });
+    }
+
+    @CanIgnoreReturnValue
+    private BackupManifest writeBackup(ObjectStore clusterStore) throws IOException {
+        return new BackupWriter(clusterStore, createTableStorage(clusterStore), location).writeBackup();
+    }
+
+    private ObjectStore restoreNewestBackup() throws IOException {
+        InMemoryObjectStore target = new InMemoryObjectStore();
+        new BackupRestorer(location, null).restoreBackup(target);
+        return ClusterStore.openExisting(target);
+    }
+}
